@@ -1,6 +1,6 @@
 # A returned table counted for an earlier round
 
-**Found by** an independent tester (a model), on real processes. The third case came from a search for the same mistake.
+**Found by** an independent tester (a model), on real processes.
 
 A restore loses a round, and a node returns that round's table. The store files it under the last round that it knows.
 
@@ -8,9 +8,9 @@ A restore loses a round, and a node returns that round's table. The store files 
 |---|---|
 | A backdated cut to a quarter applied twice | The change was after the known round's seal, so no upload seemed to show it |
 | Backdated prices of all models took the costs to a third (in the unreleased [fix for common changes](bug-backdated-price-applies-twice.md)) | They were restated from the known round's table |
-| An erasure from the lost upload did not end the carry-over | No known round had that upload |
+| An erasure from a lost upload, or its firm's revocation, did not end the carry-over | No known round had that upload |
 
 **Fix.** A table whose manifest digest is that of an adopted table, and not of its round's own, is from a lost round. The adopted version stands for the time of its seal.
-An erasure from a lost upload then ends the carry-over of all regions.
+A lost upload counts as a deleted one: an erasure from it, or a revocation, ends the carry-over of all regions that are old enough to hold it.
 
-**Tests.** `test_backdated_price_applies_once_to_the_table_of_a_lost_round` and `test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table`.
+**Tests.** `test_backdated_price_applies_once_to_the_table_of_a_lost_round`, `test_revocation_reaches_the_regions_that_are_carried_from_a_lost_round` and `test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table`.

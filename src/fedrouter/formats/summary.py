@@ -51,8 +51,8 @@ class Withdrawals(msgspec.Struct, frozen=True):
     reset_round_id: NonNegativeInteger = 0
     format_version: Annotated[int, msgspec.Meta(ge=3)] = 3
 
-    def affects_round(self, round_id: int) -> bool:
-        return round_id < self.reset_round_id or any(upload.round_id == round_id for upload in self.uploads)
+    def affects_rounds(self, round_ids: range) -> bool:
+        return round_ids.start < self.reset_round_id or any(upload.round_id in round_ids for upload in self.uploads)
 
 
 class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -473,6 +473,22 @@ def test_table_of_an_earlier_recovery_does_not_outrank_a_later_round(driver, res
     assert header.manifest_digest == NEW_DIGEST
 
 
+@pytest.mark.parametrize("later_round_count", range(4))
+def test_revocation_reaches_the_regions_that_are_carried_from_a_lost_round(driver, restore_store, later_round_count):
+    data = change_table(create_table_data(), manifest_digest="lost")
+    record = driver.run(builds.publish_round, driver.seal_full_round(), data, {})
+    restored = restore_store()
+    return_table(driver, restored, record.version)
+    restored.run(recover_store, api.Request())
+    for _ in range(later_round_count):
+        restored.publish_round()
+    restored.run(members.revoke_member, api.MemberName("firm", "y"))
+    restored.upload("x", round_id := restored.open_round())
+    restored.seal_round()
+    pairs = build_worker._read_summary_pairs(restored.store, restored.run(builds.read_build_input, round_id), [])
+    assert [pair.age for pair in pairs if pair.earlier is None] == [later_round_count] * (later_round_count < 3)
+
+
 @pytest.mark.parametrize("is_table_returned", [False, True])
 def test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table(driver, restore_store, is_table_returned):
     round_id = driver.seal_full_round()

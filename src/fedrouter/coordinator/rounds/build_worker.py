@@ -127,18 +127,16 @@ def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[S
     ]
     current = {entry.firm_id: entry for entry in summaries} | dict.fromkeys(build_input.revoked_firm_ids)
     withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
-    if build_input.previous and build_input.min_lost_round_id:
-        lost_ids = range(build_input.min_lost_round_id, build_input.previous.header.version)
-        for firm_id, entry in withdrawals.items():
-            if entry and (
-                entry.reset_round_id > lost_ids.start or any(upload.round_id in lost_ids for upload in entry.uploads)
-            ):
-                yield SummaryPair(None, current[firm_id])
+    for lost in build_input.lost_rounds:
+        has_withdrawal = any(entry and entry.affects_rounds(lost.round_ids) for entry in withdrawals.values())
+        if has_withdrawal or build_input.revoked_firm_ids - lost.former_firm_ids:
+            yield SummaryPair(None, None, lost.age)
     # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
     legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}
     for age, earlier_round in enumerate(build_input.earlier_rounds):
         round_id, upload_counts = earlier_round.round_id, earlier_round.intermediate_upload_counts
-        firm_ids = {firm_id for firm_id, entry in withdrawals.items() if entry and entry.affects_round(round_id)}
+        round_ids = range(round_id, round_id + 1)
+        firm_ids = {firm_id for firm_id, entry in withdrawals.items() if entry and entry.affects_rounds(round_ids)}
         firm_ids = (firm_ids | build_input.revoked_firm_ids | legacy_ids) & upload_counts.keys()
         table = _read_table_arrays(store, earlier_round.table_version) if age and firm_ids else None
         for firm_id, earlier in _read_retained_summaries(store, round_id, sorted(firm_ids)):

@@ -1,5 +1,6 @@
 """Finishing a sealed round. The lease only avoids duplicate work: publishing is a compare-and-set on the round."""
 
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -19,13 +20,13 @@ from fedrouter.coordinator.store.rounds import (
     list_participants,
     require_round,
 )
-from fedrouter.coordinator.store.schema import members, participants, rounds
+from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.tables import find_lost_round_table, find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, InvalidTableError, SignatureError
 from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import MAX_REGION_AGE, ModelSpec
 from fedrouter.formats.table import TableData
 
 
@@ -35,6 +36,16 @@ class EarlierRound:
     table_version: int
     # ID of each firm that uploaded -> its uploads between that round and the one that is built.
     intermediate_upload_counts: dict[str, int]
+
+
+@dataclass(frozen=True)
+class LostRounds:
+    """A restore has lost rounds among `round_ids`, and their table was adopted `age` published rounds ago."""
+
+    round_ids: range
+    age: int
+    # They had left before those rounds.
+    former_firm_ids: set[str]
 
 
 @dataclass(frozen=True)
@@ -48,8 +59,7 @@ class BuildInput:
     earlier_rounds: list[EarlierRound]
     # Round ID -> the absent firms that uploaded to it after the round of `previous`, as to a refused round.
     unused_uploads: dict[int, list[str]]
-    # If a restore has lost the round of `previous`, the lowest ID that a lost round can have.
-    min_lost_round_id: int | None
+    lost_rounds: list[LostRounds]
     # They are no longer active, and have no upload in this round.
     revoked_firm_ids: set[str]
 
@@ -94,7 +104,6 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
     rows = list_carried_rounds(transaction, previous.round_id) if previous else []
     inactive_firms = select(members.c.name).where(members.c.role == "firm", members.c.state != "active")
     uploader_ids = {entry.firm_id for entry in entries if entry.upload_digest}
-    is_round_lost = previous and data and find_lost_round_table(transaction, data, previous.round_id)
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
         models=get_round_models(transaction.state, require_round(transaction, round_id)),
@@ -103,9 +112,24 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         has_absent_firms=any(entry.upload_digest is None for entry in entries),
         earlier_rounds=[_describe_earlier_round(transaction, row, round_id) for row in rows],
         unused_uploads=_list_later_uploads(transaction, previous.round_id, uploader_ids) if previous else {},
-        min_lost_round_id=(rows[0].round_id if rows else 0) + 1 if is_round_lost else None,
+        lost_rounds=_list_lost_rounds(transaction, rows, previous.version) if previous else [],
         revoked_firm_ids=set(transaction.execute(inactive_firms).scalars()) - uploader_ids,
     )
+
+
+def _list_lost_rounds(transaction: Transaction, carried_rounds: list[RoundRow], max_version: int) -> list[LostRounds]:
+    round_ids, entries = [row.round_id for row in carried_rounds] + [0], []
+    query = select(routing_tables.c.version, routing_tables.c.round_id).filter_by(cause="adopted")
+    for version, round_id in transaction.execute(query.where(routing_tables.c.version <= max_version)).all():
+        age = sum(entry > version for entry in round_ids)
+        with suppress(InvalidTableError, SignatureError):  # A damaged table must not prevent a build.
+            if age < MAX_REGION_AGE and find_lost_round_table(
+                transaction, read_table_data(transaction, version), round_id
+            ):
+                firms = select(participants.c.firm_id).group_by(participants.c.firm_id)
+                former_ids = transaction.execute(firms.having(func.max(participants.c.round_id) < round_id)).scalars()
+                entries.append(LostRounds(range(round_ids[age] + 1, version), age, set(former_ids)))
+    return entries
 
 
 def _list_later_uploads(transaction: Transaction, round_id: int, omitted_ids: set[str]) -> dict[int, list[str]]:

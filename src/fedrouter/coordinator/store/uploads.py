@@ -24,7 +24,7 @@ from fedrouter.coordinator.store.transactions import (
 )
 from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Participant
-from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
+from fedrouter.formats.federation import MAX_REGION_AGE, MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance, OpenRound
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
@@ -115,7 +115,7 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
     carried_rounds = list_carried_rounds(transaction, table.round_id) if table else []
     return msgspec.structs.replace(
         status,
-        oldest_carried_round_id=carried_rounds[-1].round_id if carried_rounds else 0,
+        oldest_carried_round_id=carried_rounds[-1].round_id if len(carried_rounds) == MAX_REGION_AGE else 0,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.
