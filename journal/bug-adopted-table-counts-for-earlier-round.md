@@ -11,6 +11,6 @@ A restore loses a round, and a node returns that round's table. The store files 
 | An erasure from a lost upload, or its firm's revocation, did not end the carry-over | No known round had that upload |
 
 **Fix.** A table whose manifest digest is that of an adopted table, and not of its round's own, is from a lost round. The adopted version stands for the time of its seal.
-A lost upload counts as a deleted one: an erasure from it, or a revocation, ends the carry-over of all regions that are old enough to hold it.
+A lost upload counts as a deleted one for [erasures and revocations](bug-erasures-were-inferred.md).
 
 **Tests.** `test_backdated_price_applies_once_to_the_table_of_a_lost_round`, `test_revocation_reaches_the_regions_that_are_carried_from_a_lost_round` and `test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table`.

@@ -26,6 +26,6 @@ A third tester (a model) showed that this estimate cancelled a threefold increas
 | Four of six models doubled their price, and each entry applied twice | Their median change passed for longer requests | Models with a detected cost change are left out of that median. If all have one, longer requests explain that equally well, and all still count. |
 | A cut that the table had followed applied twice when entered without `--since` | The command dated it now | It is refused until `--since` gives the time |
 
-**All models together.** If every model doubled its price, each entry took the others' change for longer requests, and all six costs ended at 2.0 times the truth. A model with a backdated price no longer counts in that median. The earlier entries cannot know of the later ones, so the last one restates all models from the round's own table. The costs now end at 1.00 to 1.01 on real processes. Between the first and the last entry they still apply twice: the store is then the same as after longer requests and a price that few rows have paid. A backdated entry reads one more table.
+**All models together.** If every model doubled its price, each entry took the others' change for longer requests, and all six costs ended at 2.0 times the truth. A model with a backdated price no longer counts in that median. The earlier entries cannot know of the later ones, so the last one restates all models from the round's own table. The costs now end at 1.00 to 1.01 on real processes. Between the first and the last entry they still apply twice: the store is then the same as after longer requests and a price that few rows have paid. A backdated entry reads one more table. The first version then assumed unchanged requests, and an independent tester showed that a 2% rise of one price halved another cost. Each model now bounds the change of the requests by what its own factor leaves unexplained.
 
 **Tests.** `test_backdated_price_applies_once`, `test_price_that_is_backdated_*`, `test_backdated_price_*` and `test_price_change_that_the_table_already_follows_needs_its_time`, in `tests/unit/coordinator/test_published_costs.py`.

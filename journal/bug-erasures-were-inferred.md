@@ -12,22 +12,22 @@
 
 **Fix.** The client states what it has withdrawn: for each upload that a table can still carry, the indices of that upload's centroids which had a sum that is now
 erased or excluded. It derives the statement from the ledger in every run, so a failed upload loses nothing. The coordinator looks up those centroids, and all
-centroids of a revoked firm, in the uploads and tables of the last 3 published rounds. For an absent firm, it also reads the statement that went to a refused round. If an earlier upload is deleted, it carries no region that is old enough to hold it.
+centroids of a revoked firm, in the uploads and tables of the last 3 published rounds. For an absent firm, it also reads the statement that went to a refused round. If an earlier upload is deleted, it takes the regions that the client has computed from its own copy. Without those, as for a revoked firm, it carries no region that is old enough to hold the upload.
 
 The statement is in the safetensors metadata, which earlier coordinators ignore, so it needs no negotiation, and the receipt's digest covers it.
 
 **Privacy.** The difference of two uploads already shows the mean of each group that left. The statement adds that the cause was a withdrawal, which the
-sequence number showed in most cases. It has no vector and no count, and its indices mean nothing once the earlier upload is deleted.
+sequence number showed in most cases. It has no vector and no count. Its regions follow from centroids that were already released, and the next table shows them by not carrying them.
 
 **Attempts.**
 
 - What the coordinator learns during `erase` does not suffice. Without `--credentials` it learns nothing, and with them it gets the same request as before an upload.
 - The first version marked centroids of the *current* upload, which needs no new ledger field. But a small cluster disappears with its only group, and is merged into
   another topic's cluster in the next pass. The mark was first missing and then wrong.
-- Region indices of the table in force would need no retained upload, but a crafted table could probe the erased queries with them. Not built.
+- At first the client named no regions. An independent tester showed that one erased query after three refused rounds then ended the carry-over of all regions.
 
 **Cost.** Summary format 3 and ledger format 4. A build now reads the earlier uploads only of firms that have withdrawn something. An exclusion now ends the carry-over of
-its regions too. With `--retained-rounds` below 3, or after refused rounds, an erasure or a revocation can end the carry-over of unrelated regions. Clients up to 0.3.1 state
+its regions too. With `--retained-rounds` below 3, or after refused rounds, a ledger reset or a revocation can end the carry-over of unrelated regions, and an erased topic that of its nearest one. Clients up to 0.3.1 state
 nothing, so the inference and its faults remain for them, and for builds by a coordinator of 0.3.1. An erasure from an upload that such a client sent is located by the firm's losses.
 
 **Tests.** `tests/integration/test_withdrawals.py`, and those on erasure in `tests/unit/policy/test_carry_over.py`.

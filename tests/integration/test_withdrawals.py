@@ -76,7 +76,7 @@ def test_erasure_holds_if_the_earlier_upload_is_not_retained(federation, logs):
     for _ in range(4):
         assert federation.upload_logs([]).state == "refused"
     federation.run_round(logs[:3])
-    assert 0 not in list_known_topics(federation)
+    assert list_known_topics(federation) == [6]
 
 
 def test_erasure_reaches_a_region_that_was_carried_after_the_rows_were_deleted(federation, logs):

@@ -190,7 +190,7 @@ def create_round_summary(
         ledger, source, firm_id, pool, status.embedding_space, settings, table, version
     )
     round_id = open_round.round_id if open_round else 0
-    withdrawals = describe_withdrawals(ledger, round_id, status.oldest_carried_round_id)
+    withdrawals = describe_withdrawals(ledger, session.store, table, round_id, status.oldest_carried_round_id)
     receipt = session.find_latest_receipt(ledger.header)
     return replace(summary, round_id=round_id, latest_receipt=receipt, withdrawals=withdrawals), statistics
 

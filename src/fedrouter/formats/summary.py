@@ -36,12 +36,17 @@ _ROUNDING_TOLERANCE = 1e-3
 _ARRAY_NAMES = ("centroids", "sizes", "counts", "quality_sums", "cost_sums")
 
 
-class WithdrawnCentroids(msgspec.Struct, frozen=True):
-    """The `indices` of an earlier upload's centroids that had a withdrawn sum, or None if the client lacks them."""
+class WithdrawnCentroids(msgspec.Struct, frozen=True, omit_defaults=True):
+    """The `indices` of an earlier upload's centroids that had a withdrawn sum, or None if the client lacks them.
+
+    `regions` are those centroids' regions in the table with `region_digest`. They serve if the upload is deleted.
+    """
 
     round_id: NonNegativeInteger
     ledger_sequence: NonNegativeInteger
     indices: Annotated[tuple[NonNegativeInteger, ...], msgspec.Meta(max_length=MAX_CENTROID_COUNT)] | None
+    regions: Annotated[tuple[NonNegativeInteger, ...], msgspec.Meta(max_length=MAX_CENTROID_COUNT)] = ()
+    region_digest: str = ""
 
 
 class Withdrawals(msgspec.Struct, frozen=True):

@@ -150,6 +150,10 @@ class TableArrays:
     def get_mapping(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in ARRAY_SPECS}
 
+    def compute_region_digest(self) -> str:
+        """Return a digest that the tables with the same regions share."""
+        return compute_digest(self.region_vectors.tobytes())
+
     def compute_typical_costs(self) -> NDArray[np.float32]:
         """Return the whole cost [K + 1, M] of a query of typical length, at the prices at registration."""
         return self.costs + self.typical_input_tokens[:, None] * self.input_token_costs

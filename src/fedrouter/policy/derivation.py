@@ -1,6 +1,6 @@
 """New versions of a table without new evaluations: republishing, retirement, price changes and added models."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
 
 import msgspec
@@ -129,14 +129,13 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
 
 
 def restate_costs(
-    source: TableData, name: str, factors: Sequence[float], earlier: TableData | None, repriced_names: Iterable[str]
+    source: TableData, name: str, factors_by_name: Mapping[str, Sequence[float]], earlier: TableData | None
 ) -> TableData | None:
     """Return `source` with costs of the model `name` that a price change, entered after the uploads, may be applied to.
 
-    Some of the uploaded costs are already at the new price: `factors` times the price that they were taken for. Their
+    Some of the uploaded costs are already at the new price: `factors_by_name` times the assumed one. Their
     share is unknown. So the model's level comes from `earlier`, a table from before the change, as far as those factors
-    can explain the difference. Return None if `earlier` has no such level. `repriced_names` are all models with such a
-    change.
+    can explain the difference. Return None if `earlier` has no such level.
     """
     levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
     if name not in levels:
@@ -147,8 +146,15 @@ def restate_costs(
     others, version = levels.keys() & old_levels.keys() - {name}, earlier.header.version
     changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
     unchanged_names = others - {entry.model for entry in changes if entry.metric == "cost"}
-    drifts = [levels[other] / old_levels[other] for other in unchanged_names or others.difference(repriced_names)]
-    level = old_levels[name] * (np.median(drifts) if drifts else 1)
+    ratios = {other: levels[other] / old_levels[other] for other in others}
+    if references := unchanged_names or others - factors_by_name.keys():
+        drift = float(np.median([ratios[other] for other in references]))
+    else:
+        # Every model has such a price, so the requests count as changed only as far as a factor leaves unexplained.
+        min_drifts = [ratios[other] / max(1, *factors_by_name[other]) for other in others]
+        max_drifts = [ratios[other] / min(1, *factors_by_name[other]) for other in others]
+        drift = min([max([1.0, *min_drifts]), *max_drifts])
+    level, factors = old_levels[name] * drift, factors_by_name[name]
     return scale_costs(source, name, np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors)))
 
 

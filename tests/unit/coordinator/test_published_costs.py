@@ -319,6 +319,17 @@ def test_backdated_price_applies_once_if_all_models_have_changed(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
+def test_small_backdated_prices_of_all_other_models_do_not_hide_longer_requests(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    changes = tuple(map(create_cost_change, "abc", (-0.5, 1, 1)))
+    publish_costs(driver, 0.005, costs=[0.0025, 0.00512, 0.00512], model_changes=changes)
+    for name, factor in {"a": 0.25, "b": 1.02, "c": 1.02}.items():
+        driver.run(tables.set_price, api.NewPrice(name, factor, since_ms))
+    assert read_cost(driver) == pytest.approx(0.005, rel=1e-3)
+
+
 def test_price_change_that_the_table_already_follows_needs_its_time(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms

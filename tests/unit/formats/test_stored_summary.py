@@ -24,7 +24,7 @@ def test_version_3_summary_opens_and_has_a_container_of_version_2():
     content = (FIXTURE_DIRECTORY / "summary-v3.summary").read_bytes()
     summary = Summary.from_bytes(content)
 
-    uploads = WithdrawnCentroids(7, 3, (0, 1)), WithdrawnCentroids(6, 2, None)
+    uploads = WithdrawnCentroids(7, 3, (0, 1), (4,), "a" * 64), WithdrawnCentroids(6, 2, None)
     assert summary.withdrawals == Withdrawals(uploads, reset_round_id=6)
     assert content.startswith(b"FRSUMMRY\2\0") and summary.to_bytes() == content
     assert Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes()).withdrawals is None

@@ -5,12 +5,17 @@ journal/bug-erasures-were-inferred.md.
 """
 
 from collections.abc import Sequence
+from contextlib import suppress
 
+import msgspec
 import numpy as np
 
 from fedrouter.client.ledger.retirement import find_unattributed_evaluations
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, is_in_last_release
-from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.errors import InvalidSummaryError
+from fedrouter.formats.summary import Summary, Withdrawals, WithdrawnCentroids
+from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 
 # Bounds the ledger's header while rounds are refused, or the coordinator reports no `oldest_carried_round_id`.
@@ -27,7 +32,9 @@ def record_centroid_indices(ledger: Ledger, min_round_id: int) -> None:
     header.centroid_indices = {key: recorded[key] for key in sorted(sequences)[-_MAX_RECORDED_UPLOAD_COUNT:]}
 
 
-def describe_withdrawals(ledger: Ledger, round_id: int, min_round_id: int) -> Withdrawals:
+def describe_withdrawals(
+    ledger: Ledger, store: LedgerStore, table: TableData | None, round_id: int, min_round_id: int
+) -> Withdrawals:
     """Call after `create_summary` for `round_id`. Uploads to rounds before `min_round_id` are left out."""
     clusters, first_sequences, end_sequences = _list_withdrawn_sums(ledger)
     uploads: list[WithdrawnCentroids] = []
@@ -41,8 +48,19 @@ def describe_withdrawals(ledger: Ledger, round_id: int, min_round_id: int) -> Wi
             is_held = (first_sequences <= release.sequence) & (release.sequence < end_sequences)
             if is_held.any():
                 indices = _select_indices(ledger.header.centroid_indices.get(release.sequence, ()), clusters[is_held])
-                uploads.append(WithdrawnCentroids(round_id, release.sequence, indices))
+                uploads.append(_add_regions(WithdrawnCentroids(round_id, release.sequence, indices), store, table))
     return Withdrawals(tuple(uploads))
+
+
+def _add_regions(entry: WithdrawnCentroids, store: LedgerStore, table: TableData | None) -> WithdrawnCentroids:
+    """The regions depend only on the earlier upload's bytes, so a crafted table shows no more than those did."""
+    with suppress(FileNotFoundError, InvalidSummaryError):
+        summary = Summary.from_bytes(store.get_upload_path(entry.ledger_sequence).read_bytes())
+        if table and entry.indices is not None and summary.embedding_space == table.header.embedding_space:
+            scores = summary.centroids[list(entry.indices)] @ table.arrays.region_vectors.T.astype(np.float32)
+            regions = tuple(np.unique(scores.argmax(axis=1)).tolist())
+            return msgspec.structs.replace(entry, regions=regions, region_digest=table.arrays.compute_region_digest())
+    return entry
 
 
 def _list_withdrawn_sums(ledger: Ledger) -> list[Array]:

@@ -128,8 +128,10 @@ def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[S
     current = {entry.firm_id: entry for entry in summaries} | dict.fromkeys(build_input.revoked_firm_ids)
     withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
     for lost in build_input.lost_rounds:
-        has_withdrawal = any(entry and entry.affects_rounds(lost.round_ids) for entry in withdrawals.values())
-        if has_withdrawal or build_input.revoked_firm_ids - lost.former_firm_ids:
+        for entry in summaries:
+            if entry.withdrawals and entry.withdrawals.affects_rounds(lost.round_ids):
+                yield SummaryPair(None, entry, lost.age, None, lost.round_ids)
+        if build_input.revoked_firm_ids - lost.former_firm_ids:
             yield SummaryPair(None, None, lost.age)
     # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
     legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}
@@ -141,7 +143,7 @@ def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[S
         table = _read_table_arrays(store, earlier_round.table_version) if age and firm_ids else None
         for firm_id, earlier in _read_retained_summaries(store, round_id, sorted(firm_ids)):
             if firm_id not in legacy_ids:
-                yield SummaryPair(earlier, current[firm_id], age, table)
+                yield SummaryPair(earlier, current[firm_id], age, table, round_ids)
             elif earlier is not None:
                 # The numbers of the uploads in between would pass for erasures.
                 sequence = earlier.ledger_sequence + upload_counts[firm_id]

@@ -153,8 +153,9 @@ def _restate_backdated_costs(
     else:
         known_prices = [(model, transaction.now_ms) for model in source.header.models]
     corrections = _list_corrections(transaction, known_prices, sealed_ms)
-    for name, (time_ms, factors) in corrections.items():
-        restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache), corrections)
+    factors = {name: ratios for name, (_, ratios) in corrections.items()}
+    for name, (time_ms, _) in corrections.items():
+        restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache))
         if restated is None and cause.startswith("set-price "):
             raise _create_ambiguity_error(
                 name,
@@ -192,10 +193,10 @@ def _restate_common_change(
     corrections = _list_corrections(transaction, known_prices, sealed_ms)
     if not levels.keys() <= corrections.keys() & get_cost_levels(built).keys():
         return source
+    factors = {name: ratios for name, (_, ratios) in corrections.items()}
     for name, level in levels.items():
-        time_ms, factors = corrections[name]
-        earlier = _read_table_before(transaction, time_ms, cache)
-        if restated := restate_costs(built, name, factors, earlier, get_cost_levels(built)):
+        earlier = _read_table_before(transaction, corrections[name][0], cache)
+        if restated := restate_costs(built, name, factors, earlier):
             source = scale_costs(source, name, get_cost_levels(restated)[name] / level)
     return source
 

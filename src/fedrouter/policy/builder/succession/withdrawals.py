@@ -22,12 +22,14 @@ class SummaryPair(NamedTuple):
     """A firm's `earlier` summary, or None if it is not retained, and its `current` one, or None if it is revoked.
 
     The round of `earlier` published `table`, `age` published rounds before the previous table, for which None stands.
+    `round_ids` hold that round.
     """
 
     earlier: Summary | None
     current: Summary | None
     age: int = 0
     table: TableArrays | None = None
+    round_ids: range = range(0)
 
 
 SummaryPairs = Iterable[SummaryPair]
@@ -39,16 +41,26 @@ def find_erased_regions(previous: TableData, summary_pairs: SummaryPairs) -> NDA
     is_erased = np.zeros(len(arrays.region_ages), bool)
     # Each region's index in the table of that age. A region keeps its center for as long as it keeps its estimates.
     origins_by_age: dict[int, Array] = {0: np.arange(len(is_erased))}
-    for earlier, current, age, table in summary_pairs:
+    for earlier, current, age, table, round_ids in summary_pairs:
         is_inherited = arrays.region_ages >= age
         if earlier is None:
-            is_erased |= is_inherited
+            is_erased |= is_inherited & _find_stated_regions(arrays, current, round_ids)
         elif earlier.embedding_space == previous.header.embedding_space:
             if age not in origins_by_age:
                 origins_by_age[age] = _find_nearest_rows(arrays.region_centers, (table or arrays).region_centers)
             is_withdrawn = np.isin(origins_by_age[age], _locate_withdrawals(table or arrays, earlier, current))
             is_erased |= is_withdrawn & (is_inherited | previous.header.is_sequential)
     return is_erased
+
+
+def _find_stated_regions(arrays: TableArrays, current: Summary | None, round_ids: range) -> Array | bool:
+    """Return the regions [K] that the firm names for its uploads to `round_ids`, or True if they can be any."""
+    if not (current and current.withdrawals) or round_ids.start < current.withdrawals.reset_round_id:
+        return True
+    uploads = [upload for upload in current.withdrawals.uploads if upload.round_id in round_ids]
+    if {upload.region_digest for upload in uploads} != {arrays.compute_region_digest()}:
+        return True
+    return np.isin(np.arange(len(arrays.region_ages)), [region for upload in uploads for region in upload.regions])
 
 
 def _find_nearest_rows(points: Array, rows: Array) -> Array:
