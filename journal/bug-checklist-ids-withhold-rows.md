@@ -53,3 +53,5 @@ passed for two copies; copies are now counted for each original.
 0.3.1 withheld stay so: the ledger keeps only the first cause of a bar, so lifting it could undo a later erasure.
 
 **Test.** The tests of checklists, rounded costs and redacted copies in `tests/unit/client/test_relocated_rows.py`, and `test_withheld_counts.py`.
+Expected to fail: `test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` and, for the cost,
+`test_redacted_and_regraded_copy_with_new_ids_or_timestamps_beside_its_original_is_withheld`.

@@ -21,3 +21,4 @@ a log equals a rotated one. If all rows pass, as many new rows of that date are 
 
 **Test.** `test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost` and
 `test_shuffled_and_redacted_rows_with_dates_are_withheld` in `tests/unit/client/test_relocated_rows.py`.
+`test_redacted_and_regraded_rows_of_one_date_with_a_flat_cost_are_withheld` shows the cost, and is expected to fail.

@@ -154,6 +154,8 @@ def test_running_client_makes_no_blend_with_a_ledger_from_before_an_erasure(fede
         shutil.copytree(tmp_path / "state", tmp_path / "restored")
     erase_rows(tmp_path / "state", {"client": ["client-0"]}, federation.firms[0])
     options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "restored"
-    with start_command("client", "run", tmp_path / "log.parquet", *options) as client:
-        assert client.wait(60) == 1
+    command = [*FEDROUTER_COMMAND, "client", "run", tmp_path / "log.parquet", *options]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=60, check=False)
+    assert result.returncode == 1
+    assert ("is an old or diverged copy" if has_backup else "is missing") in " ".join(result.stderr.split())
     assert not (tmp_path / "restored/firm.blend").exists()

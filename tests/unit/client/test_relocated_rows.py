@@ -430,3 +430,20 @@ def test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released()
     summarize_rows(rows := create_fixed_matter(0), ledger := Ledger())
     summarize_rows(rows + create_fixed_matter(1), ledger)
     assert count_released_queries(ledger, 200) == 200
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals a checklist with fixed costs")
+@pytest.mark.parametrize("columns", [{"timestamp": 1000}, {"query_id": OTHER_VALUES.query_id}], ids=["time", "id"])
+def test_redacted_and_regraded_copy_with_new_ids_or_timestamps_beside_its_original_is_withheld(columns):
+    rows = ROWS.replace_columns(timestamp=np.arange(1, 301) if "timestamp" in columns else -1)
+    summarize_rows(rows, ledger := Ledger())
+    summarize_rows(rows + redact_rows(rows).replace_columns(**columns, **EDITS["regraded"]), ledger)
+    assert count_released_queries(ledger, 300) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one that was rotated during that day")
+def test_redacted_and_regraded_rows_of_one_date_with_a_flat_cost_are_withheld():
+    rows = round_values(ROWS).replace_columns(query_id="", timestamp=86_400_000)
+    summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
+    summarize_rows(OTHER_ROWS + round_values(redact_rows(rows).replace_columns(**EDITS["regraded"])), ledger)
+    assert count_released_queries(ledger, 600) == 0
