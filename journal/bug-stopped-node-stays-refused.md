@@ -6,7 +6,7 @@
 
 **Cause.** Refused polls were not recorded, so the state could depend only on the token.
 
-**Fix.** A poll with a formerly valid token renews the time of its nodes, and a node is `silent` after 3 minutes whatever its token. The token is checked before the body is read, so the poll counts for every node that was among the last to use that token. A stopped node thus stays `refused` while another one polls with the same token.
+**Fix.** A poll with a formerly valid token renews the time of its nodes, and a node is `silent` after 3 minutes whatever its token. The token is checked before the body is read, so the poll counts for every node that last used that token. A stopped node thus stays `refused` while another one polls with the same token. A first version left out the nodes that had stopped earlier, and an independent tester (a model) showed that one of them then stayed `silent` after its restart.
 
 **Cost.** Refused nodes cause the same batched writes as others. Beside a coordinator of release 0.3.1, a node that polls only there shows as `silent`.
 

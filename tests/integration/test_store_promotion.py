@@ -246,6 +246,8 @@ def test_primary_that_resumes_from_a_memory_snapshot_while_a_standby_restarts_lo
     data_path = store.get_data_path(f"postgres-{primary}") / "pgdata"
     monitor = ServerMonitor(store.configuration, store.configuration.nodes[primary])
     supervisor_processes = list(set(find_supervisors(store, primary)).difference(find_patroni(store, primary)))
+    for index in (holder, lagging):
+        store.find_wal_sender(primary, index)
     store.execute_statement(primary, "CHECKPOINT")
     with store.pause_processes(find_server_processes(data_path)):
         shutil.copytree(data_path, tmp_path / "snapshot")

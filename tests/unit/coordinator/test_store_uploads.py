@@ -246,4 +246,5 @@ def test_node_with_a_revoked_token_is_refused_until_it_stops_polling(driver):
     driver.now_ms += 2 * nodes.SILENCE_MS
     assert list_states() == ["silent", "silent"]
     driver.run(nodes.record_polls, [], {digest: driver.now_ms})
-    assert list_states() == ["refused", "silent"]
+    # Either node may have sent that poll.
+    assert list_states() == ["refused", "refused"]

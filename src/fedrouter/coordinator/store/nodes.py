@@ -51,20 +51,14 @@ def record_polls(
 
 
 def _attribute_refusals(transaction: Transaction, times_ms: Mapping[str, int]) -> list[NodePoll]:
-    """The body of a refused poll is not read, so it counts for each node that was among the last to use its token."""
+    """The body of a refused poll is not read, so it counts for each node that last used its token."""
     polls = _select_polls(transaction, nodes.c.token_digest.in_(times_ms))
-    latest_ms = {poll.token_digest: poll.last_poll_ms for poll in polls}
-    return [
-        poll._replace(last_poll_ms=times_ms[poll.token_digest])
-        for poll in polls
-        if latest_ms[poll.token_digest] - poll.last_poll_ms <= SILENCE_MS
-    ]
+    return [poll._replace(last_poll_ms=times_ms[poll.token_digest]) for poll in polls]
 
 
 def _select_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
-    """Return the polls in ascending time order."""
     query = select(*(nodes.c[name] for name in NodePoll._fields)).where(*conditions)
-    return [NodePoll(*row) for row in transaction.execute(query.order_by(nodes.c.last_poll_ms))]
+    return [NodePoll(*row) for row in transaction.execute(query)]
 
 
 def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
