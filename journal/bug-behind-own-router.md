@@ -62,3 +62,42 @@ do not have. We could not repeat it. On RouterBench with 500 rows per firm, the 
 **Tests**, in `tests/unit/evaluation/test_blend.py`: `test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it` and
 `test_own_rows_count_in_a_direction_in_which_the_other_firms_do_not_differ`. Expected to fail:
 `test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_for_this_firm`.
+
+## A third attempt, after release 0.3.1
+
+**The losses are not chance.** On seeds 311 to 346, 48 of 2,160 firms lose significantly in round 1. Resampling their test queries with the mean gain set to 0 flags 3.1%, or
+6 of 180, but few firms are near a tie: those that are ahead would give 0.3 false losses in all. With a Bonferroni correction, 25 of the 48 remain.
+
+**The baseline's hindsight sets a floor.** Against the same baseline, a router that is told the firm's true mean utility of every model still loses significantly for 8 firms. One of
+the own router's estimators, chosen by the blend's estimates instead of the truth, loses for 628. But the blend is significantly behind even that one for 38.
+
+| How the 48 come about | Firms |
+|---|---|
+| Mostly on models with under 10 rows | 24 |
+| Mostly on tried models | 13 |
+| Not significant without the 5% of exploration | 11 |
+
+These firms already have almost ideal models: their own routers' median regret is 22, against 71 for all firms. Their regret with the blend, 31, is also below the median of 43.
+
+**The attempt.** The earlier rules measured from the blend's own choice among tried models. This one measures from what the firm's log alone chooses, the best mean score less cost, and
+leaves it only for a lead of some standard deviations of the difference. On fixed logs of seeds 1 to 36 for round 1 and 1 to 12 for round 3:
+
+| Required lead | Round 1: regret | Losses of 2,160 | Round 3: regret | Losses of 720 |
+|---|---|---|---|---|
+| None | 53.1 | 49 | 21.9 | 19 |
+| 0.5 | 61.1 | 33 | 23.9 | 21 |
+| 1 | 68.2 | 54 | 27.7 | 26 |
+| 2, an established gain | 78.1 | 144 | 39.0 | 101 |
+| 0.25, and the own choice loses the table's margins | 56.5 | 35 | 22.4 | 18 |
+
+Requiring an established gain triples the losses, because it ends at a router that loses to hindsight. We built the last rule into the blend. On seeds 311 to 346 it lowered the losses of
+round 1 from 47 to 36, for 6% more regret, and it changed the other nine families' regret by under 1%. But in the closed loop, on seeds 301 to 306, the losses only came later:
+
+| Rule | Losses of 360 in rounds 1 to 6 | In all |
+|---|---|---|
+| Release 0.3.1 | 20, 16, 15, 11, 12, 7 | 81 |
+| The rule throughout, at 9% more regret | 16, 13, 14, 16, 9, 11 | 79 |
+| The rule until feedback arrives | 16, 16, 18, 16, 15, 10 | 91 |
+NOWROW
+
+Neither was kept. The argument above still holds: only grades separate the two firms, and a rule that delays an untried model's traffic delays those grades.

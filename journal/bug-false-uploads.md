@@ -44,5 +44,41 @@ The first and third fixes, and those of the invented cells, were made after look
 
 **Tests**, in `tests/unit/policy/test_few_sources.py`: `test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one`,
 `test_two_firms_that_mark_their_rows_as_routed_remove_no_margin`, `test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources` and
-`test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_excluded`. Three more there are expected to fail, one for each open row.
+`test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_excluded`.
 `test_node_quotes_the_full_price_although_ten_of_twelve_sources_pay_half` uses the real client, coordinator and node; without the fix, the node quotes half the price.
+
+## After release 0.3.1
+
+Three of the open rows had a fix after all. They were chosen on seeds 1 and 302.
+
+| Case | Fix | Result | Cost |
+|---|---|---|---|
+| Two of five sources move an outstanding model onto the line | Its counterpart needs three false firms, and the promise is about two. So two sources no longer lower the quality that three others report. A first version, which counted only outright contradictions, left three of five cases on seed 1: small true sources never contradict outright. | On seed 1, at most +25%, from up to +114% | Three of five that overrate a model by 0.15 now win. With the first version, that cost up to +334%, against +47% before. |
+| The only two sources state a low price and scores that suit it | From 100 firms on, such a model has a margin equal to its quality. Exploration still picks it. | At most +1%, from +40% | A truly good model waits for a third source, except at firms whose blends hold many rows of it. |
+| Every source has a discount | If most sources have one on another model and none is known to pay in full, it is assumed here too, up to the list price. Requiring it on half of each source's models found 2 of 10 cases. | With five such sources in ten families, +1% to +110% (mean 40%) became at most +1% | Where they have no discount on this model and it has no list price, its cost doubles: 0% to +53% (mean 16%). |
+
+The last trade is taken because a price that is too high only withholds a model, keeps `max_cost`, and is marked provisional. On a real cluster, it was right in the first round
+with rows of other firms, and no change of cost was reported.
+
+**On the unused seed 305,** 6 of 540 cases still exceed 25%, and on seed 1, 5 (9 before). The references now have less regret, so equal harm counts for more.
+
+| Cases on seed 305 | Why they remain |
+|---|---|
+| Two of six triple their costs: +37%, +50%, +85% | No fix exists without a list price. Four discounts and two full prices give the same bytes, and the promise asks for the low price in one world and the high one in the other. Refusing the model is the harm itself. |
+| Two of three state a low price and scores that suit it; the third has 16 samples: +32% | The uploads equal those of a cheap model with one false source. Doubting every price that only two sources support might do. Not tried. |
+| Errors by topic in two of four and two of six: +63%, +38% | Open. In the first, the false sources hold 99% of the samples, all four look noisy, and the true ones are excluded. Over 30 small constructed cases did not repeat either, so only the benchmark shows them. |
+
+Two more have no fix. If two of four sources report more than the others, either pair may be the false one. And without a list price, sources with a discount upload what
+those of a cheaper model upload. Their other discounts make one world likelier, but one of the two always gets a wrong price.
+
+**On real processes,** each fix ran once through the client, a coordinator and a node, with ten models and 20 to 100 firms:
+
+| Case | Without the fix | With it |
+|---|---|---|
+| Two of five hide a model of quality 0.93 | 0.71 | 0.93 |
+| Two sources, a false price | The node chooses that model | It chooses the truly cheapest |
+| Invented cells: mean error of quality | 0.142 (release 0.3.0) | 0.013 |
+| Two firms' routed rows: a margin of 0.026 in the node's table | 0 (release 0.3.0) | 0.019 |
+
+**Tests.** `test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model`, `test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_suit_it`,
+and on real processes `test_node_quotes_the_full_price_although_every_source_pays_half`. Four cases in `test_few_sources.py` are expected to fail.

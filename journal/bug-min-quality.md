@@ -30,7 +30,7 @@ On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compar
 | With `min_quality=0.7`: requests that get a model | 84% | 59% |
 | Of those, the model's mean on the task is below 0.7 | 21% | 9% |
 
-**Still open.** Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
+**Left open by release 0.3.1**, and [fixed later](bug-min-quality-ignores-subjects.md), when the minimum margin was also removed. Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
 
 We tried to add a variance for the subjects within a region, as a share of each model's variance between regions. These are seeds 1 to 10, where some model
 truly reaches 0.7 for 69% of the requests.
@@ -59,4 +59,4 @@ most 0.8% (seed 303). We printed the cells that lose most in four worlds, and fo
   still gets 3.7%. So this is part of the safety rule.
 
 **Tests.** `tests/unit/policy/test_thin_evidence.py`, `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` and
-`tests/integration/test_policy_safeguards.py`. Expected to fail: `test_min_quality_holds_for_a_hard_subject_that_every_firm_clusters_with_an_easy_one`.
+`tests/integration/test_policy_safeguards.py`.

@@ -342,6 +342,16 @@ def test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_su
     assert "model-5" not in [table.route_without_embedding(weight).model for weight in np.geomspace(3, 1000, 20)]
 
 
+@pytest.mark.xfail(
+    strict=True, reason="the uploads equal those of a cheap model whose third source overstates its cost"
+)
+def test_two_of_three_sources_do_not_set_a_low_price_with_scores_that_suit_it():
+    summaries = create_pool_summaries(3, 2, firm_count=100, quality_shift=-0.2, cost_factor=0.2)
+    summaries[2].counts[:, 5], summaries[2].quality_sums[:, 5] = [16, 0, 0, 0], [10, 0, 0, 0]
+    summaries[2].cost_sums[:, 5] = summaries[2].counts[:, 5] * POOL_PRICES[5]
+    assert build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"].cost > 0.75 * POOL_PRICES[5]
+
+
 def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_excluded():
     summaries = create_pool_summaries(6, 6, topic_count=60, firm_count=40, quality_shift=0.08)
     summaries[4:6] = [change_model(entry, np.tile([0.12, -0.33], 30), model=5) for entry in summaries[4:6]]
