@@ -91,13 +91,14 @@ leaves it only for a lead of some standard deviations of the difference. On fixe
 | 0.25, and the own choice loses the table's margins | 56.5 | 35 | 22.4 | 18 |
 
 Requiring an established gain triples the losses, because it ends at a router that loses to hindsight. We built the last rule into the blend. On seeds 311 to 346 it lowered the losses of
-round 1 from 47 to 36, for 6% more regret, and it changed the other nine families' regret by under 1%. But in the closed loop, on seeds 301 to 306, the losses only came later:
+round 1 from 47 to 36, for 6% more regret, and it changed the other nine families' regret by under 1%. But in the closed loop, on seeds 301 to 306, the gain in all rounds is within the noise:
 
 | Rule | Losses of 360 in rounds 1 to 6 | In all |
 |---|---|---|
 | Release 0.3.1 | 20, 16, 15, 11, 12, 7 | 81 |
-| The rule throughout, at 9% more regret | 16, 13, 14, 16, 9, 11 | 79 |
+| The present tables, without the rule | 21, 18, 18, 15, 14, 7 | 93 |
+| The rule throughout, at about 9% more regret | 16, 13, 14, 16, 9, 11 | 79 |
 | The rule until feedback arrives | 16, 16, 18, 16, 15, 10 | 91 |
-NOWROW
 
-Neither was kept. The argument above still holds: only grades separate the two firms, and a rule that delays an untried model's traffic delays those grades.
+The rule throughout had fewer losses in four of the six worlds. The first two rows differ as much, with only the table's margins and screening changed.
+Neither version was kept. The argument above still holds: only grades separate the two firms, and a rule that delays an untried model's traffic delays those grades.

@@ -49,21 +49,27 @@ The first and third fixes, and those of the invented cells, were made after look
 
 ## After release 0.3.1
 
-Three of the open rows had a fix after all. They were chosen on seeds 1 and 302.
+The last two of these fixes were chosen on seeds 1 and 302.
 
 | Case | Fix | Result | Cost |
 |---|---|---|---|
-| Two of five sources move an outstanding model onto the line | Its counterpart needs three false firms, and the promise is about two. So two sources no longer lower the quality that three others report. A first version, which counted only outright contradictions, left three of five cases on seed 1: small true sources never contradict outright. | On seed 1, at most +25%, from up to +114% | Three of five that overrate a model by 0.15 now win. With the first version, that cost up to +334%, against +47% before. |
+| Most firms pay half, and all seven prices fall by 40% although many firms pay in full (+81% in one world of seed 305) | The firms' factors absorbed a part of each discount, and the rest inflated the tolerance beyond a factor of 2. The tolerance now comes from sources within 0.35 of the price in log cost, not 0.5. | No price is over 3% too low in the ten worlds of that seed, which prompted the fix | One price in one world is 58% too high. If costs also vary by 10% among firms, 2 of 6 constructed worlds still fail, against 5. |
 | The only two sources state a low price and scores that suit it | From 100 firms on, such a model has a margin equal to its quality. Exploration still picks it. | At most +1%, from +40% | A truly good model waits for a third source, except at firms whose blends hold many rows of it. |
 | Every source has a discount | If most sources have one on another model and none is known to pay in full, it is assumed here too, up to the list price. Requiring it on half of each source's models found 2 of 10 cases. | With five such sources in ten families, +1% to +110% (mean 40%) became at most +1% | Where they have no discount on this model and it has no list price, its cost doubles: 0% to +53% (mean 16%). |
 
 The last trade is taken because a price that is too high only withholds a model, keeps `max_cost`, and is marked provisional. On a real cluster, it was right in the first round
 with rows of other firms, and no change of cost was reported.
 
-**On the unused seed 305,** 6 of 540 cases still exceed 25%, and on seed 1, 5 (9 before). The references now have less regret, so equal harm counts for more.
+**A fix that was undone.** If two of five sources move an outstanding model onto the line, the counterpart needs three false firms. So we forbade two sources to lower the quality that three
+others report, and that scenario's worst case on seed 305 fell to +10%. But an independent tester (a model) showed that three truthful firms with one easy topic then displace two with
+all other topics, and a model of quality 0.3 passed `min_quality=0.5`. That is worse than the bug. A constructed case of the kind also fails in release 0.3.1, because screening compares
+sources that share no region. Comparing them only in shared regions might fix both, and is not tried.
+
+**On the unused seed 305,** 11 of 540 cases exceed 25%. With the undone rule it was 6; after undoing it, we reran 11 scenarios of false scores with 4 to 6 sources. Both runs precede the narrower tolerance for costs. The references now have less regret, so equal harm counts for more.
 
 | Cases on seed 305 | Why they remain |
 |---|---|
+| Two of five move an outstanding model onto the line: five cases, +41% to +138% | Open; see above. |
 | Two of six triple their costs: +37%, +50%, +85% | No fix exists without a list price. Four discounts and two full prices give the same bytes, and the promise asks for the low price in one world and the high one in the other. Refusing the model is the harm itself. |
 | Two of three state a low price and scores that suit it; the third has 16 samples: +32% | The uploads equal those of a cheap model with one false source. Doubting every price that only two sources support might do. Not tried. |
 | Errors by topic in two of four and two of six: +63%, +38% | Open. In the first, the false sources hold 99% of the samples, all four look noisy, and the true ones are excluded. Over 30 small constructed cases did not repeat either, so only the benchmark shows them. |
@@ -71,14 +77,13 @@ with rows of other firms, and no change of cost was reported.
 Two more have no fix. If two of four sources report more than the others, either pair may be the false one. And without a list price, sources with a discount upload what
 those of a cheaper model upload. Their other discounts make one world likelier, but one of the two always gets a wrong price.
 
-**On real processes,** each fix ran once through the client, a coordinator and a node, with ten models and 20 to 100 firms:
+**On real processes,** these fixes ran once through the client, a coordinator and a node, with ten models and 20 to 100 firms:
 
 | Case | Without the fix | With it |
 |---|---|---|
-| Two of five hide a model of quality 0.93 | 0.71 | 0.93 |
 | Two sources, a false price | The node chooses that model | It chooses the truly cheapest |
 | Invented cells: mean error of quality | 0.142 (release 0.3.0) | 0.013 |
 | Two firms' routed rows: a margin of 0.026 in the node's table | 0 (release 0.3.0) | 0.019 |
 
-**Tests.** `test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model`, `test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_suit_it`,
-and on real processes `test_node_quotes_the_full_price_although_every_source_pays_half`. Four cases in `test_few_sources.py` are expected to fail.
+**Tests.** `test_half_prices_of_most_firms_do_not_pass_for_differences_in_length`, `test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_suit_it`,
+and on real processes `test_node_quotes_the_full_price_although_every_source_pays_half`. Seven cases in `test_few_sources.py` are expected to fail.

@@ -25,6 +25,9 @@ a third of the simulated requests at 0.7 that this rule serves. These are other 
 **Cost.** Many more requests with `min_quality` get `no_allowed_model`; some model truly reaches 0.7 for about 69% of RouterBench's. Cooperative-wide estimates,
 which serve unfamiliar queries and those without an embedding, lose about 0.45. The choice among eligible models does not change.
 
+**A regression, found by an independent tester (a model).** An erasure by release 0.3.1 stores a blended table with the header of format 5, so its records replayed by the new rule.
+Such a table is now limited to the record's format too. `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` shows it.
+
 **What no fix can cover.** Take a narrow topic in which every query has a quality of 0.75, and another in which half have 0.55 and half 0.95. With binary scores,
 their uploads have the same distribution. So do those of a topic where a quarter has 0 and the rest 1. A bound that holds for every subject is therefore 0 everywhere.
 The first version of the test on real processes met this limit: two subjects at a cosine of about 0.55 passed for one, and 0.55 was given as 0.64. That test now has subjects further
@@ -40,7 +43,7 @@ where the lucky model has samples. It is removed. The margin for variance remain
 | First table's regret, seed 301: median and range of ten families | +15% (4% to 36%) | +5% (1% to 12%) |
 | The same on the unused seed 305 | +12% (1% to 25%) | +4% (0% to 12%) |
 
-Without it, the lucky model gets 0.0% to 0.2% on seed 1. RouterBench went from 0.7305 and 0.7181 to 0.7310 and 0.7187.
+Without it, the lucky model gets 0.0% to 0.2% on seed 1, and 0.0% in all families on seed 305. RouterBench went from 0.7305 and 0.7181 to 0.7310 and 0.7187.
 
 A good new model's 79% of the ideal move, against 91%, was the noise of one seed:
 

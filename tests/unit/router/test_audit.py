@@ -333,6 +333,12 @@ def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
     open_router()
     table = load_served_table(directory, publisher.credentials, 6, "", audit_format_version)
     assert 1 + len(table.route_without_embedding(min_quality=0.6).fallback_models) == expected_count
+    # An erasure by that release empties the blend's copy, and stores the blended table with the header unchanged.
+    (directory / "blends").mkdir(exist_ok=True)
+    (directory / "blends/erased.blend").touch()
+    (directory / f"blends/erased-6-{audit_format_version}.table").write_bytes(data.to_bytes())
+    table = load_served_table(directory, publisher.credentials, 6, "erased", audit_format_version)
+    assert 1 + len(table.route_without_embedding(min_quality=0.6).fallback_models) == expected_count
 
 
 def test_stream_that_is_rotated_out_whole_is_a_gap(publisher, open_router, replay, directory):

@@ -214,19 +214,23 @@ def _list_audited_tables(data_directory: Path) -> set[tuple[int, str, int]]:
     return keys
 
 
-def _restore_table(data_directory: Path, data: TableData, blend_digest: str, audit_format_version: int) -> RoutingTable:
-    # The releases that wrote these formats ignore the later parts of a table.
+def _convert_table(data: TableData, audit_format_version: int) -> TableData:
+    """Return `data` without the later parts, which the release that wrote `audit_format_version` ignores."""
     if audit_format_version == 1:
-        data = convert_to_version_2(data)
-    elif audit_format_version in (2, 3):
-        data = limit_format_version(data, audit_format_version + 1)
+        return convert_to_version_2(data)
+    return limit_format_version(data, audit_format_version + 1) if audit_format_version in (2, 3) else data
+
+
+def _restore_table(data_directory: Path, data: TableData, blend_digest: str, audit_format_version: int) -> RoutingTable:
+    data = _convert_table(data, audit_format_version)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
         table_path = _get_blended_table_path(data_directory, blend_digest, data.header.version, audit_format_version)
         if not table_path.exists():
             raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
-        return load_table(table_path)
+        # An earlier release stored this table with a `format_version` whose rules it did not apply.
+        return RoutingTable(_convert_table(load_table(table_path).data, audit_format_version))
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")

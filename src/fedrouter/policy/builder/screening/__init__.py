@@ -25,9 +25,8 @@ _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
 # A source contradicts a level from this distance on: standard errors, plus a constant.
 _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
-# From this share of that distance on, a source counts among those that oppose the suspects.
-_MIN_OPPOSED_DISTANCE = 0.5
-_MAX_NEAR_DEVIATION = 0.5
+# In log cost: midway between the full price and half of it.
+_MAX_NEAR_DEVIATION = 0.35
 # This many firms may upload anything about a model. So may this share of its sources, if that is more.
 SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
 # Negative log probabilities: of each source that contradicts a level, and of any erring to the model's disadvantage.
@@ -166,7 +165,7 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
         near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
         variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
         savings = SourceMeans(firms - sources.means, sources.precisions / (1 + sources.precisions * variance))
-        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights, allows_discounts=True)
+        levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights)
         prices, has_discount = -levels, errors > 0
         weights[has_discount.sum(axis=1, keepdims=True) > has_discount] = _DISCOUNTED_FIRM_WEIGHT
     return firms, -errors
@@ -200,13 +199,13 @@ def _estimate_unit_errors(log_costs: np.ma.MaskedArray) -> Floats:
 
 def _find_errors(
     sources: SourceMeans, was_excluded: NDArray[np.bool_], priors: list[LevelPrior], unit_losses: tuple[float, float],
-    weights: Floats | float = 1.0, *, allows_discounts: bool = False,
+    weights: Floats | float = 1.0,
 ) -> tuple[Floats, Floats]:  # fmt: skip
     """Return each model's most plausible level [M], and by how much a source contradicts it [firm_count, M], or 0.
 
     Higher means favor the model. Any number of sources may be too high, because discounts and a biased choice of
     queries affect many firms alike. Only a few may be too low. `weights` [firm_count, M] scale the losses of the
-    sources that are too high. Unless `allows_discounts`, the suspects alone cannot lower the level of more sources.
+    sources that are too high.
     """
     counts, factors = sources.count_sources(), np.where(was_excluded, _HYSTERESIS, 1)
     tolerances = factors * (_MIN_TOLERANCE + _STANDARD_ERROR_COUNT / np.sqrt(sources.precisions + 1e-30))
@@ -217,9 +216,6 @@ def _find_errors(
     squares = factors * np.where(distances > 0, weights, 1) * distances**2
     losses = source_loss * squares.sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
     losses[(distances == -1).sum(axis=1) > np.maximum(SUSPECT_COUNT, _MAX_LOW_SHARE * counts)] = np.inf
-    if not allows_discounts:
-        high_counts = (distances > _MIN_OPPOSED_DISTANCE).sum(axis=1)
-        losses[(high_counts > SUSPECT_COUNT) & (counts - high_counts <= SUSPECT_COUNT)] = np.inf
     for offsets, variances in priors:
         losses += _PRIOR_FREEDOM / 2 * np.log1p((candidates - offsets) ** 2 / (variances * _PRIOR_FREEDOM))
     levels = np.take_along_axis(candidates, losses.argmin(axis=0)[None], axis=0)[0]
