@@ -1,5 +1,6 @@
 """The costs of the tables that price changes and rounds publish."""
 
+from contextlib import nullcontext
 from unittest.mock import Mock
 
 import numpy as np
@@ -401,10 +402,30 @@ def test_backdated_price_applies_once_to_the_table_of_a_lost_round(
     costs = factors * [0.005, 0.003, 0.003] - [0, 0.001, 0.001]
     changes = tuple(create_cost_change(name, learned_factor - 1) for name in names)
     publish_costs(driver, 0.01 * learned_factor, costs=costs, model_changes=changes, manifest_digest="lost")
+    restored = restore_with_latest_table(driver, open_driver, tmp_path)
+    for name in names:
+        restored.run(tables.set_price, api.NewPrice(name, factor, since_ms))
+    assert read_cost(restored) == pytest.approx(0.01 * learned_factor, rel=1e-3)
+
+
+def restore_with_latest_table(driver, open_driver, tmp_path):
     restore_coordinator(tmp_path / "backup", tmp_path / "restored", None)
     restored, version = open_driver(tmp_path / "restored", driver.now_ms), driver.list_tables()[0].version
     restored.run(recovery.adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
     restored.run(recovery.recover_store, api.Request())
-    for name in names:
-        restored.run(tables.set_price, api.NewPrice(name, factor, since_ms))
-    assert read_cost(restored) == pytest.approx(0.01 * learned_factor, rel=1e-3)
+    return restored
+
+
+@pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+@pytest.mark.parametrize("is_detected", [True, False])
+def test_price_that_followed_a_lost_round_applies_in_full_or_is_refused(driver, open_driver, tmp_path, is_detected):
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    publish_costs(driver, 0.009, model_changes=(create_cost_change("a", -0.1),) * is_detected, manifest_digest="lost")
+    new_price = api.NewPrice("a", 0.5, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    set_prices(driver, "b", (2, 8))
+    restored = restore_with_latest_table(driver, open_driver, tmp_path)
+    with nullcontext() if is_detected else pytest.raises(ConflictError, match="retire the model"):
+        restored.run(tables.set_price, new_price)
+    assert read_cost(restored) == pytest.approx(0.0045 if is_detected else 0.009, rel=1e-3)

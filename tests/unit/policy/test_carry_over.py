@@ -213,12 +213,16 @@ def test_rows_of_a_later_period_do_not_hide_an_erasure(cooperative, summaries):
     assert rebuild_after_change(cooperative, summaries, replace(changed, period_sums=entries), 2)[:3] == [1, 0, 1]
 
 
-@pytest.mark.parametrize(
-    "uploads", [(), (WithdrawnCentroids(8, 1, (0,)),)], ids=["no_erasure", "erasure_of_unsent_rows"]
+LEGACY_CLIENT = pytest.param(
+    None,
+    marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a client up to 0.3.1 states no withdrawals"),
 )
-def test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over(cooperative, summaries, uploads):
+
+
+@pytest.mark.parametrize("withdrawals", [Withdrawals(), Withdrawals((WithdrawnCentroids(8, 1, (0,)),)), LEGACY_CLIENT])
+def test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over(cooperative, summaries, withdrawals):
     changed = cooperative.create_summary(0, 90, range(1, 12))
-    assert rebuild_after_change(cooperative, summaries, changed, 2, Withdrawals(uploads)) == [1] * 12
+    assert rebuild_after_change(cooperative, summaries, changed, 2, withdrawals) == [1] * 12
 
 
 def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, summaries):
@@ -226,9 +230,9 @@ def test_centroid_that_moves_after_a_failed_upload_is_no_erasure(cooperative, su
     assert rebuild_after_change(cooperative, summaries, changed, 2) == [1] * 12
 
 
-def test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over(cooperative, summaries):
+@pytest.mark.parametrize("withdrawals", [Withdrawals((WithdrawnCentroids(7, 0, (0,)),)), LEGACY_CLIENT])
+def test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over(cooperative, summaries, withdrawals):
     changed = cooperative.create_summary(0, 100, range(1, 12))
-    withdrawals = Withdrawals((WithdrawnCentroids(7, 0, (0,)),))
     assert rebuild_after_change(cooperative, summaries, changed, 2, withdrawals) == [1, 0, *[1] * 10]
 
 
