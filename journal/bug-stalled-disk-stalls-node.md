@@ -50,6 +50,7 @@ Batching the spool's writes across requests should recover much of the first row
 a spool file before the event loop admits the next.
 
 **Limits.** A disk that also blocks reads, or that holds the process's standard error, still stops it. So does a stall that begins between the
-follower's `pwrite` and its store.
+follower's `pwrite` and its store. No fix was built. For reads, waiting is also the safe answer: a node that cannot read its block list does not
+know whether a model is blocked. `test_node_serves_while_its_disk_blocks_reads` is expected to fail.
 
 **Test.** `test_stalled_write_blocks_no_answer_and_loses_no_usage`.

@@ -250,6 +250,8 @@ class RoutingPlugin(CustomLogger):
         request_headers: dict[str, str] | None = None,
         litellm_call_info: dict[str, object] | None = None,
     ) -> dict[str, str] | None:
+        if "," in str(data.get("model")):  # The metadata has the first call's decision, whichever call has answered.
+            return None
         decision = get_decision(data.get(_get_metadata_field(data)) or {})
         return None if decision is None else decision.create_headers()
 

@@ -1,5 +1,6 @@
 """The plug-in in LiteLLM's real proxy. docs/litellm.md shows how to install it and set LITELLM_PROGRAM."""
 
+import contextlib
 import json
 import os
 import threading
@@ -20,7 +21,13 @@ from tests.support.gateway import (
     write_litellm_config,
 )
 from tests.support.logs import MARKER
-from tests.support.mock_upstream import DONE_EVENT, encode_chunk, reply_with_error, reply_with_events
+from tests.support.mock_upstream import (
+    DONE_EVENT,
+    create_chat_answer,
+    encode_chunk,
+    reply_with_error,
+    reply_with_events,
+)
 
 pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
 MESSAGES = [{"role": "user", "content": MARKER}]
@@ -188,3 +195,20 @@ def test_text_completion_stream_has_the_providers_usage(proxy, upstream, service
     decision_id = get_short_decision_id(response.headers["x-fedrouter-decision-id"])
     record = find_usage_record(proxy.log_path.parent / "data", decision_id)
     assert (record.input_tokens, record.output_tokens) == (300, 200)
+
+
+def test_race_of_two_groups_has_no_header_of_the_losing_decision(proxy, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
+    upstream.handlers["backup"] = reply_with_events(1.0, json.dumps(create_chat_answer("backup")[0]).encode())
+    response = proxy.client.chat.completions.with_raw_response.create(
+        model="auto,backup", messages=MESSAGES, extra_body={"fastest_response": True}
+    )
+    assert response.parse().choices and "x-fedrouter-model" not in response.headers
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook gets the body of a token count")
+def test_token_count_of_another_group_respects_a_restriction(proxy, upstream, services):
+    routing = {"fedrouter": {"allowed_models": services.models[2:]}}
+    with contextlib.suppress(openai.APIStatusError):
+        proxy.client.responses.input_tokens.count(model="backup", input=MARKER, extra_body=routing)
+    assert upstream.requests == []

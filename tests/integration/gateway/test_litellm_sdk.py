@@ -732,3 +732,14 @@ def test_cooldown_applies_if_another_group_has_the_same_model(create_router, run
     for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
         with pytest.raises(error_type):
             runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))
+
+
+@pytest.mark.xfail(strict=True, raises=litellm.NotFoundError, reason="a refusal excludes a model in every group")
+def test_request_after_a_404_reaches_the_same_model_in_a_fallback_group(create_router, runner, upstream, services):
+    model_list = create_model_list(services.models, upstream.url)
+    model_list[-1]["litellm_params"] = dict(model_list[0]["litellm_params"])
+    router = litellm.Router(model_list=model_list, plugins=[create_router()[1]], fallbacks=[{"auto": ["backup"]}])
+    handlers = iter([reply_with_error(404), reply_with_answer()])
+    upstream.handlers[services.models[0]] = lambda *arguments: next(handlers)(*arguments)
+    runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))
+    assert upstream.requested_models == [services.models[0]] * 2

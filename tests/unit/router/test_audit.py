@@ -27,6 +27,7 @@ from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from fedrouter.router.serving.batches import BatchRouter
 from fedrouter.router.serving.query_queue import QueryQueue
+from fedrouter.router.state import block_list
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, RequestCounters, create_counters
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
@@ -474,3 +475,11 @@ def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(
     monkeypatch.setattr(os, "fsync", flush_after_all_decisions)
     assert all(reply.startswith(b"HTTP/1.1 200") for reply in asyncio.run(route_batches()))
     assert HEADER_SIZE + 81 * RECORD_SIZE in flushed_sizes and replay().replayed_count == 81
+
+
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a decision reads the block list without a timeout")
+def test_node_serves_while_its_disk_blocks_reads(open_router, directory, monkeypatch):
+    monkeypatch.setattr(block_list, "_CHECK_INTERVAL_SECONDS", 0)
+    router = open_router()
+    with ThreadPoolExecutor(1) as executor, stall_function(block_list, "_read_files"):
+        assert executor.submit(router.route, create_embeddings(1)[0]).result(2 * writer.FLUSH_TIMEOUT_SECONDS).model
