@@ -67,7 +67,8 @@ class Judge:
         self._erased_identifiers = ErasedIdentifiers(node_settings.data_directory)
         self._tasks: set[asyncio.Task[None]] = set()
         self._rubric, self._rubric_time = "", -math.inf
-        self._has_reply_without_cost = False
+        self._has_reply = False
+        self._last_stated_cost: float | None = None
 
     def sample_exchange(self, exchange: FinishedExchange) -> None:
         """Every exploration is graded, because one without a grade teaches nothing."""
@@ -136,7 +137,7 @@ class Judge:
         prices = self._router.usage.prices.get(model) or get_prices(
             self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
         )
-        if prices is None and self._has_budget and self._has_reply_without_cost:
+        if prices is None and self._has_budget and self._has_reply and self._last_stated_cost is None:
             raise InvalidInputError(
                 f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
             )
@@ -144,7 +145,8 @@ class Judge:
 
         def create_record(answer: Answer) -> UsageRecord:
             record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
-            return replace(record, time=int(time.time()), **compute_usage(answer, prices, input_tokens, 0.0)._asdict())
+            fields = compute_usage(answer, prices, input_tokens, self._last_stated_cost or 0.0)._asdict()
+            return replace(record, time=int(time.time()), **fields)
 
         if not await self._router.usage.wait_for_budget():
             raise TextWithheldError
@@ -158,7 +160,7 @@ class Judge:
             self._router.usage.end_call(estimate.decision_id, may_be_billed)
             raise
         self._router.usage.append_record(create_record(reply))
-        self._has_reply_without_cost = reply.cost is None
+        self._has_reply, self._last_stated_cost = True, self._last_stated_cost if reply.cost is None else reply.cost
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(

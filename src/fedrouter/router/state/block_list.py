@@ -99,12 +99,12 @@ class BlockList:
         return new_file.is_backed_up or new_file == self._backed_up_file
 
 
-@convert_os_errors()
 def get_judge_model_path(data_directory: Path) -> Path:
     """A gateway keeps its judge's name there, so that a judge outside the pool can be blocked."""
     return data_directory / "judge-model.1"
 
 
+@convert_os_errors()
 def change_blocked_models(
     data_directory: Path, added_models: Collection[str] = (), removed_models: Collection[str] = ()
 ) -> list[str]:
