@@ -26,6 +26,11 @@ loss during a stall takes the records since its start. With `block`, a flush of 
 `test_backlog_of_a_stalled_disk_is_bounded`, `test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure` and
 `test_stalled_flush_blocks_no_answer_and_loses_no_usage`.
 
+**Open.** With `drop`, a kill, an erasure or a full backlog during a stall loses the records of answered decisions, which release 0.3.1 would not
+have answered. A node cannot both answer and record on a disk that accepts nothing, and `block` makes the other choice. A backlog in
+`/dev/shm` would survive a kill, but was not built.
+`test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill` is expected to fail.
+
 ## A disk that blocks writes
 
 With its file system frozen for 15 s, a routing node then answered all 123 queries, and its log had no gap afterwards. A gateway answered none.

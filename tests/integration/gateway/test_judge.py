@@ -166,7 +166,11 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
 
 
-def test_judge_outside_the_pool_can_be_blocked(judged_gateway):
+def test_judge_outside_the_pool_can_be_blocked(judged_gateway, upstream):
     option = f"--data-directory={judged_gateway.data_directory}"
     assert "judge" in run_command("router", "block", "judge", option).stdout
+    skipped_count = count_outcomes(judged_gateway, "skipped")
+    create_completion(judged_gateway, routing={"client": "Acme"})
+    wait_until(lambda: count_outcomes(judged_gateway, "skipped") > skipped_count)
+    assert "judge" not in upstream.requested_models
     assert "judge" not in run_command("router", "unblock", "judge", option).stdout

@@ -467,14 +467,17 @@ def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(
         head = RequestHead(b"POST", b"/v1/route/batch", b"dimension=256", headers, len(body), True, False)
         for _ in range(20):
             batches.add_request(SimpleNamespace(reply_from_future=tasks.append), head, body)
+        for task in tasks:
+            task.add_done_callback(lambda _: reply_sizes.append(max(flushed_sizes, default=0)))
         return await asyncio.gather(*tasks)
 
     (router := open_router()).route(create_embeddings(1)[0])
-    engine, flushed_sizes = router._get_engine(), []
+    engine, flushed_sizes, reply_sizes = router._get_engine(), [], []
     monkeypatch.setattr(writer, "FLUSH_TIMEOUT_SECONDS", 20)
     monkeypatch.setattr(os, "fsync", flush_after_all_decisions)
     assert all(reply.startswith(b"HTTP/1.1 200") for reply in asyncio.run(route_batches()))
     assert HEADER_SIZE + 81 * RECORD_SIZE in flushed_sizes and replay().replayed_count == 81
+    assert all(reply_sizes[index] >= HEADER_SIZE + (5 + 4 * index) * RECORD_SIZE for index in range(20))
 
 
 @pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a decision reads the block list without a timeout")
@@ -483,3 +486,12 @@ def test_node_serves_while_its_disk_blocks_reads(open_router, directory, monkeyp
     router = open_router()
     with ThreadPoolExecutor(1) as executor, stall_function(block_list, "_read_files"):
         assert executor.submit(router.route, create_embeddings(1)[0]).result(2 * writer.FLUSH_TIMEOUT_SECONDS).model
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with drop, the backlog is in the process's memory only")
+def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill(open_router, replay):
+    (router := open_router()).route(create_embeddings(1)[0])
+    with stall_function(os, "fsync"):
+        for embedding in create_embeddings(10):
+            router.route(embedding)
+        assert replay().replayed_count == 11
