@@ -96,7 +96,7 @@ round 1 from 47 to 36, for 6% more regret, and it changed the other nine familie
 | Rule | Losses of 360 in rounds 1 to 6 | In all |
 |---|---|---|
 | Release 0.3.1 | 20, 16, 15, 11, 12, 7 | 81 |
-| The present tables, without the rule | 21, 18, 18, 15, 14, 7 | 93 |
+| Tables without the minimum margin, since restored, as in the next two rows | 21, 18, 18, 15, 14, 7 | 93 |
 | The rule throughout, at about 9% more regret | 16, 13, 14, 16, 9, 11 | 79 |
 | The rule until feedback arrives | 16, 16, 18, 16, 15, 10 | 91 |
 

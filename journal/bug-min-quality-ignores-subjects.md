@@ -22,10 +22,13 @@ a third of the simulated requests at 0.7 that this rule serves. These are other 
 | Ten whole logs, seeds 301 to 303 | 84%, 94% | 76%, 97% | 70%, 45% | 6.7%, 3.2% |
 | Single queries, worst of ten families, seed 305 | 69%, 97% | | 90%, 62% | 7.5%, 0.9% |
 
-**Cost.** Many more requests with `min_quality` get `no_allowed_model`; some model truly reaches 0.7 for about 69% of RouterBench's. Cooperative-wide estimates,
-which serve unfamiliar queries and those without an embedding, lose about 0.45. The choice among eligible models does not change.
+**Cost.** Many more requests with `min_quality` get `no_allowed_model`; some model truly reaches 0.7 for about 69% of RouterBench's. The choice among eligible
+models does not change.
 
-**A regression, found by an independent tester (a model).** An erasure by release 0.3.1 stores a blended table with the header of format 5, so its records replayed by the new rule.
+**A regression, found by an independent tester (a model).** The cooperative-wide estimates got the widest deviation, so during an embedder outage a model of quality 0.85 on every topic
+failed `min_quality=0.5`. They now get the mean variance within the regions plus that between them. `test_min_quality_without_an_embedding_allows_for_the_differences_between_topics` shows it.
+
+**A second one, from the same tester.** An erasure by release 0.3.1 stores a blended table with the header of format 5, so its records replayed by the new rule.
 Such a table is now limited to the record's format too. `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` shows it.
 
 **What no fix can cover.** Take a narrow topic in which every query has a quality of 0.75, and another in which half have 0.55 and half 0.95. With binary scores,
@@ -33,12 +36,13 @@ their uploads have the same distribution. So do those of a topic where a quarter
 The first version of the test on real processes met this limit: two subjects at a cosine of about 0.55 passed for one, and 0.55 was given as 0.64. That test now has subjects further
 apart. It also prompted the rule that a single subject is no wider than the median region, which changes nothing in the table above.
 
-## The first fix overshot
+## Does the first fix overshoot?
 
-It also gave every choice a margin of one standard deviation without samples. That protected neither `min_quality`, which has its own bound, nor thin regions,
-where the lucky model has samples. It is removed. The margin for variance remains.
+It also gives every choice a margin of one standard deviation without samples. That protects neither `min_quality`, which has its own bound, nor thin regions,
+where the lucky model has samples, so we removed it. The tester then showed a cheap model that leads slightly elsewhere winning two untried topics in which it is poor, in three of
+three worlds against one. **The margin is restored,** and its regret remains a cost.
 
-| Against release 0.3.0 | Release 0.3.1 | Now |
+| Against release 0.3.0 | With the margin | Without it |
 |---|---|---|
 | First table's regret, seed 301: median and range of ten families | +15% (4% to 36%) | +5% (1% to 12%) |
 | The same on the unused seed 305 | +12% (1% to 25%) | +4% (0% to 12%) |

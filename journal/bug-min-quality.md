@@ -30,7 +30,7 @@ On RouterBench's texts with eight logs of 500 rows (seeds 301 to 310), we compar
 | With `min_quality=0.7`: requests that get a model | 84% | 59% |
 | Of those, the model's mean on the task is below 0.7 | 21% | 9% |
 
-**Left open by release 0.3.1**, and [fixed later](bug-min-quality-ignores-subjects.md), when the minimum margin was also removed. Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
+**Left open by release 0.3.1**, and [fixed later](bug-min-quality-ignores-subjects.md). Small logs put law questions into one centroid with easier subjects. No upload shows that difference, so the error does not include it.
 
 We tried to add a variance for the subjects within a region, as a share of each model's variance between regions. These are seeds 1 to 10, where some model
 truly reaches 0.7 for 69% of the requests.

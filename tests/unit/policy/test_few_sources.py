@@ -296,7 +296,7 @@ def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
         entries["flags"][entries["model"] == 1] = SumFlag.ROUTED.value
         summaries[index] = replace(summaries[index], period_sums=entries)
     estimate = build_with_flags(summaries)[0].estimate_models(cooperative.centers[0])["middle"]
-    assert estimate.margin == pytest.approx(margin, rel=0.1) and margin > 0.02
+    assert estimate.margin == pytest.approx(margin, rel=0.1) and margin > 0.03
 
 
 def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_sources():

@@ -27,14 +27,18 @@ def untried_topics():
     return cooperative, build_table(cooperative.create_summaries(8, counts=counts), MODELS)
 
 
-def test_missing_samples_widen_the_margins_of_the_choice_and_of_min_quality(untried_topics):
+def test_margin_without_samples_is_about_one_standard_deviation(untried_topics):
     cooperative, table = untried_topics
-    estimates = [table.estimate_models(center)["dear"] for center in cooperative.centers]
-    margins, errors = np.transpose([(entry.margin, entry.quality - entry.cautious_quality) for entry in estimates])
-    regions = [table.route(center).region for center in cooperative.centers]
-    assert (errors[:20] > 1.99 * table.data.arrays.quality_deviations[regions[:20], 2]).all()
-    assert errors[:20].min() > 3 * errors[20:].max()
-    assert margins[:20].min() > 0.02 and margins[20:].max() < 0.005
+    arrays, regions = table.data.arrays, [table.route(center).region for center in cooperative.centers]
+    assert (arrays.quality_margins[regions[:20], 2] > 0.9 * arrays.quality_deviations[regions[:20], 2]).all()
+    assert (arrays.quality_margins[regions[20:], 2] < 0.005).all()
+
+
+def test_min_quality_without_an_embedding_allows_for_the_differences_between_topics():
+    cooperative = create_cooperative()
+    cooperative.quality[:, 1], cooperative.quality[:, 2] = np.tile([0.7, 0.98], 6), 0.85
+    decision = build_table(cooperative.create_summaries(8), MODELS).route_without_embedding(min_quality=0.75)
+    assert (decision.model, *decision.fallback_models) == ("dear",)
 
 
 def test_min_quality_holds_in_topics_without_samples(untried_topics):
@@ -146,3 +150,17 @@ def test_weak_model_wins_the_topics_in_which_it_is_far_better_on_evidence_that_i
         counts[:8, 0] = sample_count
         summaries.append(cooperative.create_summary(index, counts))
     assert build_table(summaries, MODELS).route_batch(cooperative.centers[:8]).models.count("cheap") >= 7
+
+
+@pytest.mark.parametrize(
+    "score", [0.35, pytest.param(0.95, marks=pytest.mark.xfail(strict=True, reason="an untried region keeps the gain"))]
+)
+def test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic(score):
+    cooperative, summaries = create_varied_cooperative(topic_count=8, seed=8), []
+    cooperative.quality[:2] = [0.35, 0.5, 0.62]
+    for index, sample_count in enumerate([7, 8, *[0] * 6]):
+        counts = np.full((8, 3), 60)
+        counts[:2, 0] = sample_count, 0
+        summaries.append(cooperative.create_summary(index, counts))
+        summaries[-1].quality_sums[0, 0] = score * sample_count
+    assert "cheap" not in build_table(summaries, MODELS).route_batch(cooperative.centers[:2]).models

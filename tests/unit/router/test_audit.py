@@ -330,6 +330,7 @@ def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
 ):
     """Nodes that write audit formats 2 and 3 serve a table of format 5 by the rules of formats 3 and 4."""
     data = change_table(create_table_data(6), quality_scores=[1, 1, 4], quality_deviations=[0.2, 0.01, 0.01])
+    data = change_table(data, firm_covariance=0.25 * np.eye(3))
     publisher.publish_bytes(6, data.to_bytes(publisher.private_key))
     open_router()
     table = load_served_table(directory, publisher.credentials, 6, "", audit_format_version)

@@ -27,6 +27,8 @@ _MAX_THIN_SHARE = 0.08
 _PARTIAL_TRUST_RANGE = (0.8, 2.0)
 # Evidence that is not thin gets at most this many standard deviations of margin per unit of its untrusted share.
 _MAX_PARTIAL_TRUST_DEVIATIONS = 2.5
+# Without evidence, the margin is at least one standard deviation. That minimum falls to 0 at this strength.
+_MIN_MARGIN_STRENGTH = 30
 # Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
 # reaches the usual one at this many samples in regions with sufficient evidence.
 _THIN_PRIOR_DEVIATIONS, _MIN_TRUSTED_SAMPLE_COUNT = 1.0, 100
@@ -112,7 +114,9 @@ def compute_bounds(
     max_margins = _MAX_PARTIAL_TRUST_DEVIATIONS * (1 - trusted_shares) * np.sqrt(variances)
     max_margins[strengths < MIN_EVIDENCE_STRENGTH] = np.inf
     margins = source_margins + np.minimum(thin_margins, max_margins)
-    margins += (1 - feedback) * settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
+    variance_margins = settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
+    min_margins = np.sqrt(variances) * np.maximum(1 - strengths / _MIN_MARGIN_STRENGTH, 0) ** 2
+    margins += (1 - feedback) * np.maximum(variance_margins, min_margins)
 
     level_variances = 1 / (precisions.sum(axis=0) + 1 / ROOT_VARIANCE)
     deviations = np.sqrt(variances + level_variances + _compute_grader_variance(quality))

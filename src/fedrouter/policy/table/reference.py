@@ -140,7 +140,7 @@ def compute_min_quality_margins(table: TableData) -> NDArray[np.float32]:
         return margins
     quality = apply_quality_link(arrays.quality_scores)
     variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_VARIANCE), dtype=float)
-    variances += np.square(_compute_subject_deviations(table))[:, None]
+    variances += _compute_subject_variances(table)
     # Centering removes the graders' leniency, which is no difference in quality.
     firm_covariance = center_covariance(arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
     variances += np.maximum(firm_covariance.diagonal(), 0)
@@ -149,17 +149,22 @@ def compute_min_quality_margins(table: TableData) -> NDArray[np.float32]:
     return np.asarray(np.maximum(margins, quality - bounds), np.float32)
 
 
-def _compute_subject_deviations(table: TableData) -> Floats:
-    """Return the standard deviation [K + 1] of the scores of each region's subjects.
+def _compute_subject_variances(table: TableData) -> Floats:
+    """Return the variance [K + 1, M] of the scores of each region's subjects.
 
     Sums do not show it, so it is assumed to grow with the region's share of the variance of all unit embeddings.
+    That of the cooperative-wide row is the mean within the regions plus the variance between them.
     """
     centers, weights = table.arrays.region_centers.astype(float), table.arrays.region_weights.astype(float)
-    mean_center = sum_in_order(centers.T * weights) / np.maximum(sum_in_order(weights), _MIN_VARIANCE)
+    weights /= np.maximum(sum_in_order(weights), _MIN_VARIANCE)
+    mean_center, scores = sum_in_order(centers.T * weights), table.arrays.quality_scores.astype(float)
     variances = np.maximum(1 - sum_in_order(np.square(np.vstack([centers, mean_center]))), _MIN_VARIANCE)
     shares = variances / variances[-1]
     subject_share = min(np.median(shares), _SINGLE_SUBJECT_VARIANCE_SHARE)
-    return np.asarray(_MAX_SUBJECT_DEVIATION * np.clip((shares - subject_share) / (1 - subject_share), 0, 1))
+    deviations = _MAX_SUBJECT_DEVIATION * np.clip((shares[:-1] - subject_share) / (1 - subject_share), 0, 1)
+    region_variances = np.broadcast_to(np.square(deviations)[:, None], scores[:-1].shape)
+    total_variances = sum_in_order((region_variances + np.square(scores[:-1] - scores[-1])).T * weights)
+    return np.vstack([region_variances, total_variances])
 
 
 def find_candidates(
