@@ -65,14 +65,14 @@ others report, and that scenario's worst case on seed 305 fell to +10%. But an i
 all other topics, and a model of quality 0.3 passed `min_quality=0.5`. That is worse than the bug. A constructed case of the kind also fails in release 0.3.1, because screening compares
 sources that share no region. Comparing them only in shared regions might fix both, and is not tried.
 
-**On the unused seed 305,** 11 of 540 cases exceed 25%. With the undone rule it was 6; after undoing it, we reran 11 scenarios of false scores with 4 to 6 sources. Both runs precede the narrower tolerance for costs. The references now have less regret, so equal harm counts for more.
+**On seed 305,** which prompted no fix for false uploads, 9 of 540 cases exceed 25%.
 
 | Cases on seed 305 | Why they remain |
 |---|---|
-| Two of five move an outstanding model onto the line: five cases, +41% to +138% | Open; see above. |
-| Two of six triple their costs: +37%, +50%, +85% | No fix exists without a list price. Four discounts and two full prices give the same bytes, and the promise asks for the low price in one world and the high one in the other. Refusing the model is the harm itself. |
-| Two of three state a low price and scores that suit it; the third has 16 samples: +32% | The uploads equal those of a cheap model with one false source. Doubting every price that only two sources support might do. Not tried. |
-| Errors by topic in two of four and two of six: +63%, +38% | Open. In the first, the false sources hold 99% of the samples, all four look noisy, and the true ones are excluded. Over 30 small constructed cases did not repeat either, so only the benchmark shows them. |
+| Two of five move an outstanding model onto the line: four cases, +42% to +114% | Open; see above. |
+| Two of six triple their costs: +37%, +52%, +64% | No fix exists without a list price. Four discounts and two full prices give the same bytes, and the promise asks for the low price in one world and the high one in the other. Refusing the model is the harm itself. |
+| Two of three state a low price and scores that suit it; the third has 16 samples: +32%, only while the minimum margin was removed | The uploads equal those of a cheap model with one false source. Doubting every price that only two sources support might do. Not tried. |
+| Errors by topic in two of four and two of six: +56%, +31% | Open. In the first, the false sources hold 99% of the samples, all four look noisy, and the true ones are excluded. Over 30 small constructed cases did not repeat either, so only the benchmark shows them. |
 
 Two more have no fix. If two of four sources report more than the others, either pair may be the false one. And without a list price, sources with a discount upload what
 those of a cheaper model upload. Their other discounts make one world likelier, but one of the two always gets a wrong price.

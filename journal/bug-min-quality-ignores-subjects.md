@@ -47,7 +47,7 @@ three worlds against one. **The margin is restored,** and its regret remains a c
 | First table's regret, seed 301: median and range of ten families | +15% (4% to 36%) | +5% (1% to 12%) |
 | The same on the unused seed 305 | +12% (1% to 25%) | +4% (0% to 12%) |
 
-Without it, the lucky model gets 0.0% to 0.2% on seed 1, and 0.0% in all families on seed 305. RouterBench went from 0.7305 and 0.7181 to 0.7310 and 0.7187.
+Without it, the lucky model gets 0.0% to 0.2% on seed 1, and 0.0% in all families on seed 305, where the truly better model gets 93% to 100%. RouterBench went from 0.7305 and 0.7181 to 0.7310 and 0.7187.
 
 A good new model's 79% of the ideal move, against 91%, was the noise of one seed:
 
