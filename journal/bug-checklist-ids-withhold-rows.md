@@ -28,12 +28,12 @@ as they always did after a larger change.
 **Cause.** One equal column, with the ID or the order, counted as proof of a copy. Nothing counted against it, because each other difference
 alone has an innocent cause: an export can date a row by its last change, and a redaction can replace the labels.
 
-**Fix.** The differences now add up. A matched row is new if it shows [three of six](../docs/client.md#checklists). One must be an unrelated
+**First fix.** The differences add up. A matched row is new if it shows three of six, among them a later time, another label and another ID. One must be an unrelated
 value in the other column, or a second such matter beside the original. A row with an earlier row's own timestamp stays withheld.
 
 **Comparison.** We ran 2,000 seeded histories of four rounds. Each draws its values, IDs, timestamps, labels, order, rotation and edits.
 
-| Rows wrongly withheld in checklists that nobody edited | 0.3.1 | Now |
+| Rows wrongly withheld in checklists that nobody edited | 0.3.1 | First fix |
 |---|---|---|
 | The log grows | 74,112 | 12,928 |
 | It slides | 25,991 | 8,840 |
@@ -48,10 +48,14 @@ regrade or reprice a redacted log, rows released twice rose from 27,050 to 35,50
 ones, because a flat cost for each model seemed to agree above chance; the agreement must now be significant. And two turns of one conversation
 passed for two copies; copies are now counted for each original.
 
+**Final rule.** A reviewer (a model) showed that 300 of 300 redacted and regraded copies with new IDs or timestamps were released, and none by 0.3.1. A client that cannot
+tell must withhold, so a second matter now needs [another label, a later time and other values](../docs/client.md#checklists) together. Only a copy with all of those, or
+two edited copies, still pass. The histories above were not run again.
+
 **What remains.** With fewer differences, a matter is byte for byte a copy that was redacted and edited in one step, so it is withheld and counted as
-`relocated`. That affects the second matter of a log without timestamps, labels or own IDs, and logs that drop their earlier matters. Rows that
+`relocated`. That affects the second matter of a log that lacks timestamps or labels, and all later ones if it has no question numbers or drops its earlier matters. Rows that
 0.3.1 withheld stay so: the ledger keeps only the first cause of a bar, so lifting it could undo a later erasure.
 
 **Test.** The tests of checklists, rounded costs and redacted copies in `tests/unit/client/test_relocated_rows.py`, and `test_withheld_counts.py`.
 Expected to fail: `test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` and, for the cost,
-`test_redacted_and_regraded_copy_with_new_ids_or_timestamps_beside_its_original_is_withheld`.
+`test_redacted_and_regraded_copy_with_new_labels_and_timestamps_is_withheld`.

@@ -203,6 +203,7 @@ def test_checklist_is_released_after_a_reset():
     assert count_released_queries(ledger, 0) == 200
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_second_matter_of_a_checklist_with_fixed_costs_is_released():
     summarize_rows(rows := create_matter(0, cost_deviation=0), ledger := Ledger())
     summarize_rows(rows + create_matter(1, cost_deviation=0), ledger)
@@ -233,6 +234,7 @@ def test_rotation_during_one_table_version_withholds_no_undated_routed_row():
     assert count_released_queries(ledger, 150) == 450
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost():
     rows = round_values(ROWS).replace_columns(timestamp=86_400_000)
     summarize_rows(rows[:150], ledger := Ledger())
@@ -297,6 +299,7 @@ def create_fixed_matter(index, **columns):
     return create_matter(index, cost_deviation=0).replace_columns(**{"client": ""} | columns)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 @pytest.mark.parametrize("difference", ["timestamp", "client", "query_id"])
 def test_checklist_with_fixed_costs_and_no_question_numbers_is_released(difference):
     ledger, rows = Ledger(), create_matter(0)[:0]
@@ -432,7 +435,6 @@ def test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released()
     assert count_released_queries(ledger, 200) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals a checklist with fixed costs")
 @pytest.mark.parametrize("columns", [{"timestamp": 1000}, {"query_id": OTHER_VALUES.query_id}], ids=["time", "id"])
 def test_redacted_and_regraded_copy_with_new_ids_or_timestamps_beside_its_original_is_withheld(columns):
     rows = ROWS.replace_columns(timestamp=np.arange(1, 301) if "timestamp" in columns else -1)
@@ -441,7 +443,14 @@ def test_redacted_and_regraded_copy_with_new_ids_or_timestamps_beside_its_origin
     assert count_released_queries(ledger, 300) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one that was rotated during that day")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals a checklist with fixed costs")
+def test_redacted_and_regraded_copy_with_new_labels_and_timestamps_is_withheld():
+    rows = ROWS.replace_columns(timestamp=np.arange(1, 301), client="Acme")
+    summarize_rows(rows, ledger := Ledger())
+    summarize_rows(rows + redact_rows(rows).replace_columns(timestamp=1000, client="A", **EDITS["regraded"]), ledger)
+    assert count_released_queries(ledger, 300) == 0
+
+
 def test_redacted_and_regraded_rows_of_one_date_with_a_flat_cost_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="", timestamp=86_400_000)
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())

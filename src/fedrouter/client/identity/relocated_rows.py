@@ -36,7 +36,6 @@ _MAX_CHANCE_PROBABILITY = 0.01
 _MIN_SORTED_SHARE = 0.01
 # Two matters of a checklist seldom agree in this many consecutive scores.
 _MIN_COPY_RUN_LENGTH = 32
-_MIN_COMMON_VALUE_COUNT, _MIN_ROTATED_SHARE = 5, 2 / 3
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
@@ -71,15 +70,11 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
     own_times_ms = np.where(is_new & (times_ms == now_ms), 0, times_ms)
     is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     if is_absent.any():
-        is_continued = _find_rest_of_rotated_date(evaluations, times_ms, is_new, is_absent)
-        unedited_labels = np.where(is_continued, 0, label_columns[0]), label_columns[1]
         # A ledger before version 3 kept only the cost after its division by the price factor.
         divided_cost = np.where(is_new, compute_current_values(ledger).cost, cost)
         for values in (cost,) if np.array_equal(cost, divided_cost) else (cost, divided_cost):
             keys = extend_keys(hash_values(quality, values), models)
-            is_relocated |= _match_unedited_rows(
-                keys, unedited_labels, models, is_new, is_absent, has_predictable_value
-            )
+            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent, has_predictable_value)
             if (is_replaced_copy := is_absent & ~is_original).any():
                 # A copy repeats the runs of its original, so the two together make every run seem common.
                 length = select_run_length(keys[is_original], _MAX_EDITED_MATCH_RATE / len(keys), _MIN_COPY_RUN_LENGTH)
@@ -141,37 +136,6 @@ def _list_replaced_sets(evaluations: Array, is_absent: Array) -> list[Array]:
     counts = evaluations["absent_pass_count"]
     is_latest = is_absent & (counts == counts[is_absent].min())
     return [is_absent] if np.array_equal(is_latest, is_absent) else [is_latest, is_absent]
-
-
-def _find_rest_of_rotated_date(evaluations: Array, times_ms: Array, is_new: Array, is_absent: Array) -> Array:
-    """Return the new evaluations of a date during which the log was rotated, if nearly all have common values.
-
-    A redaction would also return the rows of earlier dates, or repeat that date's values in their order or number.
-    """
-    no_rows = np.zeros_like(is_new)
-    reused_times_ms = np.intersect1d(times_ms[is_new], times_ms[is_absent])
-    if not (time_ms := reused_times_ms.max(initial=0)):
-        return no_rows
-    is_earlier, is_on_date = (times_ms > 0) & (times_ms < time_ms), times_ms == time_ms
-    rows = np.flatnonzero(is_on_date & is_new)
-    old_rows = np.flatnonzero(_list_replaced_sets(evaluations, is_on_date & is_absent)[0])
-    keys = extend_keys(hash_values(evaluations["logged_quality"], evaluations["logged_cost"]), evaluations["model"])
-    bins = np.unique(keys[np.append(rows, old_rows)], return_inverse=True)[1]
-    differences = np.bincount(bins, np.repeat([1, -1], [len(rows), len(old_rows)]))
-    is_reused = is_earlier & np.isin(times_ms, reused_times_ms)
-    if (
-        (np.bincount(bins)[bins] >= _MIN_COMMON_VALUE_COUNT).mean() < _MIN_AGREEMENT_SHARE
-        # A rotation drops the first rows, except for queries that were asked again.
-        or is_absent[np.flatnonzero(is_on_date[: old_rows[-1] + 1])].mean() < _MIN_ROTATED_SHARE
-        or 2 * np.count_nonzero(is_reused & is_new) > np.count_nonzero(is_reused & is_absent)
-        or np.abs(differences).sum() <= 1
-    ):
-        return no_rows
-    count, is_continued = min(len(rows), len(old_rows)), is_on_date & is_new
-    # The log can have its newest row first or last.
-    for part in (slice(count), slice(-count, None)):
-        is_continued[rows[part]] &= not np.array_equal(keys[rows[part]], keys[old_rows[part]])
-    return np.asarray(is_continued)
 
 
 def _find_possible_returns(queries: Array) -> Array:

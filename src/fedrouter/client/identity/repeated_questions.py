@@ -56,7 +56,9 @@ class RepeatedQuestions:
         has_originals = ~np.isin(keys[rows], keys[self._is_absent])
         has_second_copy = has_originals & self._find_second_copies(keys, rows, is_possible_copy)
         differences = is_later, has_other_label, has_originals, has_originals & has_other_id, has_second_copy
-        is_new_row[rows] = (has_other_values | has_second_copy) & (np.sum(differences, axis=0) + has_other_values >= 3)
+        # One redacted and regraded copy can have other values, and also new IDs, labels or timestamps.
+        is_other_matter = has_other_values & has_other_label & is_later
+        is_new_row[rows] = is_other_matter | has_second_copy & (np.sum(differences, axis=0) + has_other_values >= 3)
         # New rows can share the latest date with old ones, but seldom an earlier one.
         old_times_ms = self._times_ms[~self._is_new]
         is_new_row[rows] &= ~np.isin(self._times_ms[rows], np.setdiff1d(old_times_ms, [0, old_times_ms.max()]))
