@@ -145,9 +145,9 @@ def restate_costs(
     # The other models show how the requests have changed since, unless only some of them have a detected cost change.
     others, version = levels.keys() & old_levels.keys() - {name}, earlier.header.version
     changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
-    unchanged_names = others - {entry.model for entry in changes if entry.metric == "cost"}
+    others = others - {entry.model for entry in changes if entry.metric == "cost"} or others
     ratios = {other: levels[other] / old_levels[other] for other in others}
-    if references := unchanged_names or others - factors_by_name.keys():
+    if references := others - factors_by_name.keys():
         drift = float(np.median([ratios[other] for other in references]))
     else:
         # Every model has such a price, so the requests count as changed only as far as a factor leaves unexplained.

@@ -1,0 +1,11 @@
+# After a restore that lost two rounds, a backdated price can apply twice (open)
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it shows.** A restore loses two rounds, of which the later has learned a new price. After `recover`, `set-price --since` exits 0, and the expected cost is twice the true one. Release 0.3.1 does the same.
+
+**Cause.** There are two. A cost change that the first lost round detected is taken for the date of the second, although it is only a lower bound. And the last stored table stands in for the lost one before the price change.
+
+**Attempts.** None was built. Refusing with `ambiguous_price` whenever the adopted table's parent is not stored would cover both.
+
+**Tests.** The two in `tests/unit/coordinator/test_prices_after_lost_rounds.py`, each a strict `xfail` with a control.
