@@ -1,4 +1,4 @@
-# After a restore that lost two rounds, a backdated price can apply twice (open)
+# After a restore that lost two rounds, a backdated price could apply twice
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** There are two. A cost change that the first lost round detected is taken for the date of the second, although it is only a lower bound. And the last stored table stands in for the lost one before the price change.
 
-**Attempts.** None was built. Refusing with `ambiguous_price` whenever the adopted table's parent is not stored would cover both.
+**Fix.** The dating by cost changes is removed. If the adopted table's parent is not stored, a price from before that table is refused with `ambiguous_price`.
 
-**Tests.** The two in `tests/unit/coordinator/test_prices_after_lost_rounds.py`, each a strict `xfail` with a control.
+**Cost.** Such a price is also refused where it would have applied correctly. The error gives the steps.
+
+**Tests.** The two in `tests/unit/coordinator/test_prices_after_lost_rounds.py`.

@@ -1,4 +1,4 @@
-# LiteLLM's retry policy keeps a refusal from leading to the next model (open)
+# LiteLLM's retry policy kept a refusal from leading to the next model
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -6,6 +6,8 @@
 
 **Cause.** The plug-in leaves the retry to LiteLLM through the error's `num_retries`, which that policy overrides.
 
-**Attempts.** A retry in the plug-in's own wrapper covered this, but ran only after LiteLLM's `order` and fallbacks, so it was removed. Keeping both was not built.
+**Fix.** The plug-in's wrapper repeats the call if LiteLLM has not. That alone was tried first, but it runs only after LiteLLM's `order` and fallbacks, so both are kept.
 
-**Test.** `test_refusal_leads_to_the_next_best_model_under_a_retry_policy`, a strict `xfail`.
+**Cost.** Under such a policy, LiteLLM's fallbacks come before the next best model.
+
+**Test.** `test_refusal_leads_to_the_next_best_model_under_a_retry_policy`.

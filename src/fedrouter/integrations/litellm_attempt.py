@@ -34,6 +34,8 @@ class PendingAttempt:
     retried_refusal: tuple[Any, int, type] | None = None
     is_sent = has_content = has_ended = has_failed = is_cached = hides_usage = False
     may_refuse_stream_options = omits_stream_options = False
+    # `is_retried` means that `model_group` was asked again after this attempt.
+    model_group, is_retried = "", False
     litellm_router: Any = None
     # That of the innermost call, if LiteLLM translates the request.
     call_type: object = None

@@ -48,6 +48,13 @@ class RouterCall(msgspec.Struct):
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
         return self.attempts[-1] if self.attempts and not self.attempts[-1].has_failed else None
 
+    def take_unretried_refusal(self) -> bool:
+        """Return True once if LiteLLM has not retried the last attempt's refusal, as under a `retry_policy`."""
+        if not self.attempts or (attempt := self.attempts[-1]).retried_refusal is None or attempt.is_retried:
+            return False
+        attempt.is_retried = True
+        return True
+
     @contextlib.contextmanager
     def enter_context(self) -> Iterator[None]:
         token = current_call.set(self)
@@ -147,8 +154,13 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:
             while True:
-                with call.enter_context():
-                    reply = await method(*arguments, **keywords)
+                try:
+                    with call.enter_context():
+                        reply = await method(*arguments, **keywords)
+                except Exception:
+                    if call.take_unretried_refusal():
+                        continue
+                    raise
                 if (attempt := call.get_attempt()) is None:
                     return reply
                 if not hasattr(reply, "__aiter__"):

@@ -171,7 +171,7 @@ class RoutingPlugin(CustomLogger):
             if any(has_options(deployment["litellm_params"]) for deployment in healthy_deployments):
                 raise InvalidInputError(f'litellm_params has an object "{FIELD_NAME}", expected it in each request')
             try:
-                pending = await self._start_attempt(fields, models, call.get("previous_id"))
+                pending = await self._start_attempt(fields, model, models, call.get("previous_id"))
             except NoEligibleModelError:
                 self._check_removed_models(fields, set(call["candidate_models"]) - litellm_models)
                 raise
@@ -262,7 +262,7 @@ class RoutingPlugin(CustomLogger):
             raise RetryLaterError(f"LiteLLM offers no deployment of models={list(names)}, as during a cooldown")
 
     async def _start_attempt(
-        self, fields: Mapping[str, Any], models: list[str], previous_id: str | None
+        self, fields: Mapping[str, Any], model_group: str, models: list[str], previous_id: str | None
     ) -> PendingAttempt:
         """The restrictions are read again for each attempt, because a fallback can have other models and fields."""
         self._text_router.record_stalls()
@@ -278,6 +278,7 @@ class RoutingPlugin(CustomLogger):
         routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
         if previous is not None:
             previous.record_failure(None)
+            previous.is_retried |= previous.model_group == model_group
             routing.continue_request(previous.routing)
         try:
             attempt = await routing.start_attempt(fields.get(api.messages_field))
@@ -292,6 +293,7 @@ class RoutingPlugin(CustomLogger):
             self._text_router, api, routing, attempt, self._models[attempt.decision.model],
             self._stream_options_times,
         )  # fmt: skip
+        pending.model_group = model_group
         if router_call is not None:
             pending.litellm_router = router_call.router
             router_call.attempts.append(pending)

@@ -14,12 +14,7 @@ pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
 
 @pytest.mark.parametrize(
     "has_direct_group",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: every group counts")
-        ),
-    ],
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue"))],
 )
 def test_group_that_is_no_fallback_does_not_enable_a_cooldown(
     create_router, runner, upstream, services, has_direct_group
@@ -38,19 +33,7 @@ def test_group_that_is_no_fallback_does_not_enable_a_cooldown(
 
 
 @pytest.mark.parametrize("status", [400, 404])
-@pytest.mark.parametrize(
-    "retry_policy",
-    [
-        None,
-        pytest.param(
-            {"BadRequestErrorRetries": 0},
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="known issue: the policy overrides the retry"
-            ),
-        ),
-    ],
-    ids=["default", "policy"],
-)
+@pytest.mark.parametrize("retry_policy", [None, {"BadRequestErrorRetries": 0}], ids=["default", "policy"])
 def test_refusal_leads_to_the_next_best_model_under_a_retry_policy(
     create_router, runner, upstream, services, retry_policy, status
 ):

@@ -19,15 +19,7 @@ from tests.unit.coordinator.test_published_costs import (
 
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
-@pytest.mark.parametrize(
-    "is_restored",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: two rounds are lost")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_cost_change_of_an_earlier_lost_round_does_not_date_a_later_one(driver, open_driver, tmp_path, is_restored):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")
@@ -44,15 +36,7 @@ def test_cost_change_of_an_earlier_lost_round_does_not_date_a_later_one(driver, 
 
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
-@pytest.mark.parametrize(
-    "is_restored",
-    [
-        False,
-        pytest.param(
-            True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: two rounds are lost")
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_restored", [False, True])
 def test_backdated_price_applies_once_if_the_table_before_it_is_lost(driver, open_driver, tmp_path, is_restored):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")

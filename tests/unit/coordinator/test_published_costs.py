@@ -1,6 +1,5 @@
 """The costs of the tables that price changes and rounds publish."""
 
-from contextlib import nullcontext
 from unittest.mock import Mock
 
 import numpy as np
@@ -426,6 +425,6 @@ def test_price_that_followed_a_lost_round_applies_in_full_or_is_refused(driver, 
     driver.now_ms += HOUR_MS
     set_prices(driver, "b", (2, 8))
     restored = restore_with_latest_table(driver, open_driver, tmp_path)
-    with nullcontext() if is_detected else pytest.raises(ConflictError, match="retire the model"):
+    with pytest.raises(ConflictError, match="retire the model"):
         restored.run(tables.set_price, new_price)
-    assert read_cost(restored) == pytest.approx(0.0045 if is_detected else 0.009, rel=1e-3)
+    assert read_cost(restored) == pytest.approx(0.009, rel=1e-3)

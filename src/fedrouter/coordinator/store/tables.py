@@ -142,14 +142,10 @@ def _restate_backdated_costs(
     """
     row, is_dated = find_round(transaction, round_id), True
     if cause != "round" and (adopted := find_lost_round_table(transaction, source, round_id)):
-        # The adopted table may be derived much later. A cost change that a lost round detected dates that round.
-        versions = [change.detected_version for change in source.header.model_changes if change.metric == "cost"]
-        known_version = (row and row.table_version) or round_id
-        lost_version = max((version for version in versions if version > known_version), default=adopted.version)
-        built_version, sealed_ms = adopted.version, min(lost_version, adopted.published_ms)
-        # A table with a stored parent is the lost round's own.
+        built_version, sealed_ms = adopted.version, min(adopted.version, adopted.published_ms)
+        # A table with a stored parent is the lost round's own. Any other hides the times of all lost rounds.
         parent = _SELECT_RECORDS.filter_by(digest=read_table_data(transaction, adopted.version).header.parent_digest)
-        is_dated = lost_version in versions or transaction.execute(parent).first() is not None
+        is_dated = transaction.execute(parent).first() is not None
     elif row is not None:
         built_version, sealed_ms = row.table_version, row.sealed_ms or row.opened_ms
     else:
@@ -163,7 +159,7 @@ def _restate_backdated_costs(
     factors = {name: ratios for name, (_, ratios) in corrections.items()}
     for name, (time_ms, _) in corrections.items():
         restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache))
-        is_ambiguous = restated is None or not (is_dated or _has_same_cost(source, restated, name))
+        is_ambiguous = restated is None or not is_dated
         if is_ambiguous and cause.startswith("set-price "):
             raise _create_ambiguity_error(
                 name,
@@ -176,10 +172,6 @@ def _restate_backdated_costs(
     if corrections and cause.startswith("set-price ") and built_version not in (None, source.header.version):
         return _restate_common_change(transaction, source, built_version, sealed_ms, cache)
     return source
-
-
-def _has_same_cost(first: TableData, second: TableData, name: str) -> bool:
-    return math.isclose(get_cost_levels(first).get(name, 0), get_cost_levels(second).get(name, 0), rel_tol=0.05)
 
 
 def find_lost_round_table(transaction: Transaction, source: TableData, round_id: int) -> TableRecord | None:
