@@ -59,3 +59,5 @@ follower's `pwrite` and its store. No fix was built. For reads, waiting is also 
 know whether a model is blocked. `test_node_serves_while_its_disk_blocks_reads` is expected to fail.
 
 **Test.** `test_stalled_write_blocks_no_answer_and_loses_no_usage`.
+
+**On an idle machine,** one core of a node then served 45,500 vectors a second (43,900 to 53,400 in three runs), against 68,400 for release 0.3.0. Release 0.3.1 had 54,600 against 69,200.
