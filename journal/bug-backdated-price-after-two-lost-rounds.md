@@ -8,6 +8,12 @@
 
 **Fix.** The dating by cost changes is removed. If the adopted table's parent is not stored, a price from before that table is refused with `ambiguous_price`.
 
+Another tester (a model) showed that a price entered before `recover` bypassed the refusal, since the recovery publishes it. The command now makes the same check during the restore alarm,
+on the tables that have returned by then
+(`test_price_that_followed_a_lost_round_applies_if_entered_before_recovery`).
+
+**Open.** After one further round, the last stored table again stands in for the lost one. No fix was built. `test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds` is a strict `xfail`.
+
 **Cost.** Such a price is also refused where it would have applied correctly. The error gives the steps.
 
 **Tests.** The two in `tests/unit/coordinator/test_prices_after_lost_rounds.py`.

@@ -50,7 +50,8 @@ passed for two copies; copies are now counted for each original.
 
 **Final rule.** A reviewer (a model) showed that 300 of 300 redacted and regraded copies with new IDs or timestamps were released, and none by 0.3.1. A client that cannot
 tell must withhold, so a second matter now needs [another label, a later time and other values](../docs/client.md#checklists) together. Only a copy with all of those, or
-two edited copies, still pass. The histories above were not run again.
+two edited copies, still pass. Over all histories, 204,821 rows are then wrongly withheld (276,279 in 0.3.1) and 70,146 released twice (101,091). Eleven histories release more rows twice
+than in 0.3.1, nine of them sorted; those were not traced.
 
 **What remains.** With fewer differences, a matter is byte for byte a copy that was redacted and edited in one step, so it is withheld and counted as
 `relocated`. That affects the second matter of a log that lacks timestamps or labels, and all later ones if it has no question numbers or drops its earlier matters. Rows that

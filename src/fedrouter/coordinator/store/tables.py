@@ -361,7 +361,11 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     if request.effective_time_ms is None:
         _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
     replace_model(transaction, model, describe_price_command(model.name, request, transaction.now_ms))
-    return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
+    cause, record = f"set-price {request.name} {model.price_factor:g}", find_table_record(transaction)
+    if record and record.cause == "adopted" and transaction.state.restore_alarm is not None:
+        # The recovery publishes this price and cannot be refused, so an ambiguous one must fail here.
+        _restate_backdated_costs(transaction, read_table_data(transaction, record.version), record.round_id, cause, {})
+    return _publish_pool_change(transaction, cause)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -1,0 +1,79 @@
+"""The reference models and the reference table from which a backdated price takes its cost level."""
+
+from contextlib import suppress
+
+import pytest
+
+from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
+from fedrouter.coordinator.store import recovery, tables
+from fedrouter.errors import ConflictError
+from fedrouter.formats import admin_messages as api
+from tests.unit.coordinator.test_published_costs import (
+    HOUR_MS,
+    add_firm_and_prices,  # noqa: F401
+    create_cost_change,
+    publish_costs,
+    read_cost,
+    restore_with_latest_table,
+    set_prices,
+)
+
+pytestmark = pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
+
+
+@pytest.mark.parametrize("is_detected", [True, False])
+def test_price_that_followed_a_lost_round_applies_if_entered_before_recovery(
+    driver, open_driver, tmp_path, is_detected
+):
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    publish_costs(driver, 0.005, model_changes=(create_cost_change("a", -0.5),) * is_detected, manifest_digest="lost")
+    new_price = api.NewPrice("a", 0.5, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    set_prices(driver, "b", (2, 8))
+    restore_coordinator(tmp_path / "backup", tmp_path / "restored", None)
+    restored, version = open_driver(tmp_path / "restored", driver.now_ms), driver.list_tables()[0].version
+    restored.run(recovery.adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
+    expected_cost = 0.005
+    with suppress(ConflictError):
+        restored.run(tables.set_price, new_price)
+        expected_cost = 0.0025
+    restored.run(recovery.recover_store, api.Request())
+    assert read_cost(restored) == pytest.approx(expected_cost, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
+def test_backdated_prices_of_two_of_three_models_apply_once(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.002])
+    for name in "ab":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
+def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver, open_driver, tmp_path):
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    publish_costs(driver, 0.005, manifest_digest="first")
+    new_price = api.NewPrice("a", 2, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01, manifest_digest="second")
+    restored = restore_with_latest_table(driver, open_driver, tmp_path)
+    publish_costs(restored, 0.01, manifest_digest="third")
+    with suppress(ConflictError):
+        restored.run(tables.set_price, new_price)
+    assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
+def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
+    for name in "abc":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    assert read_cost(driver, 2000) == pytest.approx(0.04, rel=1e-3)
