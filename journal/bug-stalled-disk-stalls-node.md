@@ -22,14 +22,10 @@ The tester's script now gets 187 of 187 replies on each of the two paths during 
 **Cost.** Two thread switches per flush. A server's worker still stops for 2 s at the start of a stall. With `drop`, a kill or a power
 loss during a stall takes the records since its start. With `block`, a flush of over 2 s refuses requests that used to wait.
 
-**Test.** `test_stalled_disk_with_drop_serves_counts_and_records_later`, `test_stalled_disk_with_block_refuses_until_it_recovers`,
-`test_backlog_of_a_stalled_disk_is_bounded`, `test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure` and
-`test_stalled_flush_blocks_no_answer_and_loses_no_usage`.
+**Replaced in part.** Serving from a backlog [lost the records of answered decisions](bug-stalled-disk-loses-audit-records.md). The thread
+remains, but a stalled disk now refuses decisions with either setting, also in the case below.
 
-**Open.** With `drop`, a kill, an erasure or a full backlog during a stall loses the records of answered decisions, which release 0.3.1 would not
-have answered. A node cannot both answer and record on a disk that accepts nothing, and `block` makes the other choice. A backlog in
-`/dev/shm` would survive a kill, but was not built.
-`test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill` is expected to fail.
+**Test.** `test_stalled_disk_refuses_and_counts_decisions_until_it_recovers` and `test_stalled_flush_blocks_no_answer_and_loses_no_usage`.
 
 ## A disk that blocks writes
 

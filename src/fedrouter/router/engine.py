@@ -199,8 +199,7 @@ class DecisionEngine:
 
     def flush_records(self, first_sequence: int, row_count: int) -> None:
         """Wait until the audit records of one call are durable. This is thread-safe."""
-        if not self.audit_writer.flush_records(first_sequence):
-            self._report_audit_failure(row_count)
+        self._run_audit_step(lambda: self.audit_writer.flush_records(first_sequence), row_count)
 
     def flush_decision(self, decision: Decision) -> Decision:
         self.flush_records(parse_decision_id(str(decision.decision_id))[1], 1)
@@ -210,7 +209,14 @@ class DecisionEngine:
         if batch.first_decision_id:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
 
-    def _report_audit_failure(self, row_count: int) -> None:
+    def _run_audit_step(self, step: Callable[[], bool], row_count: int) -> None:
+        """`step` returns False for a failed write, to which `on_audit_failure` applies. A stalled disk raises."""
+        try:
+            if step():
+                return
+        except RetryLaterError:
+            self._counters[AUDIT_FAILURE_COUNT] += row_count
+            raise
         self._counters[AUDIT_FAILURE_COUNT] += row_count
         if self._settings.on_audit_failure == "block":
             raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
@@ -264,8 +270,7 @@ class DecisionEngine:
         self, table: RoutingTable, parameters: Array, contexts: Array, decisions: Array, queries: Array, row_count: int
     ) -> DecisionRows:
         rows = DecisionRows(self.audit_writer.next_sequence, get_time_ms(), parameters, contexts, decisions, queries)
-        if not self.audit_writer.append_records(table, rows, row_count):
-            self._report_audit_failure(row_count)
+        self._run_audit_step(lambda: self.audit_writer.append_records(table, rows, row_count), row_count)
         self._count_decisions(decisions, row_count)
         return rows
 

@@ -206,10 +206,7 @@ class Router:
 
     def flush_decision(self, decision: Decision) -> Decision:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
-        if (member := self._member) is not None:
-            return member.engine.flush_decision(decision)
-        with self._mutex:  # `close` holds it until the log is flushed.
-            return decision
+        return self._latest_engine.flush_decision(decision)
 
     def route_text(
         self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
@@ -304,6 +301,7 @@ class Router:
         if self._is_closed:
             raise FedRouterError("the Router is closed", "closed")
         self._member = _NodeMember(self._settings, self._loader, self._counters)
+        self._latest_engine = self._member.engine  # A decision can be flushed after `close`.
         # Also runs when the Router is collected or the interpreter exits.
         self._finalizer = weakref.finalize(self, self._member.close)
         return self._member

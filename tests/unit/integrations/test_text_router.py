@@ -7,9 +7,11 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
@@ -119,19 +121,25 @@ def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
 
 
 def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
+    async def start_request():
+        routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
+        return routing, await routing.start_attempt(MESSAGES)
+
     async def answer_requests():
-        for _ in range(20):
-            routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
-            costs.append(routing.record_usage(await routing.start_attempt(MESSAGES), Answer(CHAT_API)).cost)
-            await text_router.flush_records()
+        requests = [await start_request() for _ in range(20)]
+        with mock.patch("fedrouter.router.audit.writer.FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(os, "fsync"):
+            for routing, attempt in requests:
+                costs.append(routing.record_usage(attempt, Answer(CHAT_API)).cost)
+                await text_router.flush_records()
+                with pytest.raises(RetryLaterError, match="audit log"):
+                    await start_request()
 
     costs = []
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         publisher.publish_table(1, models=["a"], embedder=get_test_spec())
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
-            with stall_function(os, "fsync"):
-                asyncio.run(answer_requests())
+            asyncio.run(answer_requests())
             text_router.usage.close()
     assert read_spend(tmp_path / "data", time.time()).recorded_cost == pytest.approx(sum(costs))
 

@@ -4,8 +4,10 @@ import dataclasses
 import os
 import shutil
 import stat
+import time
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -409,51 +411,69 @@ def test_failed_flush_counts_as_an_audit_failure(open_router, replay, monkeypatc
     assert (counters[AUDIT_FAILURE_COUNT], replay().is_verified) == (1, True)
 
 
+@contextlib.contextmanager
+def stall_disk(owner=os, name="fsync"):
+    """Stall the function `name` of `owner`, with a timeout of 0.4 s for each decision."""
+    with mock.patch.object(writer, "FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(owner, name):
+        yield
+
+
+def try_route(router, **keywords):
+    with contextlib.suppress(RetryLaterError):
+        return router.route(create_embeddings(1)[0], **keywords)
+
+
+@pytest.mark.parametrize("policy", ["drop", "block"])
 @pytest.mark.parametrize("target", [(os, "fsync"), (writer, "_write_content")], ids=["fsync", "write"])
-def test_stalled_disk_with_drop_serves_counts_and_records_later(open_router, replay, target):
+def test_stalled_disk_refuses_and_counts_decisions_until_it_recovers(open_router, replay, target, policy):
     counters, embeddings = create_counters(1)[0], create_embeddings(50)
-    (router := open_router(counters=counters)).route(embeddings[0])
-    with stall_function(*target):
-        for embedding in embeddings:
-            router.route(embedding)
-        router.route_batch(embeddings)
+    (router := open_router(counters=counters, on_audit_failure=policy)).route(embeddings[0])
+    with stall_disk(*target):
+        for method, argument in [*((router.route, row) for row in embeddings), (router.route_batch, embeddings)]:
+            with pytest.raises(RetryLaterError, match="audit log") as error:
+                method(argument)
+            assert error.value.code == "audit_failed"
     assert counters[AUDIT_FAILURE_COUNT] == 100
-    router.close()
-    assert (replay().is_verified, replay().replayed_count, replay().gaps) == (True, 101, [])
+    wait_until(lambda: try_route(router))
+    assert (replay().is_verified, replay().replayed_count, replay().gaps) == (True, 3, [])
 
 
-def test_stalled_disk_with_block_refuses_until_it_recovers(open_router, replay, directory):
-    def try_route():
-        with contextlib.suppress(RetryLaterError):
-            return router.route(embedding)
+def test_decision_waits_for_a_flush_that_exceeds_the_flush_timeout(open_router, directory):
+    def flush_slowly(descriptor):
+        time.sleep(1.25 * writer.FLUSH_TIMEOUT_SECONDS)
+        flushed_sizes.append(os.fstat(descriptor).st_size)
 
-    (router := open_router(on_audit_failure="block")).route(embedding := create_embeddings(1)[0])
-    with stall_function(os, "fsync"):
-        for _ in range(50):
-            with pytest.raises(RetryLaterError, match="audit log"):
-                router.route(embedding)
-    _, sequence, _ = parse_decision_id(wait_until(try_route).decision_id)
-    assert replay().is_verified and get_gaps(replay()) == [(2, sequence - 2, "dropped")]
+    flushed_sizes = []
+    (router := open_router()).route(create_embeddings(1)[0])
+    with mock.patch.object(writer, "os", SimpleNamespace(**vars(os) | {"fsync": flush_slowly})):
+        assert try_route(router) and flushed_sizes == [HEADER_SIZE + 2 * RECORD_SIZE]
 
 
-def test_backlog_of_a_stalled_disk_is_bounded(open_router, replay, monkeypatch):
-    monkeypatch.setattr(writer, "_MAX_BACKLOG_SIZE", 3 * RECORD_SIZE)
-    router = open_router()
-    with stall_function(os, "fsync"):
-        for embedding in create_embeddings(10):
-            router.route(embedding)
-    router.close()
-    assert (replay().replayed_count, get_gaps(replay())) == (4, [(4, 6, "dropped")])
-
-
-def test_backlog_of_a_stalled_disk_is_dropped_after_an_erasure(open_router, replay, directory):
-    router = open_router()
-    with stall_function(writer.AuditWriter, "_flush_segment"):
-        for embedding in create_embeddings(10):
-            router.route(embedding, client="Acme")
+def test_decisions_that_wait_during_a_stall_are_refused_and_not_recorded_after_an_erasure(
+    open_router, replay, directory
+):
+    (router := open_router()).route(create_embeddings(1)[0])
+    with stall_disk(writer.AuditWriter, "_flush_segment"):
+        decisions = [router.route_with_table_options(None, lambda table: RouteOptions())]
+        wait_until(lambda: replay().replayed_count == 2)
+        decisions += [router.route_with_table_options(None, lambda table: RouteOptions(client="Acme")) for _ in "ab"]
+        with pytest.raises(RetryLaterError, match="audit log"):
+            router.flush_decision(decisions[1])
         ErasedIdentifiers(directory).add_hashes([hash_identifier("client", "Acme")])
-    router.close()
-    assert (replay().replayed_count, get_gaps(replay())) == (1, [(1, 9, "dropped")])
+    wait_until(lambda: try_route(router))
+    with pytest.raises(RetryLaterError, match="audit log"):
+        router.flush_decision(decisions[2])
+    assert (replay().replayed_count, get_gaps(replay())) == (3, [(2, 2, "dropped")])
+
+
+def test_decision_is_refused_if_its_router_closes_during_a_stall(open_router, directory, monkeypatch):
+    monkeypatch.setattr(writer, "_CLOSE_TIMEOUT_SECONDS", 0.1)
+    router = open_router()
+    with stall_disk(writer, "_write_content"):
+        decision = router.route_with_table_options(None, lambda table: RouteOptions())
+        router.close()
+        with pytest.raises(RetryLaterError, match="audit log"):
+            router.flush_decision(decision)
 
 
 def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(open_router, replay, monkeypatch):
@@ -489,10 +509,8 @@ def test_node_serves_while_its_disk_blocks_reads(open_router, directory, monkeyp
         assert executor.submit(router.route, create_embeddings(1)[0]).result(2 * writer.FLUSH_TIMEOUT_SECONDS).model
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="with drop, the backlog is in the process's memory only")
-def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill(open_router, replay):
-    (router := open_router()).route(create_embeddings(1)[0])
-    with stall_function(os, "fsync"):
-        for embedding in create_embeddings(10):
-            router.route(embedding)
-        assert replay().replayed_count == 11
+def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill(open_router, directory):
+    decisions = [try_route(router := open_router())]
+    with stall_disk(), ThreadPoolExecutor(4) as executor:
+        decisions += executor.map(try_route, [router] * 10)
+        assert decisions[0] and all(find_record(directory, entry.decision_id) for entry in decisions if entry)

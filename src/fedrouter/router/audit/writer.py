@@ -15,7 +15,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.numerics.arrays import Array
@@ -33,9 +33,9 @@ _RETRY_SECONDS = 0.25
 # A disk that takes longer for a flush counts as stalled.
 FLUSH_TIMEOUT_SECONDS = 2.0
 TIMEOUT_TICK_COUNT = 20
+# A decision waits 8 s for a stalled disk, which is below a client's default timeout and a worker's heartbeat timeout.
+_REFUSAL_TICK_COUNT = 4 * TIMEOUT_TICK_COUNT
 _CLOSE_TIMEOUT_SECONDS = 30.0
-# While the disk is stalled, this many bytes of records wait in memory.
-_MAX_BACKLOG_SIZE = 32 << 20
 
 _logger = logging.getLogger(__name__)
 
@@ -65,8 +65,6 @@ class AuditWriter:
             os.mkdir(self._directory, 0o700)
             inherit_owner(self._directory)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
-        # With `block`, a stalled disk refuses the decisions, so they need no record.
-        self._max_backlog_size = _MAX_BACKLOG_SIZE if settings.on_audit_failure == "drop" else 0
         self._erased_identifiers = ErasedIdentifiers(settings.data_directory)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
@@ -77,9 +75,9 @@ class AuditWriter:
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
         # The ends of the records that were queued, were written, that a flush has covered, and that have failed.
         self._queued_sequence = self._written_sequence = self._flushed_sequence = self._failed_sequence = 0
+        self._refused_sequence = 0  # The end of the records that were queued at the latest timeout.
         self._queue: list[_QueuedRecords] = []
-        self._queue_size = 0
-        self._is_stalled = self._is_closed = False
+        self._is_closed = False
         mutex = threading.RLock()  # The garbage collector can call `close` in a thread that holds it.
         self._queue_condition, self._flush_condition = threading.Condition(mutex), threading.Condition(mutex)
         self._thread = threading.Thread(target=self._write_queue, name="fedrouter-audit", daemon=True)
@@ -88,17 +86,19 @@ class AuditWriter:
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Queue the first `row_count` of `rows`, which start at `next_sequence`. Return False if they are dropped.
 
-        Sequence numbers are used up in either case, so a failure leaves a visible gap.
+        Sequence numbers are used up in either case, so a failure leaves a visible gap. Between a timeout of
+        `flush_records` and the disk's recovery, raise RetryLaterError and use none.
         """
+        if self._is_stalled():
+            raise _create_stall_error()
         first_sequence, self.next_sequence = self.next_sequence, self.next_sequence + row_count
-        is_backlog_full = self._is_stalled and self._queue_size >= self._max_backlog_size
-        if is_backlog_full or time.monotonic() < (self._retry_time or 0):
+        if time.monotonic() < (self._retry_time or 0):
             return False
         records = np.zeros((row_count, get_record_dtype(table.embedding_space.dimension).itemsize // 4), np.uint32)
         load_record_packing()(records, *rows, 0, row_count)
         with self._queue_condition:
             self._queue.append(_QueuedRecords(table, first_sequence, records, bytes(self._pending_label_lists)))
-            self._queued_sequence, self._queue_size = self.next_sequence, self._queue_size + records.nbytes
+            self._queued_sequence = self.next_sequence
             self._queue_condition.notify()
         self._pending_label_lists.clear()
         return True
@@ -106,21 +106,20 @@ class AuditWriter:
     def flush_records(self, first_sequence: int) -> bool:
         """Wait until the records that were queued at `first_sequence` are durable. Return False if that fails.
 
-        After one timeout, no call waits until the disk has recovered. Threads that wait share a flush.
+        A timeout raises RetryLaterError, for all records that are queued by then. Threads that wait share a flush.
         """
 
         def is_finished() -> bool:
-            return not self._flushed_sequence <= first_sequence < self._queued_sequence
+            return not max(self._flushed_sequence, self._refused_sequence) <= first_sequence < self._queued_sequence
 
+        tick_seconds = FLUSH_TIMEOUT_SECONDS / TIMEOUT_TICK_COUNT
         with self._flush_condition:
             # Counting ticks, not reading a clock, keeps a pause of this process from passing for a stalled disk.
-            for _ in range(TIMEOUT_TICK_COUNT):
-                if self._flush_condition.wait_for(
-                    lambda: is_finished() or self._is_stalled, FLUSH_TIMEOUT_SECONDS / TIMEOUT_TICK_COUNT
-                ):
-                    return is_finished() and first_sequence >= self._failed_sequence
-            self._is_stalled = True
-            return False
+            if not any(self._flush_condition.wait_for(is_finished, tick_seconds) for _ in range(_REFUSAL_TICK_COUNT)):
+                self._refused_sequence = self._queued_sequence
+            if first_sequence < self._refused_sequence:
+                raise _create_stall_error()
+            return first_sequence >= self._failed_sequence
 
     def close(self) -> None:
         """If the disk is stalled, the thread closes the segment later, or the segment reads as crashed."""
@@ -137,29 +136,30 @@ class AuditWriter:
                 self._file.close()
         self._file = self._table = None
 
+    def _is_stalled(self) -> bool:
+        return self._flushed_sequence < self._refused_sequence
+
     def _write_queue(self) -> None:
         erased_hashes, is_closed = frozenset[int](), False
         while not is_closed:
             with self._queue_condition:
                 self._queue_condition.wait_for(lambda: self._queue or self._is_closed)
-                queue, self._queue, self._queue_size = self._queue, [], 0
-                end_sequence, is_backlog, is_closed = self._queued_sequence, self._is_stalled, self._is_closed
+                queue, self._queue = self._queue, []
+                end_sequence, is_closed = self._queued_sequence, self._is_closed
             start_time, earlier_hashes = time.monotonic(), erased_hashes
             with contextlib.suppress(FedRouterError, OSError):
                 erased_hashes = self._erased_identifiers.get_hashes()
             self._unwritten_label_lists += b"".join([entry.label_lists for entry in queue])
-            # A backlog's decisions were already answered, so an erasure in the meantime may have missed them.
-            if is_backlog and erased_hashes != earlier_hashes:
-                self._failed_sequence = end_sequence
-            else:
-                self._write_records(queue, end_sequence)
+            if self._is_stalled() and erased_hashes != earlier_hashes:
+                # The requests of refused decisions have ended, and the erasure could not see their records.
+                queue = [entry for entry in queue if entry.first_sequence >= self._refused_sequence]
+            self._write_records(queue, end_sequence)
             queue.clear()
             is_slow = (duration_seconds := time.monotonic() - start_time) >= FLUSH_TIMEOUT_SECONDS
-            if is_slow and self._is_stalled:
+            if is_slow and self._is_stalled():
                 _logger.error("audit log was stalled", extra={"duration_seconds": round(duration_seconds, 1)})
             with self._flush_condition:
                 self._flushed_sequence = end_sequence
-                self._is_stalled &= bool(self._queue) and (is_slow or not is_backlog)
                 self._flush_condition.notify_all()
         self._end_segment(SegmentState.CLOSED, self.next_sequence)
 
@@ -265,6 +265,10 @@ class AuditWriter:
             header = self._header._replace(state=state, end_sequence=end_sequence)
             with contextlib.suppress(OSError):
                 os.pwrite(self._file.fileno(), header.to_bytes(), 0)
+
+
+def _create_stall_error() -> RetryLaterError:
+    return RetryLaterError("the audit log cannot be written, because its disk has stalled", "audit_failed")
 
 
 def _write_content(file: FileIO, content: bytes | memoryview) -> int:
