@@ -22,6 +22,10 @@ which dropped a fifth of other clients' rows from a shared template, uncounted. 
 **Tests.** `test_erased_text_is_not_sent_to_a_later_hosted_embedder` in `tests/integration/test_embedder_change.py`, the two `test_text_erased_under_*` in `tests/unit/logs/test_withheld_text.py`, and
 `test_unlabeled_copy_of_an_erased_query_is_not_sent` in `tests/integration/gateway/test_calibration.py`.
 
-**Open.** A reset that starts a new ledger loses the signatures, and a change under 0.3.1 or earlier did not keep the old embedder. If the erased row is deleted too, an unlabeled repeat passes for a new text.
-With a damaged ledger or an earlier change, nothing identifies the text any more. Copying the signatures of a readable ledger of another space into the new one would be possible, and was not built.
-`test_erased_text_stays_withheld_after_a_reset_in_another_space` is a strict `xfail`.
+**A reset in another space** starts a new ledger, which in 0.3.2 lost the signatures. It now copies each erased query of a readable old ledger, with its signatures in all
+earlier spaces. The format needs a signature in those spaces for every other query too, so they get random ones, which match no row. The test is
+`test_erased_text_stays_withheld_after_a_reset_in_another_space`.
+
+**No fix exists for the rest.** If the ledger is damaged, or 0.3.1 or earlier followed the change, or 0.3.0 erased the text, and the erased row is deleted too, no stored byte
+depends on the text. A history in which another text was erased leaves the same state, and there the unlabeled row must be embedded. Withholding every
+unlabeled row is the only safe answer, and `unlabeled_rows` with an exclusion gives it.

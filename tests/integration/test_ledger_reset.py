@@ -100,17 +100,17 @@ def test_lost_ledger_is_refused_until_a_reset_that_each_erasure_then_reports(fir
     assert [entry["kind"] for entry in firm.run_client("erase", "--client", "Acme")["uploads"]] == ["reset"]
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="known issue: a reset loses erased signatures")
-def test_erased_text_stays_withheld_after_a_reset_in_another_space(firm):
+@pytest.mark.parametrize("seeds", [[1], [1, 2]])
+def test_erased_text_stays_withheld_after_a_reset_in_another_space(firm, seeds):
     firm.run_round()
     firm.run_client("erase", "--client", "Acme")
     FRAME[200:].drop(columns="client").to_csv(firm.log / "1.csv")
-    firm.set_embedder(1)
-    firm.run_client("reset-ledger", firm.log, "--force")
-    FRAME[:1].drop(columns="client").to_csv(path := firm.directory / "repeat.csv")
+    for seed in seeds:
+        firm.set_embedder(seed)
+        firm.run_client("reset-ledger", firm.log, "--force")
+    FRAME.iloc[[0, 199, 200]].drop(columns="client").to_csv(path := firm.directory / "repeat.csv")
     with serve_embeddings() as server:
         config = write_config(firm.directory, f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
         log = open_source(path, config, LedgerStore(firm.directory / "state"))
         list(log.read_batches(["small"], log.detect_embedding_space()))
-    if server.inputs:
-        pytest.fail("the hosted embedder received an erased text")
+    assert server.inputs == [FRAME["query"][200]]

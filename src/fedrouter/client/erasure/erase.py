@@ -8,13 +8,24 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.cache_locations import list_cache_directories
+from fedrouter.client.erasure.erased_queries import list_signatures
 from fedrouter.client.erasure.exclusion import record_erased_texts
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.retirement import find_tagged_queries, find_unknown_hashes, withhold_queries
-from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, BarCause, Ledger, LedgerHeader, Release, ReleaseKind
+from fedrouter.client.ledger.state import (
+    LABEL_BITS,
+    NO_INDEX,
+    BarCause,
+    EarlierSpace,
+    GrowableArray,
+    Ledger,
+    LedgerHeader,
+    Release,
+    ReleaseKind,
+)
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, hash_text
 from fedrouter.client.logs import FileLog
@@ -230,13 +241,13 @@ def reset_ledger(
         # The restrictions and the history may be readable although a block is not.
         old_header, is_usable = store.recover_header(), False
         ledger = Ledger(LedgerHeader(**{name: getattr(old_header, name) for name in _FIELDS_KEPT_BY_RESET}))
-        other_space_ids: set[int] = set()
+        other_space_ledger = Ledger(LedgerHeader())
         with suppress(LedgerError):
             old_ledger = store.load_ledger()
             if old_header.embedding_space in (None, status.embedding_space):
                 ledger = old_ledger
             else:
-                other_space_ids.update(old_ledger.query_ids.values["hash"].tolist())
+                other_space_ledger = old_ledger
             session.check_ledger(old_ledger.header)
             is_usable = True
         if is_usable and not force:
@@ -253,9 +264,11 @@ def reset_ledger(
             # The lost ledger may have released rows that are excluded by now, or whose model has left the pool.
             source.accept_all_queries([model.name for model in status.models])
         withhold_existing_queries(ledger, source, status.models, settings)
+        other_space_ids = set(other_space_ledger.query_ids.values["hash"].tolist())
         if isinstance(source, FileLog) and Problem.OTHER_EMBEDDING_SPACE in source.report.problems:
             other_space_ids |= source.list_other_space_ids(ledger.header.models, status.embedding_space)
         _withhold_query_ids(ledger, other_space_ids)
+        _copy_erased_queries(other_space_ledger, ledger)
         last_sequence = max(ledger.header.sequence, session.last_known_sequence, store.get_last_upload_sequence())
         ledger.header.append_release("reset", sequence=last_sequence + 1)
         store.save_ledger(ledger, rewrite_blocks=True)
@@ -302,11 +315,34 @@ def _withhold_query_ids(ledger: Ledger, id_hashes: set[int]) -> None:
             "give them IDs or vectors of the present space, or remove them from the log for good"
         )
     hashes, first_query = sorted(find_unknown_hashes(ledger, id_hashes)), ledger.queries.count
-    records, signatures = ledger.query_ids.extend(len(hashes)), ledger.signatures.extend(len(hashes))
+    records = ledger.query_ids.extend(len(hashes))
     records["hash"], records["query"] = hashes, first_query + np.arange(len(hashes))
-    # No row matches a random signature.
-    signatures[:] = np.random.default_rng(first_query).integers(0, 2**64, signatures.shape, np.uint64)
+    _append_random_signatures(ledger.signatures, len(hashes))
     _append_barred_queries(ledger)
+
+
+def _copy_erased_queries(old_ledger: Ledger, ledger: Ledger) -> None:
+    """Keep their signatures in the spaces of `old_ledger`, by which a repeat of an erased text is recognized."""
+    hashes, first_query = old_ledger.header.list_erased_hashes(), ledger.queries.count
+    if not len(queries := find_tagged_queries(old_ledger, hashes)):
+        return
+    for table in (old_ledger.query_ids.values, old_ledger.clients_and_matters.values):
+        tags = table[np.isin(table["hash"], np.array(hashes, np.uint64))]
+        records = ledger.clients_and_matters.extend(len(tags))
+        records["hash"], records["query"] = tags["hash"], first_query + np.searchsorted(queries, tags["query"])
+    _append_random_signatures(ledger.signatures, len(queries))
+    _append_barred_queries(ledger)
+    spaces = zip(old_ledger.header.list_embedders(), list_signatures(old_ledger, queries), strict=True)
+    for embedder, (origin, signatures) in spaces:
+        ledger.header.earlier_spaces.append(EarlierSpace(origin.tolist(), first_query + len(signatures), embedder))
+        _append_random_signatures(ledger.earlier_signatures, first_query)
+        ledger.earlier_signatures.extend(len(signatures))[:] = signatures
+
+
+def _append_random_signatures(signatures: GrowableArray, count: int) -> None:
+    """No row matches a random signature."""
+    generator, values = np.random.default_rng(signatures.count), signatures.extend(count)
+    values[:] = generator.integers(0, 2**64, values.shape, np.uint64)
 
 
 def _append_barred_queries(ledger: Ledger) -> None:

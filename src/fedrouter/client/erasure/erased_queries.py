@@ -16,17 +16,21 @@ from fedrouter.numerics.compilation import njit
 _MAX_DISTANCE = 8
 
 
+def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Array, Array]]:
+    """Return, for each earlier space and the present one, its origin and the signatures that it has of `queries`."""
+    spaces, signatures = [], ledger.earlier_signatures.values
+    for space in ledger.header.earlier_spaces:
+        spaces.append((np.array(space.origin, np.int16), signatures[queries[queries < space.query_count]]))
+        signatures = signatures[space.query_count :]
+    return [*spaces, (ledger.origin.values, ledger.signatures.values[queries])]
+
+
 class ErasedQueries:
     """The queries that `ledger` knows under one of the identifier `hashes`."""
 
     def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
-        # Pairs of an origin and signatures. A node's files outlive a change of the embedder.
-        self._spaces: list[tuple[Array, Array]] = []
-        queries, signatures = find_tagged_queries(ledger, sorted(hashes)), ledger.earlier_signatures.values
-        for space in ledger.header.earlier_spaces:
-            self._spaces.append((np.array(space.origin, np.int16), signatures[queries[queries < space.query_count]]))
-            signatures = signatures[space.query_count :]
-        self._spaces.append((ledger.origin.values, ledger.signatures.values[queries]))
+        # A node's files outlive a change of the embedder.
+        self._spaces = list_signatures(ledger, find_tagged_queries(ledger, sorted(hashes)))
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]
 
