@@ -16,6 +16,4 @@ access rights.
 reached that deployment, and it overlooked `cooldown_time` and an explicit `allowed_fails=3`. It now counts the deployments of all groups
 (`test_cooldown_applies_if_another_group_has_the_same_model`), and respects those settings.
 
-**Open.** The request that gets a 404 does not try the same model in a fallback group, because a refusal excludes the model and not the
-deployment. Requests during the cooldown do. Release 0.3.1 behaves alike, and no fix was tried.
-`test_request_after_a_404_reaches_the_same_model_in_a_fallback_group` is expected to fail.
+Counting all groups left [another fault](bug-litellm-cooldown-with-direct-groups.md).

@@ -4,7 +4,7 @@ import contextlib
 import math
 import time
 import weakref
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any
 
 import httpx
@@ -12,7 +12,7 @@ import litellm
 from litellm.constants import DEFAULT_COOLDOWN_TIME_SECONDS
 from litellm.exceptions import BadRequestError, ContextWindowExceededError, NotFoundError
 from litellm.litellm_core_utils.core_helpers import UPSTREAM_USAGE_COST
-from litellm.router_api import mark_advisor_orchestration_failure
+from litellm.router_api import fallback_chain, fallback_target_name, mark_advisor_orchestration_failure
 
 from fedrouter.embedders.service import parse_retry_after
 from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS
@@ -33,10 +33,11 @@ class PendingAttempt:
     # The exception, and its real status and type.
     retried_refusal: tuple[Any, int, type] | None = None
     is_sent = has_content = has_ended = has_failed = is_cached = hides_usage = False
-    may_refuse_stream_options = omits_stream_options = False
+    may_refuse_stream_options = omits_stream_options = is_not_found = False
     # `is_retried` means that `model_group` was asked again after this attempt.
     model_group, is_retried = "", False
     litellm_router: Any = None
+    fallbacks: Sequence[Any] = ()
     # That of the innermost call, if LiteLLM translates the request.
     call_type: object = None
     # What the success hook got for a stream whose reader has not seen the end.
@@ -101,6 +102,7 @@ class PendingAttempt:
         if error is not None and self._should_skip_cooldown():
             mark_advisor_orchestration_failure(error)  # LiteLLM's only public way to skip a cooldown.
         status = status if isinstance(status, int) else 502
+        self.is_not_found = status == 404
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
             errors="replace"
         )
@@ -137,11 +139,18 @@ class PendingAttempt:
         return error
 
     def _should_skip_cooldown(self) -> bool:
-        """The default cooldown of a model's only deployment would override the circuits, and move tool exchanges."""
+        """Return whether the default cooldown would remove the model from this group and from all its fallbacks.
+
+        That would override the circuits, and move tool exchanges.
+        """
         if (router := self.litellm_router) is None or router.explicit_allowed_fails is not None:
             return False
         settings = router.settings()
-        deployments = router.registry().deployments() or ()  # An alias lists a deployment again.
+        groups, deployments = [self.model_group], list[Any]()
+        for group in groups:
+            deployments += router.registry().deployments(group) or ()  # An alias lists a deployment again.
+            names = map(fallback_target_name, [*self.fallbacks, *(fallback_chain(self.fallbacks, group)[0] or ())])
+            groups += [name for name in names if name and name not in groups]
         models = list({entry["model_info"]["id"]: entry["litellm_params"]["model"] for entry in deployments}.values())
         is_default = not settings.allowed_fails_policy and settings.cooldown_time == DEFAULT_COOLDOWN_TIME_SECONDS
         return is_default and models.count(self.litellm_model) == 1

@@ -7,9 +7,10 @@ that fails after its first chunk but before any content. See journal/bug-litellm
 import asyncio
 import contextlib
 import functools
+import sys
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -21,11 +22,21 @@ from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_d
 from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
-from fedrouter.integrations.rules.restrictions import FIELD_NAME, has_options, read_options
+from fedrouter.integrations.rules.restrictions import (
+    FIELD_NAME,
+    has_options,
+    has_restriction,
+    read_options,
+    refuse_misplaced_parameters,
+)
 
 # LiteLLM keeps its own data, the plug-ins' signals included, in the first of these fields that a call has.
 METADATA_FIELDS = ("litellm_metadata", "metadata")
 SIGNALS_KEY = "routing_plugin_signals"
+# The log import reads labels from these headers. They restrict nothing.
+_LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
+# In the metadata that the proxy passes to `Router.select` for a token count.
+_RESTRICTED_COUNT_KEY = "is_restricted_count"
 # Closing a silent Messages stream sometimes hangs in LiteLLM, which continues it in the background.
 _CLOSE_TIMEOUT_SECONDS = 5.0
 _APIS_BY_METHOD = {
@@ -42,11 +53,21 @@ class RouterCall(msgspec.Struct):
 
     api: Api
     router: Any
+    fallbacks: list[Any]
     attempts: list[PendingAttempt] = []
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
         return self.attempts[-1] if self.attempts and not self.attempts[-1].has_failed else None
+
+    def list_missing_models(self, model_group: str) -> list[str]:
+        """Return the models that have only answered 404, in other groups. That status concerns one deployment."""
+        final_models = {
+            entry.attempt.decision.model
+            for entry in self.attempts
+            if not entry.is_not_found or entry.model_group == model_group
+        }
+        return sorted({entry.attempt.decision.model for entry in self.attempts} - final_models)
 
     def take_unretried_refusal(self) -> bool:
         """Return True once if LiteLLM has not retried the last attempt's refusal, as under a `retry_policy`."""
@@ -85,6 +106,7 @@ def wrap_routers(plugin_type: type) -> None:
     def wrap_methods(router: Any) -> Any:
         if any(isinstance(plugin, plugin_type) for plugin in router.registry().plugins("routing")):
             _refuse_default_options(router.settings())
+            _wrap_token_counts()
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
                 setattr(router, name, _isolate_metadata(_wrap_method(router, getattr(router, name), api)))
@@ -113,12 +135,41 @@ def _refuse_default_options(settings: Any) -> None:
         )
 
 
+def refuse_routing_headers(names: Iterable[object]) -> None:
+    refuse_misplaced_parameters(name for name in names if str(name).lower() not in _LABEL_HEADERS)
+
+
+def _wrap_token_counts() -> None:
+    """The proxy shows a token count's body to no hook, but derives the metadata of its selection from it."""
+    utilities: Any = sys.modules.get("litellm.proxy.litellm_pre_call_utils")
+    if utilities is None or hasattr(create_metadata := utilities.request_routing_metadata, "__wrapped__"):
+        return
+
+    @functools.wraps(create_metadata)
+    def create_marked_metadata(request: Any, body: Any, caller: object) -> Any:
+        from litellm.proxy.common_utils.http_parsing_utils import safe_get_request_parsed_body
+
+        is_restricted = True
+        with contextlib.suppress(InvalidInputError):
+            refuse_routing_headers(request.headers)
+            refuse_misplaced_parameters(request.query_params)
+            # For `/utils/token_counter`, `body` is empty.
+            is_restricted = has_restriction(read_options(body or safe_get_request_parsed_body(request) or {}))
+        return {**create_metadata(request, body, caller), _RESTRICTED_COUNT_KEY: is_restricted}
+
+    for name, module in list(sys.modules.items()):
+        if name.startswith("litellm.proxy.") and vars(module).get("request_routing_metadata") is create_metadata:
+            vars(module).update(request_routing_metadata=create_marked_metadata)
+
+
 def _wrap_select(select: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
     @functools.wraps(select)
-    async def select_deployment(*arguments: Any, **keywords: Any) -> Any:
+    async def select_deployment(model: str, request_kwargs: Any = None, **keywords: Any) -> Any:
+        if ((request_kwargs or {}).get("metadata") or {}).get(_RESTRICTED_COUNT_KEY):
+            raise InvalidInputError("Router.select lacks the request, so a token count's restriction cannot hold")
         token = is_selecting.set(True)
         try:
-            return await select(*arguments, **keywords)
+            return await select(model, request_kwargs, **keywords)
         finally:
             is_selecting.reset(token)
 
@@ -150,7 +201,8 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         arguments = tuple(map(_convert_messages, arguments))
         keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
         _refuse_default_options(router.settings())
-        call, retry_count = RouterCall(api, router), keywords.get("num_retries")
+        call = RouterCall(api, router, keywords.get("fallbacks") or router.settings().fallbacks or [])
+        retry_count = keywords.get("num_retries")
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:
             while True:

@@ -29,6 +29,7 @@ from fedrouter.integrations.litellm_calls import (
     SIGNALS_KEY,
     current_call,
     is_selecting,
+    refuse_routing_headers,
     schedule_call,
     wrap_routers,
 )
@@ -54,8 +55,6 @@ from fedrouter.router.messages import FeedbackReceipt
 _CALL_KEY = "fedrouter_call"
 # With this, the proxy has LiteLLM drop the usage of a text completion stream before the plug-in can read it.
 _STRIP_USAGE_FIELD = "_litellm_strip_stream_usage"
-# The log import reads labels from these headers. They restrict nothing.
-_LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
 # The oldest attempts are dropped above this count, because nothing reports one that LiteLLM never sends.
 _MAX_PENDING_COUNT = 10_000
 # LiteLLM reports a stream's usage in the background, shortly after its last chunk.
@@ -280,6 +279,8 @@ class RoutingPlugin(CustomLogger):
             previous.record_failure(None)
             previous.is_retried |= previous.model_group == model_group
             routing.continue_request(previous.routing)
+        for name in router_call.list_missing_models(model_group) if router_call else ():
+            routing.refusals_by_model.pop(name, None)
         try:
             attempt = await routing.start_attempt(fields.get(api.messages_field))
         except NoEligibleModelError:
@@ -295,7 +296,7 @@ class RoutingPlugin(CustomLogger):
         )  # fmt: skip
         pending.model_group = model_group
         if router_call is not None:
-            pending.litellm_router = router_call.router
+            pending.litellm_router, pending.fallbacks = router_call.router, router_call.fallbacks
             router_call.attempts.append(pending)
         if previous is not None:
             self._release_attempt(previous.attempt.decision.decision_id)
@@ -357,10 +358,9 @@ def _is_same_model(litellm_model: str, other_model: str) -> bool:
 def _refuse_head_parameters(fields: Mapping[str, Any]) -> None:
     """Refuse a routing parameter in the URL or the headers of the proxy's request, or in those for the provider."""
     request = fields.get("proxy_server_request") or {}
-    names = [*parse_qs(urlsplit(request.get("url") or "").query, keep_blank_values=True)]
+    refuse_misplaced_parameters(parse_qs(urlsplit(request.get("url") or "").query, keep_blank_values=True))
     for headers in (request.get("headers"), fields.get("headers"), fields.get("extra_headers")):
-        names += [name for name in headers or () if str(name).lower() not in _LABEL_HEADERS]
-    refuse_misplaced_parameters(names)
+        refuse_routing_headers(headers or ())
 
 
 def _get_metadata_field(fields: Mapping[str, Any]) -> str:

@@ -206,9 +206,25 @@ def test_race_of_two_groups_has_no_header_of_the_losing_decision(proxy, upstream
     assert response.parse().choices and "x-fedrouter-model" not in response.headers
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no hook gets the body of a token count")
 def test_token_count_of_another_group_respects_a_restriction(proxy, upstream, services):
     routing = {"fedrouter": {"allowed_models": services.models[2:]}}
     with contextlib.suppress(openai.APIStatusError):
         proxy.client.responses.input_tokens.count(model="backup", input=MARKER, extra_body=routing)
     assert upstream.requests == []
+
+
+@pytest.mark.parametrize("path", ["/v1/responses/input_tokens", "/v1/messages/count_tokens", "/utils/token_counter"])
+def test_token_count_of_another_group_is_local_only_if_it_may_be_restricted(proxy, upstream, path):
+    def count_requests(fields, headers=(), parameters=()):
+        upstream.reset()
+        httpx.post(
+            str(proxy.client.base_url.join(path)), params={"call_endpoint": True, **dict(parameters)},
+            headers={"authorization": f"Bearer {proxy.client.api_key}", **dict(headers)}, timeout=60,
+            json={"model": "backup", "input" if "responses" in path else "messages": MESSAGES, **fields},
+        )  # fmt: skip
+        return len(upstream.requests)
+
+    restriction = {"max_cost": "1"}
+    assert count_requests({"metadata": {"fedrouter": {"max_cost": 1}}}) == count_requests(restriction) == 0
+    assert count_requests({}, headers=restriction) == count_requests({}, parameters=restriction) == 0
+    assert count_requests({}) and count_requests({}, headers={"x-fedrouter-client": "Acme"})

@@ -724,17 +724,20 @@ def test_context_error_of_every_model_uses_the_context_window_fallback(create_ca
     assert upstream.requested_models == [*services.models, "backup"]
 
 
-def test_cooldown_applies_if_another_group_has_the_same_model(create_router, runner, upstream, services):
-    model_list = create_model_list(services.models, upstream.url)
+@pytest.mark.parametrize("is_in_request", [False, True])
+def test_cooldown_applies_if_another_group_has_the_same_model(create_router, runner, upstream, services, is_in_request):
+    model_list, fallbacks = create_model_list(services.models, upstream.url), {"fallbacks": [{"auto": ["backup"]}]}
     model_list[-1]["litellm_params"] = dict(model_list[0]["litellm_params"])
-    router = litellm.Router(model_list=model_list, plugins=[create_router()[1]], num_retries=0)
-    upstream.handlers[services.models[0]] = reply_with_error(429, headers={"retry-after": "60"})
-    for error_type in (litellm.RateLimitError, litellm.ServiceUnavailableError):
-        with pytest.raises(error_type):
-            runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))
+    settings, keywords = ({}, fallbacks) if is_in_request else (fallbacks, {})
+    router = litellm.Router(model_list=model_list, plugins=[create_router()[1]], num_retries=0, **settings)
+    handlers = iter([reply_with_error(429, headers={"retry-after": "60"})])
+    upstream.handlers[services.models[0]] = lambda *arguments: next(handlers, reply_with_answer())(*arguments)
+    backup_id = router.registry().deployments("backup")[0]["model_info"]["id"]
+    for _ in range(2):
+        call = router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}, **keywords)
+        assert runner.run(call)._hidden_params["model_id"] == backup_id
 
 
-@pytest.mark.xfail(strict=True, raises=litellm.NotFoundError, reason="a refusal excludes a model in every group")
 def test_request_after_a_404_reaches_the_same_model_in_a_fallback_group(create_router, runner, upstream, services):
     model_list = create_model_list(services.models, upstream.url)
     model_list[-1]["litellm_params"] = dict(model_list[0]["litellm_params"])
