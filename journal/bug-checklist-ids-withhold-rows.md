@@ -48,15 +48,16 @@ regrade or reprice a redacted log, rows released twice rose from 27,050 to 35,50
 ones, because a flat cost for each model seemed to agree above chance; the agreement must now be significant. And two turns of one conversation
 passed for two copies; copies are now counted for each original.
 
-**Final rule.** A reviewer (a model) showed that 300 of 300 redacted and regraded copies with new IDs or timestamps were released, and none by 0.3.1. A client that cannot
-tell must withhold, so a second matter now needs [another label, a later time and other values](../docs/client.md#checklists) together. Only a copy with all of those, or
-two edited copies, still pass. Over all histories, 204,821 rows are then wrongly withheld (276,279 in 0.3.1) and 70,146 released twice (101,091). Eleven histories release more rows twice
-than in 0.3.1, nine of them sorted; those were not traced.
+**Second rule.** A reviewer (a model) showed that 300 of 300 redacted and regraded copies with new IDs or timestamps were released, and none by 0.3.1. A client that cannot
+tell must withhold, so a second matter needed another label, a later time and other values together. Only a copy with all of those, or
+two edited copies, still passed. Over all histories, 204,821 rows are then wrongly withheld (276,279 in 0.3.1) and 70,146 released twice (101,091). Release 0.3.2 has that rule.
 
-**What remains.** With fewer differences, a matter is byte for byte a copy that was redacted and edited in one step, so it is withheld and counted as
-`relocated`. That affects the second matter of a log that lacks timestamps or labels, and all later ones if it has no question numbers or drops its earlier matters. Rows that
-0.3.1 withheld stay so: the ledger keeps only the first cause of a bar, so lifting it could undo a later erasure.
+**Why it was removed.** [Those copies were released twice](bug-edited-copies-pass-for-checklists.md).
+
+**Why no rule can fix it.** Take one log of a checklist with fixed costs, whose second matter has other texts, scores, labels, IDs and timestamps. A firm that
+anonymizes and regrades its first matter, and dates each row by its last change, can write the same bytes. The first history needs a release and the second forbids it. Later
+logs can be equal too, so waiting does not help. The client withholds both, and counts them as `relocated`. Rows stay withheld after an upgrade: the ledger keeps only the first cause of a bar,
+so lifting it could undo a later erasure.
 
 **Test.** The tests of checklists, rounded costs and redacted copies in `tests/unit/client/test_relocated_rows.py`, and `test_withheld_counts.py`.
-Expected to fail: `test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` and, for the cost,
-`test_redacted_and_regraded_copy_with_new_labels_and_timestamps_is_withheld`.
+`test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` and four similar tests are expected to fail.

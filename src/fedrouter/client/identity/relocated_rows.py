@@ -11,7 +11,6 @@ import itertools
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.repeated_questions import RepeatedQuestions
 from fedrouter.client.identity.rounded_values import LabeledValues, measure_agreement, select_chance_rows
 from fedrouter.client.identity.value_histograms import match_histograms
 from fedrouter.client.identity.value_runs import (
@@ -92,12 +91,8 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
         np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
         for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
     )
-    # Each is a column that links a row to the one it may copy, and the new rows for which it does.
-    links = [(id_hashes[queries], np.ones_like(is_relocated))]
     for values, is_predictable in zip((quality, cost), predictable_columns, strict=True):
-        is_in_run = _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
-        links.append((values.view(np.uint32) + np.uint64(1), is_in_run))
-        is_relocated |= is_in_run
+        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
     is_relocated |= _match_edited_runs(
         extend_keys(coarse_quality, coarse_cost), value_columns, is_new, has_predictable_value
     )
@@ -118,14 +113,6 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
         is_relocated[is_candidate] |= match_histograms(
             evaluations[is_new][is_candidate], evaluations[is_replaced], is_relocated[is_candidate]
         )
-    if is_relocated.any():
-        questions = RepeatedQuestions(ledger, own_times_ms, id_hashes[queries], is_new, is_absent)
-        is_possible_copy = ~is_original
-        is_possible_copy[is_new] = is_relocated
-        old = evaluations[is_original]
-        is_candidate = is_relocated & ~np.isin(times_ms[is_new], _list_own_timestamps(old, old))
-        for keys, is_linked in links:
-            is_relocated &= ~questions.find_new_rows(keys, is_candidate & is_linked, is_possible_copy)
     return np.unique(queries[is_new][is_relocated])
 
 
