@@ -33,7 +33,7 @@ from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, assign_model_counters, load_decision_counting
 from fedrouter.router.state.identity import load_identity
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, RETIRED_MASK, RETIREMENT_VERSION, SharedState
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 
 _LOAD_RETRY_SECONDS = 0.25
@@ -227,12 +227,10 @@ class DecisionEngine:
         needs_feedback = isinstance(rate, RateWithFeedback)
         self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))
         if (table := self._table) is not None and (
-            self._loader.has_new_blend(table.version) or self._get_retired_mask(table) != self._retired_mask
+            self._loader.has_new_blend(table.version)
+            or self._state.get_retired_mask(table.version) != self._retired_mask
         ):
             self._table = None
-
-    def _get_retired_mask(self, table: RoutingTable) -> int:
-        return self._state.get_word(RETIRED_MASK) if self._state.get_word(RETIREMENT_VERSION) == table.version else 0
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
         options.check_version(table.version)
@@ -249,7 +247,7 @@ class DecisionEngine:
         self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
         self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
-        self._retired_mask = self._get_retired_mask(table)
+        self._retired_mask = self._state.get_retired_mask(table.version)
         self._node_mask &= ~(table.get_allowed_mask(blocked_models) | self._retired_mask)
         identity = load_identity(self._settings.data_directory)
         # A coordinator of release 0.3.0 names no earlier space.

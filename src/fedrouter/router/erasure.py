@@ -30,11 +30,11 @@ from fedrouter.policy.table.blend import load_blend
 from fedrouter.policy.table.blend.rows import is_blend_damaged
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
 from fedrouter.router.audit.records import load_checksum_update
-from fedrouter.router.audit.segments import HEADER_SIZE, has_header, list_segments, read_header
+from fedrouter.router.audit.segments import HEADER_SIZE, has_header, has_writer, list_segments, read_header
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
-from fedrouter.router.state.locks import hold_lock
+from fedrouter.router.state.locks import flush_file, hold_lock
 from fedrouter.router.state.table_loader import save_blended_tables
 
 # Embeddings [n, dimension] -> whether each is an erased query.
@@ -129,6 +129,10 @@ def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest
     """
     erasure = _Erasure(request, () if dry_run else data_directories)
     erasure.collect_labels(chunk for directory in data_directories for chunk in _read_feedback(directory, False))
+    for directory in () if dry_run else data_directories:
+        for segment in list_segments(directory):
+            with contextlib.suppress(FileNotFoundError), _open_log(segment.get_path(directory), True) as file:
+                _erase_torn_records(file)
     audit_counts, feedback_counts = np.zeros((2, 2), np.int64)
     # A repeated run needs the attributed records to find the unattributed ones, and the feedback rows to attribute the
     # audit records, so each goes after what it identifies.
@@ -202,7 +206,7 @@ def _open_log(path: Path, is_writable: bool) -> Iterator[FileIO]:
     with FileIO(path, "r+" if is_writable else "r") as file:
         yield file
         if is_writable:
-            os.fsync(file.fileno())
+            flush_file(file)
 
 
 def _overwrite_bytes(file: FileIO, content: bytes, offset: int) -> None:
@@ -268,6 +272,25 @@ def _read_audit_log(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]
             while has_header(file) and (chunk := _read_audit_chunk(file, segment.stream_id, first_index)).decision_ids:
                 yield chunk
                 first_index += len(chunk.decision_ids)
+
+
+def _erase_torn_records(file: FileIO) -> None:
+    """Zero the audit records that are cut short or begin in zeros. They can hold an erased query, and have no use."""
+    if not has_header(file):
+        return
+    header, first_index = read_header(file), 0
+    # A running writer raises `end_sequence` once it has stopped appending to the segment.
+    is_finished = header.end_sequence > header.first_sequence or not has_writer(file)
+    while True:
+        records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)
+        offset, first_index = HEADER_SIZE + first_index * records.itemsize, first_index + len(records)
+        if not len(records):
+            break
+        for index in np.flatnonzero(~is_intact & (records["checksum"] == 0)).tolist():
+            if any(records[index].tobytes()):
+                _overwrite_bytes(file, bytes(records.itemsize), offset + index * records.itemsize)
+    if is_finished and any(content := os.pread(file.fileno(), records.itemsize, offset)):
+        _overwrite_bytes(file, bytes(len(content)), offset)
 
 
 def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:

@@ -1,7 +1,6 @@
 """The feedback log: one JSON Lines file per day of decisions, in the data directory's `feedback/`."""
 
 import contextlib
-import fcntl
 import os
 import sqlite3
 import threading
@@ -19,7 +18,7 @@ from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
-from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.locks import flush_file, hold_lock, open_private_file, try_lock_file
 from fedrouter.router.state.retention_clock import get_retention_time
 
 _MAX_OPEN_INDEX_COUNT = 40
@@ -94,19 +93,12 @@ class FeedbackFiles:
         path, index_path = f"{self._directory}/{day}.jsonl", f"{self._index_directory}/{day}.v1.sqlite"
         if not os.path.exists(path):
             create_private_directory(self._directory)
-        with open_private_file(path) as file:
-            with _index_mutex:
-                fcntl.flock(file, fcntl.LOCK_EX)
-                try:
-                    errors = self._append_new_rows(file, path, _open_index(index_path), rows)
-                except sqlite3.DatabaseError:
-                    _delete_index(index_path)
-                    errors = self._append_new_rows(file, path, _open_index(index_path), rows)
-                finally:
-                    fcntl.flock(file, fcntl.LOCK_UN)
-            # Outside the locks, so that concurrent calls share one flush of the disk.
-            os.fsync(file.fileno())
-        return errors
+        with open_private_file(path) as file, _index_mutex, hold_lock(file):
+            try:
+                return self._append_new_rows(file, path, _open_index(index_path), rows)
+            except sqlite3.DatabaseError:
+                _delete_index(index_path)
+                return self._append_new_rows(file, path, _open_index(index_path), rows)
 
     def _append_new_rows(
         self, file: FileIO, path: str, index: FeedbackIndex, rows: list[FeedbackRow]
@@ -158,10 +150,12 @@ def _delete_unchanged_file(path: Path, min_write_time: float) -> None:
 
 
 def _write_content(file: FileIO, offset: int, content: memoryview) -> None:
+    """Make `content` durable or remove it. The caller holds the lock, so no row follows or repeats a lost one."""
     try:
         file.seek(offset)
         while content:
             content = content[file.write(content) :]
+        flush_file(file)
     except OSError:
         file.truncate(offset)
         raise

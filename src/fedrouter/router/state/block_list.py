@@ -91,9 +91,10 @@ class BlockList:
                 new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
             elif blocks == backed_up_blocks:
                 self._backed_up_file = new_file
-            for path, file in zip(self._paths, files, strict=True):
-                if file != new_file:
-                    _write_file(path, new_file)
+            paths = [path for path, file in zip(self._paths, files, strict=True) if file != new_file]
+            # One file puts the blocks in force. The next call repeats a failed write of the other.
+            if len(errors := _write_files(paths, new_file)) == len(self._paths):
+                raise errors[paths[0]]
         if blocks != local_blocks:
             time.sleep(_CHECK_INTERVAL_SECONDS)
         return new_file.is_backed_up or new_file == self._backed_up_file
@@ -126,20 +127,19 @@ def change_blocked_models(
         needs_version_1 = has_follower and (data_directory / _VERSION_1_FOLLOWER_FILE_NAME).exists()
         models = _get_blocked_models(blocks)
         file = _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks)
-        try:
-            _write_file(path, file)
-        except OSError as error:
-            if removed_models or needs_version_1 or len(paths) == 1:
-                raise
-            _write_file(paths[1], file)
-            time.sleep(_CHECK_INTERVAL_SECONDS)
-            raise RetryLaterError(
-                f"models={sorted(models)} are blocked, but a reboot may lift that until {path} can be written: {error}"
-            ) from error
-        for copy_path in paths[1:]:
-            _write_file(copy_path, file)
+        if removed_models or needs_version_1:
+            _write_file(path, file)  # Such a change must not apply from the copy alone.
+            errors = _write_files(paths[1:], file)
+        elif len(errors := _write_files(paths, file)) == len(paths):
+            raise errors[path]
     deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
+    if errors:
+        failed_path, error = errors.popitem()
+        raise RetryLaterError(
+            f"models={sorted(models)} are blocked, but a reboot or a restore may undo this change until {failed_path} "
+            f"can be written: {error}"
+        ) from error
     while time.monotonic() < deadline and not _read_file(path).is_backed_up:
         time.sleep(_CHECK_INTERVAL_SECONDS / 4)
     return sorted(models)
@@ -169,6 +169,17 @@ def _get_blocked_models(blocks: Blocks) -> frozenset[str]:
 def _write_file(path: Path, file: _BlockFile | _BlockFileVersion1) -> None:
     # The node may run as another user than the command. Both directories are private.
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
+
+
+def _write_files(paths: Sequence[Path], file: _BlockFile | _BlockFileVersion1) -> dict[Path, OSError]:
+    """Try each of `paths`, and return the errors."""
+    errors = {}
+    for path in paths:
+        try:
+            _write_file(path, file)
+        except OSError as error:
+            errors[path] = error
+    return errors
 
 
 def _read_files(paths: Sequence[Path]) -> list[_BlockFile | _BlockFileVersion1 | None]:

@@ -35,24 +35,44 @@ FOLLOWER_LOCK_NAME = "sync.lock"
 class _WordFile:
     """Each process holds a shared lock on the file, so the first process of a node can tell that it is the first."""
 
-    def __init__(self, path: Path) -> None:
-        self.path, self._file = path, open_private_file(path)
+    def __init__(self, path: Path, is_required: bool = True) -> None:
+        """Unless `is_required`, a file that cannot be cleared is replaced with memory that forked children share."""
+        self.path, self._file, self._is_mapped = path, open_private_file(path), True
         self.status = os.fstat(self._file.fileno())
         # Converting a lock is not atomic, so a second lock serializes the processes that attach.
         with open_private_file(path.with_name(f"{path.name}.lock")) as guard, hold_lock(guard):
             if try_lock_file(self._file):
-                # The file may come from a backup. Overwriting it in place also works on a full disk.
-                self._file.write(
-                    bytes(8 * RETIREMENT_VERSION if os.fstat(self._file.fileno()).st_size >= _SIZE else _SIZE)
-                )
-            fcntl.flock(self._file, fcntl.LOCK_SH)
-        self._mapping = mmap.mmap(self._file.fileno(), _SIZE)
+                # The file may come from a backup. An overwrite needs free space only on a copy-on-write file system.
+                size = 8 * RETIREMENT_VERSION if os.fstat(self._file.fileno()).st_size >= _SIZE else _SIZE
+                try:
+                    os.pwrite(self._file.fileno(), bytes(size), 0)
+                except OSError:
+                    if is_required:
+                        self._file.close()
+                        raise
+                    self._is_mapped = False
+            fcntl.flock(self._file, fcntl.LOCK_SH if self._is_mapped else fcntl.LOCK_UN)
+        self._mapping = mmap.mmap(self._file.fileno() if self._is_mapped else -1, _SIZE)
         self.words = memoryview(self._mapping).cast("Q")
 
-    def wait_for_disk(self, index: int) -> None:
-        """Rewrite a word unchanged. On a stalled disk, a store to the mapping would block with the interpreter lock."""
+    def prepare_store(self) -> None:
+        """Raise OSError if a store to `words` would raise SIGBUS, as on a read-only or full copy-on-write disk.
+
+        The kernel takes the page fault for a read into the mapping, which also waits without the interpreter lock.
+        """
+        if self._is_mapped:
+            with self.words[_INODE : _INODE + 1] as buffer:
+                try:
+                    os.preadv(self._file.fileno(), [buffer], 8 * _INODE)
+                except OSError as error:
+                    raise OSError(error.errno, "the disk is full or read-only", str(self.path)) from None
+
+    def try_set_word(self, index: int, value: int) -> None:
         with suppress(OSError):
-            os.pwrite(self._file.fileno(), self.words[index : index + 1].tobytes(), 8 * index)
+            self.prepare_store()
+            self.words[index] = value
+            if not self._is_mapped and index == COORDINATOR_TIME_MS:  # `read_stored_word` reads it from the file.
+                os.pwrite(self._file.fileno(), value.to_bytes(8, sys.byteorder), 8 * index)
 
     def is_replaced(self) -> bool:
         try:
@@ -77,7 +97,10 @@ def read_stored_word(data_directory: Path, index: int) -> int | None:
 class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
-        self._files = [_WordFile(settings.data_directory / _FILE_NAME), _WordFile(floor_path.with_suffix(".state"))]
+        self._files = [
+            _WordFile(settings.data_directory / _FILE_NAME, is_required=False),
+            _WordFile(floor_path.with_suffix(".state")),
+        ]
         self._highest_version = 0
         self._first_words, self._second_words = (file.words for file in self._files)
         self.follower_lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")
@@ -87,9 +110,18 @@ class SharedState:
         return first if first > second else second
 
     def set_word(self, index: int, value: int) -> None:
-        self._second_words[index] = value
-        self._files[0].wait_for_disk(index)
-        self._first_words[index] = value
+        """Skip a file that its disk refuses. Raise OSError if that would leave processes on an earlier version."""
+        files = self._files[-1], self._files[0]
+        for file in files:
+            if index == ACTIVE_VERSION and file.words[index]:
+                file.prepare_store()
+        for file in files:
+            file.try_set_word(index, value)
+
+    def get_retired_mask(self, version: int) -> int:
+        """One file can still hold the mask of an earlier table, if its disk has refused the later one."""
+        all_words = self._first_words, self._second_words
+        return max((words[RETIRED_MASK] for words in all_words if words[RETIREMENT_VERSION] == version), default=0)
 
     def repair_words(self) -> None:
         """Keep the version visible to processes that start after both files were replaced or overwritten."""
@@ -99,14 +131,14 @@ class SharedState:
             self._files.append(_WordFile(file.path))
             self._second_words = self._files[-1].words
         if self._second_words[ACTIVE_VERSION] < self._highest_version:
-            self._second_words[ACTIVE_VERSION] = self._highest_version
+            self._files[-1].try_set_word(ACTIVE_VERSION, self._highest_version)
 
     def is_floor_directory_copied(self) -> bool:
         """Return whether the second floor has come from a backup, and so may be outdated."""
         return self._second_words[_INODE] not in (0, self._files[-1].status.st_ino)
 
     def confirm_floor_directory(self) -> None:
-        self._second_words[_INODE] = self._files[-1].status.st_ino
+        self._files[-1].try_set_word(_INODE, self._files[-1].status.st_ino)
 
     def close(self) -> None:
         for file in self._files:

@@ -98,11 +98,13 @@ class TableFollower:
             self._state.repair_words()
             if self._threads or self._try_locks():
                 self._ensure_thread("poll", self._follow_coordinator)
-                self._delete_old_files()
-                if not self._synchronizer.block_list.update_copies():
-                    self._ensure_thread("blocks", self._back_up_blocks)
-                if version := self._state.get_word(ACTIVE_VERSION):
-                    self._maintain_table(version)
+                try:
+                    self._delete_old_files()
+                    if not self._synchronizer.block_list.update_copies():
+                        self._ensure_thread("blocks", self._back_up_blocks)
+                finally:  # An error above must not keep an erased blend in force.
+                    if version := self._state.get_word(ACTIVE_VERSION):
+                        self._maintain_table(version)
 
     def _ensure_thread(self, name: str, target: Callable[[], None]) -> None:
         def run_until_stopped() -> None:

@@ -1,0 +1,171 @@
+"""A node on a disk that refuses writes or fails to write them back."""
+
+import errno
+import os
+import shutil
+from functools import partial
+from unittest import mock
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.messages import Block, PollReply
+from fedrouter.router.audit import writer
+from fedrouter.router.audit.records import get_record_dtype
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.segments import HEADER_SIZE
+from fedrouter.router.erasure import ErasureRequest, erase_node_records
+from fedrouter.router.state import block_list, synchronizer
+from tests.support.cluster import wait_until
+from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows
+
+EMBEDDINGS = create_embeddings(3)
+RECORD_SIZE = get_record_dtype(256).itemsize
+
+
+@pytest.fixture
+def directory(publisher, tmp_path):
+    publisher.publish_table(5, models=("a", "b", "c"))
+    return tmp_path / "data"
+
+
+def get_models(router):
+    decision = router.route(EMBEDDINGS[0])
+    return {decision.model, *decision.fallback_models}
+
+
+def refuse_block_files(full_directory):
+    def write_file(path, content, mode):
+        return fail_writing() if path.parent == full_directory else write_file_atomically(path, content, mode)
+
+    return mock.patch.object(block_list, "write_file_atomically", write_file)
+
+
+@pytest.mark.parametrize("has_killed_writer", [False, True])
+def test_repeat_of_feedback_whose_flush_failed_is_written_again(open_router, directory, has_killed_writer):
+    """After a failed writeback, Linux keeps the pages in its cache, and no later flush writes them."""
+
+    def evict_pages(*arguments):
+        path.write_bytes(durable_content.ljust(path.stat().st_size, b"\0"))
+
+    decision_ids = (router := open_router()).route_batch(EMBEDDINGS).decision_ids
+    router.record_feedback(decision_ids[0], 1, 0)
+    durable_content = (path := next((directory / "feedback").iterdir())).read_bytes()
+    if has_killed_writer:
+        with mock.patch.object(os, "fsync", side_effect=SystemExit), pytest.raises(SystemExit):
+            router.record_feedback(decision_ids[1], 1, 0)
+    with (
+        mock.patch.multiple(os, fsync=mock.Mock(side_effect=OSError(errno.EIO, "")), posix_fadvise=evict_pages),
+        pytest.raises(RetryLaterError, match="feedback cannot be written"),
+    ):
+        router.record_feedback(decision_ids[2], 1, 0)
+    assert path.read_bytes().rstrip(b"\0") == durable_content
+    for decision_id in decision_ids:
+        router.record_feedback(decision_id, 1, 0)
+    assert [row["query_id"] for row in read_feedback_rows(directory)] == list(map(get_short_decision_id, decision_ids))
+
+
+@pytest.mark.parametrize("fault", ["full_disk", "kill", "power_loss"])
+def test_incomplete_audit_record_outlasts_no_erasure(publisher, open_router, directory, fault):
+    (router := open_router()).route(EMBEDDINGS[0], client="Acme")
+    (path,), offset = (directory / "audit").iterdir(), HEADER_SIZE + RECORD_SIZE
+    if fault == "full_disk":
+        with mock.patch.object(writer, "_write_content", lambda file, content: fail_writing(file.write(content[:-20]))):
+            router.route(EMBEDDINGS[1], client="Roe")
+    else:
+        router.route(EMBEDDINGS[1], client="Roe")
+        content = path.read_bytes()
+        router.close()
+        path.write_bytes(content[:-20] if fault == "kill" else content[:offset] + bytes(100) + content[offset + 100 :])
+    content, report = path.read_bytes(), replay_log(directory, lambda *key: publisher.tables[5])
+    request = ErasureRequest(frozenset([hash_identifier("client", "Roe")]), lambda rows: np.zeros(len(rows), bool))
+    erase_node_records([directory], request, dry_run=True)
+    assert path.read_bytes() == content and any(content[offset:])
+    erase_node_records([directory], request, dry_run=False)
+    assert path.read_bytes() == content[:offset].ljust(len(content), b"\0")
+    assert replay_log(directory, lambda *key: publisher.tables[5]) == report and report.is_verified
+
+
+def test_erasure_keeps_an_audit_record_that_is_being_written(open_router, directory):
+    open_router().route(EMBEDDINGS[0])
+    (path,) = (directory / "audit").iterdir()
+    path.write_bytes(content := path.read_bytes()[:-20])
+    erase_node_records([directory], ErasureRequest(frozenset([1]), lambda rows: np.zeros(len(rows), bool)), False)
+    assert path.read_bytes() == content
+
+
+def test_node_that_reboots_on_a_full_disk_takes_its_blocks_from_the_coordinator(
+    publisher, open_router, directory, monkeypatch
+):
+    def decode_reply(response, decode_poll_reply=synchronizer.decode_poll_reply):
+        has_blocks = msgspec.json.decode(response.request.content)["node"].get("blocks")
+        return decode_poll_reply(response) if has_blocks else PollReply(blocks={"a": Block(1, is_blocked=True)})
+
+    open_router().close()
+    shutil.rmtree(directory.with_name("floor"))
+    monkeypatch.setattr(synchronizer, "decode_poll_reply", decode_reply)
+    with refuse_block_files(directory):
+        assert get_models(open_router(timeout_seconds=10)) == {"b", "c"}
+    wait_until((directory / "blocked-models.json").exists)
+
+
+def test_block_with_a_full_floor_directory_applies_and_stops_no_blend(publisher, open_router, directory):
+    router = open_router()
+    with refuse_block_files(directory.with_name("floor")):
+        with pytest.raises(RetryLaterError, match=r"are blocked, but .*\.blocked can be written"):
+            block_list.change_blocked_models(directory, ["a"])
+        assert get_models(router) == {"b", "c"}
+        write_file_atomically(router.blend_path, create_blend(publisher.tables[5]).to_bytes())
+        assert wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest)
+
+
+def test_failing_maintenance_step_stops_no_blend(publisher, open_router, directory, monkeypatch):
+    router = open_router()
+    monkeypatch.setattr(block_list.BlockList, "update_copies", fail_writing)
+    write_file_atomically(router.blend_path, create_blend(publisher.tables[5]).to_bytes())
+    assert wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest, timeout_seconds=20)
+
+
+def refuse_overwrites(path):
+    """Fail the writes to `path`, and the page faults of its mapping, as a full copy-on-write file system does."""
+
+    def call_or_fail(function, descriptor, *arguments):
+        is_refused = os.path.samestat(os.fstat(descriptor), path.stat())
+        return fail_writing() if is_refused else function(descriptor, *arguments)
+
+    return mock.patch.multiple(os, pwrite=partial(call_or_fail, os.pwrite), preadv=partial(call_or_fail, os.preadv))
+
+
+def test_node_stores_nothing_into_a_mapping_that_its_disk_refuses(publisher, open_router, directory):
+    """Such a store raises SIGBUS. A process that shares only the data directory could not see a new version."""
+    router = open_router()
+    with refuse_overwrites(directory / "state"):
+        publisher.wait_for_polls()
+        content = (directory / "state").read_bytes()
+        publisher.publish_table(6, models=("a", "b"))
+        wait_until(lambda: get_models(router) == {"a", "b"})
+        assert (router.table.version, (directory / "state").read_bytes()) == (5, content)
+    wait_until(lambda: router.table.version == 6)
+
+
+def test_node_restarts_on_a_disk_that_refuses_overwrites(publisher, open_router, directory):
+    open_router().close()
+    with refuse_overwrites(directory / "state"):
+        routers = [open_router(), open_router()]
+        assert [router.route(EMBEDDINGS[0]).table_version for router in routers] == [5, 5]
+    routers.append(open_router())
+    publisher.publish_table(6)
+    wait_until(lambda: routers[0].table.version == 6)
+    assert [router.table.version for router in routers] == [6, 6, 6]
+
+
+def test_version_in_a_state_file_that_cannot_be_cleared_confirms_no_table(publisher, open_router, directory):
+    open_router().close()
+    shutil.rmtree(directory.with_name("floor"))
+    publisher.set_available(False)
+    with refuse_overwrites(directory / "state"), open_router(timeout_seconds=0), pytest.raises(RetryLaterError):
+        open_router(timeout_seconds=0.5)
