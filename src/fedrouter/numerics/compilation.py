@@ -5,6 +5,7 @@ import functools
 import itertools
 import math
 import os
+import pickle
 import sys
 import threading
 from collections.abc import Callable, Iterator, Sequence
@@ -43,7 +44,10 @@ class _OptionalCache(FunctionCache):
 
     def load_overload(self, sig: Any, target_context: Any) -> Any:
         with contextlib.suppress(OSError):
-            return cast(Any, super()).load_overload(sig, target_context)
+            try:
+                return cast(Any, super()).load_overload(sig, target_context)
+            except (EOFError, pickle.UnpicklingError):
+                cast(Any, self).flush()  # Numba does not sync its files, so a power loss can cut them short.
 
     def save_overload(self, sig: Any, data: Any) -> None:
         with contextlib.suppress(OSError):

@@ -5,6 +5,7 @@ import sys
 import threading
 
 import numpy as np
+import pytest
 
 from fedrouter.numerics.compilation import compile_in_background, define_kernel, is_compiling, wait_for_compilation
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -36,6 +37,21 @@ def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
 
     (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
     assert [run_kernel(*values) for values in [(2, 0), (2, 0), (3, 0), (3, 1)]] == ["20 0", "20 1", "30 0", "31 0"]
+
+
+@pytest.mark.parametrize(("pattern", "size"), [("*.nb?", 0), ("*.nbc", 0), ("*.nbi", 100), ("*.nbc", 4096)])
+def test_cache_file_that_a_power_loss_cut_short_is_replaced(tmp_path, monkeypatch, pattern, size):
+    def run_kernel():
+        return subprocess.check_output([sys.executable, "-B", "-c", "import kernel"], cwd=tmp_path, text=True).strip()
+
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "cache"))
+    (tmp_path / "constants.py").write_text("FACTOR = 2")
+    (tmp_path / "helper.py").write_text(HELPER_SOURCE.format(offset=0))
+    (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
+    run_kernel()
+    for path in tmp_path.rglob(pattern):
+        path.write_bytes(path.read_bytes()[:size])
+    assert [run_kernel(), run_kernel()] == ["20 0", "20 1"]
 
 
 @define_kernel((np.uint8, 1))
