@@ -141,7 +141,8 @@ def run_evaluation(
         data = hold_out_rows(source, table)
         blend = _create_blend(source, table, prices) if has_target else None
     if blend:
-        recommendation = recommend_cost_weight(apply_blend(table, blend), data.rows, budget, min_quality, names)
+        blended_table, priced_models = apply_blend(table, blend), [model.name for model in blend.header.prices]
+        recommendation = recommend_cost_weight(blended_table, data.rows, budget, min_quality, names, priced_models)
         cost_weight = recommendation.cost_weight
     report = compare_routers(data, DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight, names)
     if plot:

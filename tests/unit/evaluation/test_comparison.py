@@ -1,3 +1,6 @@
+from dataclasses import replace
+
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
@@ -9,6 +12,8 @@ from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
 from fedrouter.client.evaluation.estimator import OutcomeEstimator
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
+from fedrouter.formats.federation import PriceChange
+from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.policy.table.reference import choose_models, compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.samples import change_table, create_table_data
@@ -143,3 +148,41 @@ def test_both_routers_and_the_budget_use_the_rows_lengths(tmp_path):
     # Half of the rows cost at least 40,000 tokens at 1 USD per million.
     with pytest.raises(InvalidInputError, match="no cost_weight meets"):
         recommend_cost_weight(table, data.rows, 0.019, None)
+
+
+def change_header(**fields):
+    return TableData(msgspec.structs.replace(TABLE.header, **fields), TABLE.arrays)
+
+
+def assert_cost_is_the_tables(table, rows, factor=1, **keywords):
+    outcome = recommend_cost_weight(table, rows, 1000, None, ["c"], **keywords)
+    assert outcome.expected_cost == pytest.approx(factor * rows.compute_estimates(table).cost[:, 3].mean(), rel=0.01)
+
+
+@pytest.mark.parametrize("price_factor", [3, 1 / 3])
+@pytest.mark.parametrize("follows_change", [False, True])
+@pytest.mark.parametrize(("changed_models", "firm_factor"), [(["c"], 1), (["c"], 2), (MODELS, 1)])
+def test_undated_rows_do_not_cancel_a_price_change(data, price_factor, follows_change, changed_models, firm_factor):
+    changes = {name: (PriceChange(VERSION, price_factor),) for name in changed_models}
+    pool = [msgspec.structs.replace(model, price_changes=changes.get(model.name, ())) for model in TABLE.header.models]
+    rows = data.rows.select(slice(2000))
+    is_new = np.isin(MODELS, changed_models)[rows.model_indices] & follows_change
+    rows = replace(rows, timestamps_ms=np.full(2000, -1), cost=rows.cost * firm_factor * price_factor**is_new)
+    assert_cost_is_the_tables(change_header(models=tuple(pool)), rows, firm_factor)
+
+
+def test_logged_costs_do_not_cancel_own_prices(data):
+    rows = data.rows.select(slice(2000))
+    rows = replace(rows, cost=rows.cost * np.where(rows.model_indices == 3, 4, 1))
+    assert_cost_is_the_tables(TABLE, rows, priced_models=["c"])
+
+
+def test_earlier_rows_do_not_cancel_a_detected_change(data):
+    fields = {"since_version": VERSION + 15_000, "detected_version": VERSION, "size": 1, "query_share": 1}
+    changes = [ModelChange(model=name, metric=metric, **fields) for name in MODELS for metric in ("cost", "quality")]
+    table, rows = change_header(model_changes=tuple(changes)), data.rows.select(slice(4000))
+    is_current = rows.timestamps_ms >= VERSION + 15_000
+    expected_quality = recommend_cost_weight(TABLE, rows, 1000, None).expected_quality
+    rows = replace(rows, cost=rows.cost * is_current, quality=rows.quality * is_current)
+    assert_cost_is_the_tables(table, rows)
+    assert recommend_cost_weight(table, rows, 1000, None).expected_quality == pytest.approx(expected_quality, abs=0.02)

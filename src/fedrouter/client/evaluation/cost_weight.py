@@ -9,6 +9,7 @@ import numpy as np
 from fedrouter.client.evaluation.sampling import Rows
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.reference import choose_models
 
 _MAX_ROW_COUNT = 20_000
@@ -32,16 +33,22 @@ def recommend_cost_weight(
     budget: float | None,
     min_quality: float | None,
     allowed_models: Collection[str] | None = None,
+    priced_models: Collection[str] = (),
 ) -> Recommendation:
-    """Return the best quality within `budget` (USD per query), or else the lowest cost that keeps `min_quality`."""
+    """Return the best quality within `budget` (USD per query), or else the lowest cost that keeps `min_quality`.
+
+    `table` has the firm's own prices for `priced_models`, so their logged costs do not count.
+    """
     rows = rows.select(slice(_MAX_ROW_COUNT))
     estimates, indices = rows.compute_estimates(table), np.arange(len(rows))
-    known = np.flatnonzero(estimates.margins[indices, rows.model_indices] < NO_EVIDENCE_MARGIN)
-    if not len(known):
+    logged = indices, rows.model_indices
+    if not (is_known := estimates.margins[logged] < NO_EVIDENCE_MARGIN).any():
         raise NoEligibleModelError("the table has no evidence on any model of the log")
-    logged = known, rows.model_indices[known]
-    quality_offset = float(np.mean(rows.quality[known] - estimates.quality[logged]))
-    cost_factor = float(rows.cost[known].sum() / max(estimates.cost[logged].sum(), 1e-30))
+    errors = (rows.quality - estimates.quality[logged])[is_known & _find_current_rows(table, "quality", rows)]
+    quality_offset = float(errors.sum() / max(len(errors), 1))
+    has_own_price = np.array([model.name in priced_models for model in table.header.models])
+    is_used = is_known & _find_current_rows(table, "cost", rows) & ~has_own_price[rows.model_indices]
+    cost_factor = _estimate_cost_factor(table, rows.select(is_used), estimates.cost[logged][is_used])
 
     def predict_outcome(index: int) -> Recommendation:
         choices = indices, choose_models(table, estimates, _COST_WEIGHTS[index], allowed_models)
@@ -69,3 +76,30 @@ def recommend_cost_weight(
             "unreachable_target",
         )
     return outcome
+
+
+def _find_current_rows(table: TableData, metric: str, rows: Rows) -> Array:
+    """Return whether each row is dated after every reported change in its model's `metric`. A version is a time."""
+    is_current, names = np.ones(len(rows), np.bool_), np.array([model.name for model in table.header.models])
+    for change in table.header.model_changes:
+        if change.metric == metric and not change.is_declared:
+            is_current &= (names[rows.model_indices] != change.model) | (rows.timestamps_ms >= change.since_version)
+    return is_current
+
+
+def _estimate_cost_factor(table: TableData, rows: Rows, predicted_costs: Array) -> float:
+    """Return the ratio of the firm's costs to the table's.
+
+    An undated row may have been paid at any of its model's prices. Within that range, such rows follow the others.
+    """
+    pool = table.header.models
+    is_ambiguous = (rows.timestamps_ms < 0) & np.array([bool(model.price_changes) for model in pool])[
+        rows.model_indices
+    ]
+    total, predicted_total = rows.cost[~is_ambiguous].sum(), predicted_costs[~is_ambiguous].sum()
+    factor = total / predicted_total if predicted_total else 1.0
+    for index, model in enumerate(pool):
+        is_selected = is_ambiguous & (rows.model_indices == index)
+        sums = rows.cost[is_selected].sum() * model.price_factor / np.array(model.list_paid_factors())
+        total += np.clip(factor * predicted_costs[is_selected].sum(), sums.min(), sums.max())
+    return float(total / predicted_costs.sum()) if predicted_costs.any() else 1.0
