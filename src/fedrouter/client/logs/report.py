@@ -88,7 +88,10 @@ DESCRIPTIONS = {
     ),
     Problem.UNKNOWN_COST: "cost is empty or zero, which means unknown; see [default_costs] of the log config",
     Problem.MISSING_EMBEDDING: "the row has no embedding",
-    Problem.MISSING_TEXT: "the row has no query text to embed, or JSON that is no known kind of request",
+    Problem.MISSING_TEXT: (
+        "the row has no query text to embed, JSON that is no known kind of request, "
+        "or chat messages that are cut short or not written as JSON"
+    ),
     Problem.REDACTED_TEXT: "the exporter redacted the query text",
     Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
     Problem.MALFORMED_ROW: "the row is not a JSON object, or its field count differs from the CSV header's",

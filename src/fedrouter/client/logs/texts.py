@@ -1,5 +1,9 @@
-"""Finds the text to embed in a cell: plain text, or a request or its messages, possibly as JSON text."""
+"""Finds the text to embed in a cell: plain text, or a request or its messages, possibly as JSON or Python text."""
 
+import ast
+import re
+
+import msgspec
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
@@ -7,6 +11,10 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.columns import decode_json_cell, list_values
 from fedrouter.client.logs.report import Problem
 from fedrouter.embedders import Embedder
+
+_MESSAGES_PATTERN = re.compile(
+    r"""\s*+\[?\s*+\{\s*+(?=(["'])).*?\1role\1\s*+:\s*+\1(system|developer|user|assistant|tool)\1""", re.DOTALL
+)
 
 
 def extract_texts(
@@ -17,6 +25,9 @@ def extract_texts(
     problems[rows] = Problem.NONE
     for row, cell in zip(rows.tolist(), list_values(cells.take(rows)), strict=True):
         value = decode_json_cell(cell)
+        if isinstance(value, str) and (match := _MESSAGES_PATTERN.match(value)):
+            # Embedded whole, unreadable messages would bring their system prompt and earlier answers.
+            value = _decode_python_text(value) if match[1] == "'" else []
         is_request = isinstance(value, dict) or (
             isinstance(value, list) and all(isinstance(entry, dict | str) for entry in value)
         )
@@ -30,6 +41,15 @@ def extract_texts(
         else:
             texts[row] = text
     return texts
+
+
+def _decode_python_text(cell: str) -> object:
+    """Return the request or the messages whose `repr` is `cell`, or else an empty list."""
+    try:
+        content = msgspec.json.encode(ast.literal_eval(cell.strip()))
+        return msgspec.json.decode(content, type=dict[str, object] | list[dict[str, object] | str])
+    except (SyntaxError, ValueError, TypeError, RecursionError, MemoryError, msgspec.MsgspecError):
+        return []
 
 
 def embed_distinct_texts(embedder: Embedder, texts: list[str]) -> NDArray[np.float32]:

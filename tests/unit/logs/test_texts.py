@@ -1,0 +1,41 @@
+"""The text that is embedded for a cell of the column `query`."""
+
+import json
+
+import numpy as np
+import pyarrow as pa
+import pytest
+
+from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.texts import extract_texts
+from fedrouter.embedders import EmbedderSettings, create_embedder
+from tests.support.logs import serve_embeddings
+
+QUESTION = """Is the "tenant's" notice\nvalid?"""
+MESSAGES = [{"role": "system", "content": "Be brief.", "name": None}, {"content": QUESTION, "role": "user"}]
+
+
+def extract_text(cell):
+    with serve_embeddings() as server:
+        embedder = create_embedder(EmbedderSettings(model="m", dimension=8, base_url=server.url))
+    problems = np.zeros(1, np.uint8)
+    return extract_texts(pa.array([cell]), np.arange(1), embedder, problems).get(0, problems[0])
+
+
+@pytest.mark.parametrize("value", [MESSAGES, {"model": "m", "stream": True, "messages": MESSAGES}])
+@pytest.mark.parametrize("encode", [json.dumps, repr])
+def test_messages_are_read_as_json_and_as_python_writes_them(value, encode):
+    assert extract_text(encode(value)) == QUESTION
+
+
+@pytest.mark.parametrize(
+    "cell",
+    [json.dumps(MESSAGES)[:-30], repr(MESSAGES)[:-30], str(np.array(MESSAGES)), repr([*MESSAGES, range(1)])],
+)
+def test_unreadable_messages_are_skipped_and_not_embedded_whole(cell):
+    assert extract_text(cell) == Problem.MISSING_TEXT
+
+
+@pytest.mark.parametrize("cell", ["[1] What is a lease?", "{'rent': 5} is this enough?", f"Explain {MESSAGES}"])
+def test_other_text_is_embedded_whole(cell):
+    assert extract_text(cell) == cell
