@@ -71,7 +71,7 @@ def erase_copies(
     dry_run: bool,
     decision_hashes: Set[int] = frozenset(),
 ) -> tuple[CopyReport, int]:
-    """Remove the records of `identifiers`, and of all earlier erasures, from the given nodes and blends.
+    """Remove the records of `identifiers` from the given nodes and blends.
 
     `unattributed` is "erase", "keep", or None to ask. Also return the number of `identifiers` that no record has.
     """
@@ -86,7 +86,8 @@ def erase_copies(
         for embeddings in erasure.read_erased_embeddings(directory, new_hashes):
             queries.add_embeddings(embeddings)
             has_match = True
-    hashes, kinds = frozenset([*ledger.header.erased_hashes, *new_hashes]), filter(identifiers.get, identifiers)
+    # The records of an earlier erasure stay, because its repeat needs their decision IDs and embeddings.
+    hashes, kinds = frozenset(new_hashes), filter(identifiers.get, identifiers)
     request = erasure.ErasureRequest(
         hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase", has_match
     )
@@ -101,7 +102,7 @@ def erase_copies(
         return bool(record_hashes)
 
     # A blend's row from the firm's own log can have only the ID of a decision whose label a node has.
-    blend_request = replace(request, hashes=hashes.union(decision_hashes - {0}, ledger.header.erased_decision_hashes))
+    blend_request = replace(request, hashes=hashes.union(decision_hashes - {0}, ledger.header.list_erased_hashes()))
     counts = {
         "blend_row_count": sum(erasure.erase_blend_rows(path, blend_request, dry_run) for path in blend_paths),
         "served_blend_count": sum(
@@ -112,7 +113,10 @@ def erase_copies(
     node_fields = msgspec.structs.asdict(erasure.erase_node_records(data_directories, request, dry_run))
     matched_hashes |= node_fields.pop("matched_hashes")
     # The nodes now know the erased hashes, so no later usage record can bring a label back.
-    counts["usage_record_count"] = sum(erase_usage(path, is_usage_erased, dry_run) for path in data_directories)
+    id_hashes = hash_identifiers({"query_id": identifiers.get("query_id", ())})
+    counts["usage_record_count"] = sum(
+        erase_usage(path, is_usage_erased, dry_run, id_hashes) for path in data_directories
+    )
     return msgspec.convert(node_fields | counts, CopyReport), len(
         find_unmatched_identifiers(ledger, identifiers, matched_hashes)
     )

@@ -1,6 +1,8 @@
 """Providers that fail, hang or refuse, and what all workers learn from it."""
 
+import contextlib
 import json
+import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -9,8 +11,10 @@ import openai
 import psutil
 import pytest
 
+from fedrouter.errors import NotFoundError
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.shared_memory import open_shared_map
+from fedrouter.router.audit.reader import find_record, parse_decision_id
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import clear_shared_memory, create_completion
 from tests.support.mock_upstream import (
@@ -205,3 +209,28 @@ def test_error_of_a_first_stream_keeps_its_retry_headers(start_gateway, upstream
             with pytest.raises(openai.APIStatusError) as error:
                 create_completion(gateway, stream=True)
             assert {name: error.value.response.headers.get(name) for name in headers} == headers
+
+
+@pytest.mark.parametrize("attempt_offset", [0, -2], ids=["last", "first"])
+def test_erasure_of_a_decision_covers_all_attempts_of_its_request(start_gateway, upstream, services, attempt_offset):
+    def send_request():
+        return parse_decision_id(create_completion(gateway, routing={"client": "Acme"}).fedrouter["decision_id"])[:2]
+
+    with start_gateway({model: {"base_url": upstream.url} for model in services.models}) as gateway:
+        stream_id, first_sequence = send_request()
+        upstream.handlers = dict.fromkeys(services.models[:2], reply_with_error(503))
+        decision_id = f"{stream_id}-{send_request()[1] + attempt_offset}"
+        upstream.reset()
+        send_request()
+        command = "client", "erase", "--data-directory", gateway.data_directory, "--query-id", decision_id, "--json"
+        for arguments in (["--dry-run"], []):
+            report = json.loads(run_command(*command, *arguments).stdout)
+            assert (report["audit_record_count"], report["usage_record_count"]) == (3, 1)
+    decision_ids = [f"{stream_id}-{first_sequence + index}" for index in range(5)]
+    assert all(find_record(gateway.data_directory, value).query.any() for value in decision_ids[::4])
+    for value in decision_ids[1:4]:
+        with pytest.raises(NotFoundError, match="erased"):
+            find_record(gateway.data_directory, value)
+    with contextlib.closing(sqlite3.connect(gateway.data_directory / "usage/usage.sqlite3")) as connection:
+        totals = connection.execute("SELECT client, model, request_count FROM totals ORDER BY 1").fetchall()
+    assert totals == [("", services.models[2], 1), ("Acme", services.models[0], 2)]

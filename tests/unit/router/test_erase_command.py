@@ -253,3 +253,18 @@ def test_erasure_deletes_the_blends_of_killed_writes(open_router, publisher, tmp
         path.write_bytes(b"rows")
     erase_matter(tmp_path / "data")
     assert not any(path.exists() for path in paths)
+
+
+def test_erasure_leaves_the_records_that_an_unfinished_one_needs(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, frame, state = open_router(), create_frame(100, 256), ("--state-directory", tmp_path / "state")
+    frame["query_id"] = [
+        router.route(vector, matter=f"M-{index // 2}").decision_id for index, vector in enumerate(frame.embedding)
+    ]
+    frame.to_parquet(log_path := tmp_path / "log.parquet")
+    fedrouter.summarize_log(log_path, firm_id="f", models=sorted(set(frame.model)), state_directory=state[1])
+    run_command("client", "erase", *state, "--matter=M-3", expected_status=1)
+    result = run_command("client", "erase", *state, "--data-directory", tmp_path / "data", "--matter=M-40", "--json")
+    assert json.loads(result.stdout)["audit_record_count"] == 2
+    report = erase_matter(tmp_path / "data", *state)
+    assert (report["query_count"], report["audit_record_count"]) == (2, 2)

@@ -8,7 +8,7 @@ Before each commit, it saves a snapshot of the spend, which readers use while th
 import contextlib
 import io
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping, Set
 from pathlib import Path
 from typing import NamedTuple
 
@@ -17,7 +17,7 @@ from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import hash_label_entries
+from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
 from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
@@ -154,6 +154,19 @@ class UsageStore:
                 self._execute(statement.format(f"(client, matter) IN ({labels})"), (_encode_json(rows),))
         return sum(row[2] for row in rows)
 
+    def erase_request_labels(self, decision_hashes: Set[int], is_dry_run: bool) -> int:
+        """Move the requests with these decision IDs to the totals without labels, and return their number."""
+        cursor = self._execute("SELECT decision_id FROM requests WHERE client != '' OR matter != ''")
+        rows = [row for row in cursor if _hash_decision_id(row[0]) in decision_hashes]
+        sums = ("1", "is_estimate", *_SUM_COLUMNS[2:])
+        for row in () if is_dry_run else rows:
+            for values in (("'', ''", *sums), ("client, matter", *(f"-{name}" for name in sums))):
+                selection = f"SELECT {_MONTH}, model, {', '.join(values)} FROM requests AS new WHERE decision_id = ?"
+                self._execute(f"INSERT INTO totals {selection} {_ADD_TO_TOTALS}", row)
+            self._execute("UPDATE requests SET client = '', matter = '' WHERE decision_id = ?", row)
+        self._execute("DELETE FROM totals WHERE request_count = 0")
+        return len(rows)
+
     def insert_records(self, records: list[UsageRecord]) -> None:
         """Also delete expired requests, at a higher rate than new ones arrive."""
         if self._erased_hashes:
@@ -263,9 +276,15 @@ def list_spool_directories(data_directory: PathLike) -> list[Path]:
 
 
 def remove_erased_labels(record: UsageRecord, erased_hashes: frozenset[int]) -> UsageRecord:
-    """An answer can end after the erasure of its client or matter."""
+    """An answer can end after the erasure of its client, matter or decision."""
     hashes = hash_label_entries("client", record.client) + hash_label_entries("matter", record.matter)
-    return record if erased_hashes.isdisjoint(hashes) else replace(record, client="", matter="")
+    is_kept = erased_hashes.isdisjoint([*hashes, _hash_decision_id(record.decision_id)])
+    return record if is_kept else replace(record, client="", matter="")
+
+
+def _hash_decision_id(record_id: str) -> int:
+    """`record_id` can have a suffix, such as `-judge`."""
+    return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
 
 
 def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord | None:
@@ -279,13 +298,17 @@ def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord
 
 
 def erase_usage(
-    data_directory: PathLike, is_erased: Callable[[str | None, str | None], bool], is_dry_run: bool = False
+    data_directory: PathLike,
+    is_erased: Callable[[str | None, str | None], bool],
+    is_dry_run: bool = False,
+    decision_hashes: Set[int] = frozenset(),
 ) -> int:
-    """Remove both labels from the requests for which `is_erased(client, matter)`, and return their number."""
+    """Remove both labels of each request with `is_erased(client, matter)` or in `decision_hashes`, and count them."""
     if not (Path(data_directory) / DIRECTORY_NAME).exists():
         return 0
     with open_usage_store(data_directory) as store:
-        return store.erase_labels(is_erased, is_dry_run)
+        request_count = store.erase_request_labels(decision_hashes, is_dry_run) if decision_hashes else 0
+        return request_count + store.erase_labels(is_erased, is_dry_run)
 
 
 @contextlib.contextmanager
