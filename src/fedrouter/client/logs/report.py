@@ -98,7 +98,9 @@ DESCRIPTIONS = {
     Problem.INVALID_QUALITY: "quality is not a number",
     Problem.QUALITY_OUT_OF_RANGE: "quality is outside score_range, 0 to 1 by default; set it in the log config",
     Problem.INVALID_COST: "cost is negative, above 1000 USD, or not an unambiguous number in USD",
-    Problem.INVALID_TIMESTAMP: "timestamp is not an unambiguous date; set timestamp_format in the log config",
+    Problem.INVALID_TIMESTAMP: (
+        "timestamp is not an unambiguous date; set timestamp_format in the log config, or write its zone as an offset"
+    ),
     Problem.INVALID_TOKEN_COUNT: "input_tokens or output_tokens is not an integer from 0 to 1,000,000,000",
     Problem.INVALID_DECISION: (
         "table_version is not a nonnegative integer, is_exploration is not a Boolean, "

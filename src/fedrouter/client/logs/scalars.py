@@ -2,12 +2,13 @@
 
 import re
 import unicodedata
-import warnings
 from collections.abc import Callable, Iterable
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta, timezone, tzinfo
+from time import tzname
 from typing import Any, TypeVar
 
 import dateutil.parser
+import dateutil.tz
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -33,6 +34,8 @@ _FIXED_DECIMALS_PATTERN = r"^\d+[.,]000$"
 _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
 # A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
 _EPOCH_SERIAL_DAYS, _MIN_SERIAL_DAYS, _MAX_SERIAL_DAYS = 25569, 36526, 73051
+# Names such as CST, BST and IST each stand for several zones in common use.
+_ZONE_HOURS = {"EST": -5, "EDT": -4, "CDT": -5, "MST": -7, "MDT": -6, "PST": -8, "PDT": -7, "CET": 1, "CEST": 2}
 
 
 def convert_type(cells: pa.Array, target_type: pa.DataType) -> pa.Array:
@@ -155,12 +158,23 @@ def _parse_date(text: str) -> datetime:
     except ValueError:
         is_year_first = bool(re.match(r"\d{4}\D", text))
     is_day_first = bool(re.match(r"\d\d?\.\d\d?\.\d{4}", text))  # No locale writes month.day.year.
-    with warnings.catch_warnings(action="ignore"):  # The warning about an unknown zone quotes the cell.
-        first = dateutil.parser.parse(text, default=datetime(2001, 1, 1), dayfirst=is_day_first)
-        second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first)
+    # dateutil would invert the offset of `GMT-5`, as POSIX does, and drop that of `-0600 CST`.
+    text = re.sub(r"(?:GMT|UTC)(?=[-+]\d)|(?<= [-+]\d{4}) [A-Z]{3,5}$", "", text)
+    first = dateutil.parser.parse(text, default=datetime(2001, 1, 1), dayfirst=is_day_first, tzinfos=_find_zone)
+    second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first, tzinfos=_find_zone)
     if first != second:
         raise ValueError("ambiguous date")
     return first
+
+
+def _find_zone(name: str | None, offset_seconds: int | None) -> tzinfo:
+    if offset_seconds is not None or name is None:
+        return timezone(timedelta(seconds=offset_seconds or 0))
+    if name in _ZONE_HOURS:
+        return timezone(timedelta(hours=_ZONE_HOURS[name]))
+    if name not in tzname:
+        raise ValueError("ambiguous time zone")
+    return dateutil.tz.tzlocal()
 
 
 def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
