@@ -5,6 +5,7 @@ import signal
 import sys
 import threading
 import time
+from collections.abc import Set
 from dataclasses import replace
 from datetime import UTC, datetime
 from pathlib import Path
@@ -288,24 +289,37 @@ def erase_queries(
     report, copies = ErasureReport(), None
     hashes_by_directory = find_erased_decisions(identifiers, data_directory or ())
     decision_hashes = set().union(*hashes_by_directory.values())
-    if state_directory:
-        report = erase_rows(
-            state_directory,
-            identifiers,
-            member,
-            dry_run=dry_run,
-            cache_directory=cache_directory,
-            decision_hashes=decision_hashes,
-        )
-    for directory, hashes in () if dry_run else hashes_by_directory.items():
+
+    def erase_decisions(unattributed_hashes: Set[int]) -> None:
+        nonlocal report
+        decision_hashes.update(unattributed_hashes)
         if state_directory:
-            delete_pending_decisions(directory, hash_identifiers(identifiers))
-        else:
-            add_pending_decisions(directory, hash_identifiers(identifiers), hashes)
+            report = erase_rows(
+                state_directory,
+                identifiers,
+                member,
+                dry_run=dry_run,
+                cache_directory=cache_directory,
+                decision_hashes=decision_hashes,
+            )
+        for directory, hashes in () if dry_run else hashes_by_directory.items():
+            if state_directory:
+                delete_pending_decisions(directory, hash_identifiers(identifiers))
+            else:
+                add_pending_decisions(directory, hash_identifiers(identifiers), hashes | unattributed_hashes)
+
+    erase_decisions(set())
     blend = list_blend_paths(state_directory, blend or ())
     if data_directory or blend:
         copies, unmatched_count = erase_copies(
-            state_directory, identifiers, data_directory or (), blend, unattributed, dry_run, decision_hashes
+            state_directory,
+            identifiers,
+            data_directory or (),
+            blend,
+            unattributed,
+            dry_run,
+            decision_hashes,
+            erase_decisions,
         )
         report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
     if state_directory and not dry_run:

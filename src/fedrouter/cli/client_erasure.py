@@ -1,7 +1,7 @@
 """The part of `fedrouter client erase` that joins the ledger with the files of routing nodes and gateways."""
 
 import sys
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
 from pathlib import Path
 
@@ -70,10 +70,12 @@ def erase_copies(
     unattributed: str | None,
     dry_run: bool,
     decision_hashes: Set[int] = frozenset(),
+    erase_decisions: Callable[[Set[int]], None] | None = None,
 ) -> tuple[CopyReport, int]:
     """Remove the records of `identifiers` from the given nodes and blends.
 
     `unattributed` is "erase", "keep", or None to ask. Also return the number of `identifiers` that no record has.
+    `erase_decisions` gets the ID hashes of the unattributed decisions before their records are erased.
     """
     ledger, new_hashes = Ledger(), hash_identifiers(identifiers)
     new_hashes |= _find_label_lists(data_directories, new_hashes)
@@ -91,9 +93,12 @@ def erase_copies(
     request = erasure.ErasureRequest(
         hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase", has_match
     )
-    if unattributed is None and not dry_run:
+    if unattributed == "erase" or (unattributed is None and not dry_run):
         preview = erasure.erase_node_records(data_directories, request, dry_run=True)
-        request = replace(request, erase_unattributed=bool(preview.unattributed_decision_ids) and _ask_user(preview))
+        if unattributed is None and preview.unattributed_decision_ids:
+            request = replace(request, erase_unattributed=_ask_user(preview))
+        if request.erase_unattributed and preview.unattributed_hashes and erase_decisions:
+            erase_decisions(preview.unattributed_hashes)
     matched_hashes: set[int] = set()
 
     def is_usage_erased(client: str | None, matter: str | None) -> bool:

@@ -78,6 +78,7 @@ class NodeErasureReport(msgspec.Struct):
     unattributed_audit_record_count: int = 0
     unattributed_decision_ids: list[str] = []
     matched_hashes: set[int] = set()
+    unattributed_hashes: set[int] = set()  # Those of all unattributed decision IDs.
 
 
 class _StoredRow(msgspec.Struct, frozen=True, gc=False):
@@ -146,7 +147,11 @@ def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest
                 counts += erasure.erase_chunk(chunk, is_final_pass)
     erased_counts, unattributed_counts = zip(feedback_counts.tolist(), audit_counts.tolist(), strict=True)
     return NodeErasureReport(
-        *erased_counts, *unattributed_counts, list(erasure.unattributed_ids), erasure.matched_hashes
+        *erased_counts,
+        *unattributed_counts,
+        list(erasure.unattributed_ids),
+        erasure.matched_hashes,
+        erasure.unattributed_hashes,
     )
 
 
@@ -157,6 +162,7 @@ class _Erasure:
         self._hashes_by_decision_id: dict[str, Array] = {}
         self.unattributed_ids: dict[str, None] = {}
         self.matched_hashes: set[int] = set()
+        self.unattributed_hashes: set[int] = set()
         self._refuse_feedback(request.hashes)
 
     def collect_labels(self, feedback_chunks: Iterable[_Chunk]) -> None:
@@ -189,6 +195,8 @@ class _Erasure:
             is_unattributed = ~is_attributed & ~is_other & request.match_embeddings(chunk.embeddings)
         for index in np.flatnonzero(is_unattributed)[: _MAX_LISTED_ID_COUNT - len(self.unattributed_ids)]:
             self.unattributed_ids[chunk.decision_ids[index]] = None
+        is_decision = is_unattributed & chunk.find_decisions()
+        self.unattributed_hashes.update(chunk.hashes[is_decision, _KINDS.index("query_id")].tolist())
         is_erased = is_attributed if is_final_pass else is_unattributed
         is_refused = np.isin(chunk.hashes, self._hashes).any(axis=1)
         self._refuse_feedback(chunk.hashes[is_erased & ~is_refused, _KINDS.index("query_id")].tolist())

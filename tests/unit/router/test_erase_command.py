@@ -268,3 +268,17 @@ def test_erasure_leaves_the_records_that_an_unfinished_one_needs(open_router, pu
     assert json.loads(result.stdout)["audit_record_count"] == 2
     report = erase_matter(tmp_path / "data", *state)
     assert (report["query_count"], report["audit_record_count"]) == (2, 2)
+
+
+def test_erased_unattributed_feedback_leaves_the_uploaded_sums(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    router, state_directory, embeddings = open_router(), tmp_path / "state", create_rows(100).embedding
+    router.route(embeddings[0], matter="M-3")
+    decisions = list(map(router.route, embeddings))
+    for decision in decisions:
+        router.record_feedback(decision.decision_id, 0.5, 0.01)
+    options = {"firm_id": "f", "models": {decision.model for decision in decisions}, "state_directory": state_directory}
+    fedrouter.summarize_log(tmp_path / "data/feedback", **options)
+    for arguments, expected_count in ((["keep", "--dry-run"], 0), (["erase", "--dry-run"], 1), (["erase"], 1)):
+        report = erase_matter(tmp_path / "data", "--state-directory", state_directory, "--unattributed", *arguments)
+        assert (report["query_count"], len(report["uploads"])) == (expected_count, expected_count)
