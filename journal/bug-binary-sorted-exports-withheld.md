@@ -11,6 +11,13 @@ file has the same windows.
 
 **Failed attempt.** Counting the changes of each window, not of the whole run, missed 3,506 of 26,400 redacted and regraded rows in logs sorted by cost.
 
-**Cost.** A redacted copy of such an export was sometimes caught by this mistake. With one cost, it now needs IDs or timestamps.
+**A regression of that fix.** Eleven of the 2,000 histories released more rows twice in 0.3.2 than in 0.3.1. Switching each new rule off traced three to the
+[exemption for checklists](bug-edited-copies-pass-for-checklists.md) and eight to this rule. Their redacted copies had no IDs or timestamps, and were repriced, shuffled or kept beside
+their originals, so only those runs had matched them. A new export with the same numbers of passes and failures has the same bytes as such a copy.
 
-**Test.** `test_new_exports_that_are_sorted_by_a_binary_score_are_released` in `tests/unit/client/test_relocated_rows.py`.
+The rule now applies only to a run in which a row has a new ID or timestamp. No history then releases over 2 more rows twice than in 0.3.1.
+
+**Cost.** Sorted exports without IDs or timestamps can be withheld again. This change alone released 1,284 fewer rows twice, and wrongly withheld 2,962 more, 1,834 of them in 10 unedited
+histories. Checking only the first row of each run withheld 4,022 more.
+
+**Test.** `test_new_exports_that_are_sorted_by_a_binary_score_are_released` and `test_redacted_export_that_is_sorted_by_a_binary_score_is_withheld` in `tests/unit/client/test_relocated_rows.py`.

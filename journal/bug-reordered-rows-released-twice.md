@@ -24,11 +24,14 @@ many, so only the smaller set's bins count.
 
 **Cost.** New rows that arrive with a copy and share its values are withheld too, unless they have later timestamps.
 
-**What no rule can fix.** With one model, a binary score and one cost, the histogram is one number. Two exports of 300 rows at a pass rate of
-50% have the same number in 1 of 31 rotations, and in every rotation if all rows pass. That log equals a shuffled and redacted one, so withholding or
-refusing it stops an ordinary upload. Refusing would not protect the copy either: one round later the log has further rows, and any histogram is then
-possible. Rows with a [new model, score and cost](bug-renamed-rows-released-twice.md) keep no value to compare, and refusing them would refuse every
-replay of a test set.
+**Equal histograms with few values.** With one model, a binary score and one cost, the histogram is one number. Two exports of 300 rows at a pass rate of
+50% have the same number in 1 of 31 rotations, and in every rotation if all rows pass. That log equals a shuffled and redacted one byte for byte. Release 0.3.2 released both.
+A client that cannot tell must withhold, so any equal histogram now counts, unless one of the rows has a new ID or timestamp. In 2,000 seeded histories, this rule alone
+released 2,520 fewer rows twice, and wrongly withheld 720 more, in two histories.
+
+**What no rule can fix.** Shuffle such a copy among as many new rows. Nearly every rotation to a log of twice the size contains as many passes and failures, so the same bytes can be
+either. Withholding both would withhold the ordinary rows of such logs in most rounds. Rows that get a new text, score and cost at once keep nothing
+to compare, so that would hold for every new row of every log. The same applies to a [new model, score and cost](bug-renamed-rows-released-twice.md).
 
 **Test.** The tests of fully sorted, shuffled and twice redacted logs in `tests/unit/client/test_relocated_rows.py`.
-`test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld` is expected to fail.
+`test_shuffled_and_redacted_rows_with_common_values_among_new_rows_are_withheld` is expected to fail.

@@ -1,5 +1,6 @@
 """A released row that comes back with an unrelated embedding is not released again."""
 
+from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
@@ -148,12 +149,19 @@ def test_new_queries_whose_id_is_a_question_number_with_a_typical_cost_are_relea
     assert count_released_queries(ledger, 600) == 300
 
 
-@pytest.mark.xfail(strict=True, reason="1 in 31 rotations of this size gives the same histogram")
 def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="")
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
     summarize_rows(OTHER_ROWS + redact_rows(rows)[np.random.default_rng(0).permutation(300)], ledger)
     assert count_released_queries(ledger, 600) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nearly every rotation to a larger log has such rows")
+def test_shuffled_and_redacted_rows_with_common_values_among_new_rows_are_withheld():
+    rows, new_rows = (round_values(part).replace_columns(query_id="", model="small") for part in (ROWS, OTHER_ROWS))
+    summarize_rows(rows, ledger := Ledger())
+    summarize_rows((redact_rows(rows) + new_rows)[np.random.default_rng(0).permutation(600)], ledger)
+    assert count_released_queries(ledger, 300) <= 300
 
 
 def test_redacted_rows_whose_ids_another_file_has_too_are_withheld():
@@ -402,6 +410,25 @@ def test_new_exports_that_are_sorted_by_a_binary_score_are_released():
         export = round_values(create_rows(200, seed, models=["small"], dimension=64))
         summarize_rows(rows := rows + export[np.argsort(export.quality, kind="stable")], ledger)
     assert count_released_queries(ledger, 0) == 1200
+
+
+@pytest.mark.parametrize(("keeps_original", "cost"), [(True, 0.01), (False, OTHER_VALUES.cost[:200])])
+def test_redacted_export_that_is_sorted_by_a_binary_score_is_withheld(keeps_original, cost):
+    rows = ROWS[:200].replace_columns(query_id="", quality=np.arange(200) >= 100, cost=0.01)
+    summarize_rows(rows, ledger := Ledger())
+    with suppress(InvalidLogError):
+        summarize_rows(rows[: 200 * keeps_original] + redact_rows(rows).replace_columns(cost=cost), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 200)) == (400, 0)
+
+
+@pytest.mark.parametrize("label", ["query_id", "timestamp"])
+def test_rotation_with_an_equal_histogram_and_new_ids_or_timestamps_is_released(label):
+    ledger = Ledger()
+    for seed in range(2):
+        rows = create_rows(300, seed, models=["small"], dimension=64)
+        rows = rows.replace_columns(quality=np.random.default_rng(seed).permutation(300) < 150, cost=0.01)
+        summarize_rows(rows if label == "query_id" else rows.replace_columns(query_id="", timestamp=1 + seed), ledger)
+    assert count_released_queries(ledger, 0) == 600
 
 
 def test_rotation_to_a_larger_log_with_more_distinct_values_withholds_no_row():

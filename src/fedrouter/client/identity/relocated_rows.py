@@ -67,17 +67,22 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
     predictable_columns = [find_predictable_values(values[is_new]) for values in (quality, cost)]
     has_predictable_value = np.logical_or(*predictable_columns)
     own_times_ms = np.where(is_new & (times_ms == now_ms), 0, times_ms)
+    has_new_label = _find_new_labels(own_times_ms, is_new) | _find_new_labels(id_hashes[queries], is_new)
     is_original = ~is_new & ~_find_possible_returns(ledger.queries.values)[queries]
     if is_absent.any():
         # A ledger before version 3 kept only the cost after its division by the price factor.
         divided_cost = np.where(is_new, compute_current_values(ledger).cost, cost)
         for values in (cost,) if np.array_equal(cost, divided_cost) else (cost, divided_cost):
             keys = extend_keys(hash_values(quality, values), models)
-            is_relocated |= _match_unedited_rows(keys, label_columns, models, is_new, is_absent, has_predictable_value)
+            is_relocated |= _match_unedited_rows(
+                keys, label_columns, models, is_new, is_absent, has_predictable_value, has_new_label
+            )
             if (is_replaced_copy := is_absent & ~is_original).any():
                 # A copy repeats the runs of its original, so the two together make every run seem common.
                 length = select_run_length(keys[is_original], _MAX_EDITED_MATCH_RATE / len(keys), _MIN_COPY_RUN_LENGTH)
-                starts = find_run_starts(keys[is_new], keys[is_replaced_copy], length, has_predictable_value)
+                starts = find_run_starts(
+                    keys[is_new], keys[is_replaced_copy], length, has_predictable_value, has_new_label
+                )
                 is_relocated |= mark_runs(starts, length, len(is_relocated))
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
         # An ID that several queries have still identifies a row together with a score that only one query has.
@@ -92,16 +97,16 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
         for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
     )
     for values, is_predictable in zip((quality, cost), predictable_columns, strict=True):
-        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable)
+        is_relocated |= _match_edited_runs(values.view(np.uint32), (), is_new, is_predictable, has_new_label)
     is_relocated |= _match_edited_runs(
-        extend_keys(coarse_quality, coarse_cost), value_columns, is_new, has_predictable_value
+        extend_keys(coarse_quality, coarse_cost), value_columns, is_new, has_predictable_value, has_new_label
     )
     for keys, is_predictable, is_other_predictable in zip(
         (coarse_quality, coarse_cost), predictable_columns, predictable_columns[::-1], strict=True
     ):
         # In a log that is sorted by one column, the order of the other still identifies rows.
         if is_other_predictable.mean() >= _MIN_SORTED_SHARE:
-            is_relocated |= _match_edited_runs(keys, value_columns, is_new, is_predictable)
+            is_relocated |= _match_edited_runs(keys, value_columns, is_new, is_predictable, has_new_label)
     for labels in label_columns:
         # A label of several queries, such as a date or a question's number, identifies none.
         own_labels = np.where(
@@ -111,9 +116,17 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
     for is_replaced in _list_replaced_sets(evaluations, is_absent):
         is_candidate = own_times_ms[is_new] <= times_ms[is_replaced].max()
         is_relocated[is_candidate] |= match_histograms(
-            evaluations[is_new][is_candidate], evaluations[is_replaced], is_relocated[is_candidate]
+            evaluations[is_new][is_candidate],
+            evaluations[is_replaced],
+            is_relocated[is_candidate],
+            bool(has_new_label[is_candidate].any()),
         )
     return np.unique(queries[is_new][is_relocated])
+
+
+def _find_new_labels(labels: Array, is_new: Array) -> NDArray[np.bool_]:
+    """Return which new evaluations have a timestamp or ID in `labels` that no old one has. 0 means none."""
+    return np.asarray((labels[is_new] != 0) & ~np.isin(labels[is_new], labels[~is_new]))
 
 
 def _list_replaced_sets(evaluations: Array, is_absent: Array) -> list[Array]:
@@ -132,11 +145,17 @@ def _find_possible_returns(queries: Array) -> Array:
 
 
 def _match_unedited_rows(
-    keys: Array, label_columns: tuple[Array, ...], models: Array, is_new: Array, is_absent: Array, is_predictable: Array
+    keys: Array,
+    label_columns: tuple[Array, ...],
+    models: Array,
+    is_new: Array,
+    is_absent: Array,
+    is_predictable: Array,
+    has_new_label: Array,
 ) -> Array:
     """Return which new evaluations have the key of an absent one, and also its label or its neighbors."""
     length = select_run_length(keys[~is_new], _MAX_FALSE_MATCH_RATE / np.count_nonzero(is_absent))
-    starts = find_run_starts(keys[is_new], keys[is_absent], length, is_predictable)
+    starts = find_run_starts(keys[is_new], keys[is_absent], length, is_predictable, has_new_label)
     is_match = mark_runs(starts, length, len(is_predictable))
     for labels in label_columns:
         is_reused = np.isin(labels[is_new], labels[is_absent & (labels != 0)])
@@ -162,14 +181,16 @@ def _list_shared_labels(labels: Array, queries: Array) -> Array:
     return np.asarray(values[np.bincount(indices, queries != queries[positions][indices]) > 0])
 
 
-def _match_edited_runs(keys: Array, value_columns: _ValueColumns, is_new: Array, is_predictable: Array) -> Array:
+def _match_edited_runs(
+    keys: Array, value_columns: _ValueColumns, is_new: Array, is_predictable: Array, has_new_label: Array
+) -> Array:
     """Return which new evaluations are in a run of old `keys`, or in a short gap beside such a run.
 
     In such a run, the `value_columns` are equal up to rounding. The typical costs of a checklist are only similar.
     """
     new_keys, old_keys = keys[is_new], keys[~is_new]
     length = select_run_length(old_keys, _MAX_EDITED_MATCH_RATE / len(old_keys), _MIN_EDITED_RUN_LENGTH)
-    starts = find_run_starts(new_keys, old_keys, length, is_predictable)
+    starts = find_run_starts(new_keys, old_keys, length, is_predictable, has_new_label)
     # The length suits typical values. A run of a frequent one, such as a perfect score, is far more likely.
     starts = select_rare_runs(new_keys, starts, length, _MAX_FALSE_MATCH_RATE / len(old_keys))
     if value_columns and len(starts):

@@ -39,8 +39,11 @@ class _Histograms(NamedTuple):
     new_bins: Array  # The bin of each new evaluation.
 
 
-def match_histograms(new: Array, absent: Array, is_matched: Array) -> NDArray[np.bool_]:
-    """Return which `new` evaluations may be `absent` ones, besides those that `is_matched` marks already."""
+def match_histograms(new: Array, absent: Array, is_matched: Array, has_new_labels: bool) -> NDArray[np.bool_]:
+    """Return which `new` evaluations may be `absent` ones, besides those that `is_matched` marks already.
+
+    Unless `has_new_labels`, no timestamp or ID tells them from a copy, so any equal histogram counts.
+    """
     is_match = np.zeros(len(new), np.bool_)
     if is_matched.all() or not len(absent):
         return is_match
@@ -51,7 +54,7 @@ def match_histograms(new: Array, absent: Array, is_matched: Array) -> NDArray[np
         for index in range(max(map(len, columns)))
     )
     best = max(histograms, key=lambda histogram: np.minimum(*histogram.counts).sum())
-    if _is_copy(best.counts, best.models):
+    if _is_copy(best.counts, best.models) or (np.array_equal(*best.counts) and not has_new_labels):
         is_match = (np.bincount(best.new_bins, is_matched, len(best.models)) < best.counts[1])[best.new_bins]
     return is_match
 

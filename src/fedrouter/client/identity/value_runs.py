@@ -32,17 +32,22 @@ def find_predictable_values(values: Array) -> NDArray[np.bool_]:
     return np.asarray(is_predictable)
 
 
-def find_run_starts(new_keys: Array, old_keys: Array, length: int, is_predictable: Array) -> NDArray[np.intp]:
+def find_run_starts(
+    new_keys: Array, old_keys: Array, length: int, is_predictable: Array, has_new_label: Array
+) -> NDArray[np.intp]:
     """Return the indices at which `new_keys` start a run of `length` that `old_keys` has too.
 
-    A run with a key that `is_predictable` from the previous one counts only inside a far longer run.
+    A run with a key that `is_predictable` from the previous one counts only inside a far longer run. One with few
+    changes counts only if none of its rows `has_new_label`.
     """
     starts = _find_shared_runs(new_keys, old_keys, length)
     # Any two logs that are sorted by a binary score share the long runs around its one change.
     change_counts = np.cumsum(np.diff(new_keys, prepend=new_keys[:1]) != 0)
     min_count = min(length // _MAX_MEAN_TIE_COUNT, _MIN_RUN_CHANGE_COUNT)
     first_rows, last_rows = _join_runs(starts, length)
-    starts = starts[change_counts[last_rows] - change_counts[first_rows] >= min_count]
+    label_counts = np.append(0, np.cumsum(has_new_label))
+    may_be_copy = label_counts[last_rows + 1] == label_counts[first_rows]
+    starts = starts[(change_counts[last_rows] - change_counts[first_rows] >= min_count) | may_be_copy]
     if len(starts) and is_predictable.any():
         (new_blocks, sizes), (old_blocks, _) = _merge_ties(new_keys), _merge_ties(old_keys)
         # Two Poisson counts with the mean n are equal with a probability of about 1 / sqrt(4 pi n).
