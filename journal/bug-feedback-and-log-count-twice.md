@@ -1,4 +1,4 @@
-# Requests in both the feedback and the log counted twice (partly open)
+# Requests in both the feedback and the log counted twice
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -9,8 +9,12 @@
 **Fix.** After reading, a wider search compares new routed evaluations with unrouted ones, and the reverse. If the model, score and cost agree too, the
 later one gets no vote and counts as `relocated`. Cells that are already frozen stay as they are.
 
-**Still open.** Groups are cut while the log is read, so the copy's embedding stays in one. Every group still has 20 distinct queries. Retiring those
-groups would drop 20 embeddings for each copy. Finding the copy while reading needs a second stored key for every query, which was not built. Logging
-the decision ID as `query_id` avoids it.
+**The embedding.** In 0.3.2, groups were cut before that search, so the copy's embedding stayed in one. The search now also runs for each window of rows, before they are clustered.
+Its index is kept in parts of doubling size, so a pass does not sort all signatures for each window. Retiring those groups would have dropped 20 embeddings for each copy, so groups that 0.3.2 froze stay.
 
-**Test.** `test_request_that_is_both_feedback_and_a_logged_row_has_one_vote` in `tests/unit/client/test_near_copies.py`, and the expected failure after it.
+**The erasure.** A developer (a model) found a related fault. If the feedback came first and only the logged row had the client's label, an erasure barred the copy, and the feedback's sums stayed in
+the uploads. An erasure, and an exclusion of uploaded rows, now cover both records. Repeat an earlier erasure to apply that.
+
+**Cost.** A copy is barred as a query. If a later window evaluates it on another model, that evaluation is withheld too, as it already was in a later round.
+
+**Test.** The last four tests in `tests/unit/client/test_near_copies.py`, from `test_request_that_is_both_feedback_and_a_logged_row_has_one_vote` on.

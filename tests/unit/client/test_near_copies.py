@@ -3,7 +3,10 @@
 import numpy as np
 import pytest
 
+from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize import windows
 from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
 
 COSINES = [0.995, 0.999, 0.9999]
@@ -98,8 +101,30 @@ def test_request_that_is_both_feedback_and_a_logged_row_has_one_vote(is_feedback
     assert ledger.cells.values["size"].sum() == 1500
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="groups are cut before the copies are found")
 def test_request_that_is_both_feedback_and_a_logged_row_is_in_one_group():
     rows = create_rows(1500, models=["small"])
     feedback = rows.replace_columns(embedding=np.rint(127 * rows.embedding), query_id="", table_version=7)
     assert summarize_rows(rows + feedback, max_centroid_count=1).sizes.sum() == 1500
+
+
+def test_feedback_copies_in_other_windows_are_in_no_group(monkeypatch):
+    monkeypatch.setattr(windows, "get_window_row_count", lambda dimension: 200)
+    rows = create_rows(1500)
+    feedback = rows.replace_columns(embedding=np.rint(127 * rows.embedding), query_id="", table_version=7)
+    log = (rows + feedback)[np.random.default_rng(0).permutation(3000)]
+    summary = summarize_rows(log, ledger := Ledger(), max_centroid_count=1)
+    assert ledger.queries.count > 1510
+    assert summary.sizes.sum() == summary.counts.sum() == 1500
+    assert_same_content(summarize_rows(log, ledger, max_centroid_count=1), summary)
+
+
+@pytest.mark.parametrize("is_uploaded_first", [False, True])
+def test_erasure_of_a_logged_row_covers_its_unlabeled_feedback(tmp_path, is_uploaded_first):
+    rows = create_rows(1500, models=["small"]).replace_columns(client="Acme", quality=1)
+    other_rows = create_rows(1500, 1, range(8), ["small"]).replace_columns(quality=0, table_version=7)
+    feedback = rows.replace_columns(embedding=np.rint(127 * rows.embedding), query_id="", client="", table_version=7)
+    log = (other_rows + feedback)[np.random.default_rng(0).permutation(3000)] + rows
+    options = {"firm_id": "f", "models": ["small"], "state_directory": tmp_path}
+    summarize_log(log if is_uploaded_first else other_rows, **options)
+    erase_rows(tmp_path, {"client": ["Acme"]})
+    assert summarize_log(log, **options).list_entries()["quality"].sum() == 0

@@ -3,6 +3,8 @@
 Feedback holds an int8 embedding, whose signature is at times too far from the exact one for the query index.
 """
 
+from collections import defaultdict
+
 import numpy as np
 
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
@@ -11,20 +13,48 @@ from fedrouter.client.ledger.state import NO_INDEX, Ledger
 from fedrouter.numerics.arrays import Array
 
 
-def find_feedback_copies(ledger: Ledger, old_query_count: int) -> Array:
-    """Return the queries from `old_query_count` on whose only evaluation is the later of such a pair."""
-    evaluations, signatures = ledger.evaluations.values, ledger.signatures.values
-    queries, is_routed, copies = evaluations["query"], evaluations["is_routed"] > 0, [np.empty(0, np.intp)]
-    if is_routed.all() or not is_routed.any():
-        return copies[0]
-    is_candidate = (queries >= old_query_count) & (np.bincount(queries)[queries] == 1)
-    for model, routed_flag in np.unique(evaluations[is_candidate][["model", "is_routed"]]).tolist():
-        has_model = evaluations["model"] == model
-        new = evaluations[has_model & (is_routed == routed_flag) & is_candidate]
-        others = evaluations[has_model & (is_routed != routed_flag)]
-        search = MissingQueries(signatures[others["query"]], np.ones(len(others), np.bool_), None)
-        matches = search.find_nearest_queries(signatures[new["query"]], MAX_MISSING_DISTANCE)
-        new, others = new[matches != NO_INDEX], others[matches[matches != NO_INDEX]]
-        is_copy = np.logical_and(*compare_logged_values(new, others)) & (others["query"] < new["query"])
-        copies.append(new["query"][is_copy])
-    return np.concatenate(copies)
+class FeedbackCopies:
+    """A search among the evaluations of `ledger`, which may grow between calls."""
+
+    def __init__(self, ledger: Ledger) -> None:
+        self._ledger = ledger
+        # Both are by the key of `_compute_keys`. A part is a pair of evaluation indices and the search among them.
+        self._parts: dict[int, list[tuple[Array, MissingQueries]]] = defaultdict(list)
+        self._scanned_counts: dict[int, int] = defaultdict(int)
+
+    def find_copies(self, queries: Array) -> Array:
+        """Return those of `queries` whose only evaluation is the later of such a pair."""
+        indices = self._ledger.queries.values["last_evaluation"][queries]
+        pairs = self.find_pairs(indices[self._ledger.evaluations.values["previous"][indices] == NO_INDEX])
+        return np.asarray(pairs[0, pairs[0] > pairs[1]])
+
+    def find_pairs(self, indices: Array) -> Array:
+        """Return query pairs [2, n]: that of one of the evaluation `indices`, and its request's other record."""
+        evaluations, signatures = self._ledger.evaluations.values, self._ledger.signatures.values
+        keys, pairs = _compute_keys(evaluations, indices), [np.empty((2, 0), np.intp)]
+        for key in np.flatnonzero(np.bincount(keys)).tolist():
+            for other_indices, search in self._update_parts(key ^ 1):
+                own_indices = indices[keys == key]
+                own_signatures = signatures[evaluations["query"][own_indices]]
+                matches = search.find_nearest_queries(own_signatures, MAX_MISSING_DISTANCE)
+                is_matched = matches != NO_INDEX
+                own, others = evaluations[own_indices[is_matched]], evaluations[other_indices[matches[is_matched]]]
+                is_pair = np.logical_and(*compare_logged_values(own, others))
+                pairs.append(np.stack([own["query"], others["query"]])[:, is_pair])
+        return np.hstack(pairs)
+
+    def _update_parts(self, key: int) -> list[tuple[Array, MissingQueries]]:
+        """Add the new evaluations with `key`. Each part has under half the size of the previous one."""
+        evaluations, parts, start = self._ledger.evaluations.values, self._parts[key], self._scanned_counts[key]
+        self._scanned_counts[key] = len(evaluations)
+        if len(indices := start + np.flatnonzero(_compute_keys(evaluations, slice(start, None)) == key)):
+            while parts and len(parts[-1][0]) <= 2 * len(indices):
+                indices = np.append(parts.pop()[0], indices)
+            signatures = self._ledger.signatures.values[evaluations["query"][indices]]
+            parts.append((indices, MissingQueries(signatures, np.ones(len(indices), np.bool_), None)))
+        return parts
+
+
+def _compute_keys(evaluations: Array, selection: Array | slice) -> Array:
+    """Return twice the model index of each selected evaluation, plus 1 if it is routed."""
+    return np.asarray(2 * evaluations["model"][selection].astype(np.int32) + (evaluations["is_routed"][selection] > 0))

@@ -139,9 +139,10 @@ def _list_replaced_sets(evaluations: Array, is_absent: Array) -> list[Array]:
 
 
 def _find_possible_returns(queries: Array) -> Array:
-    """Return the `queries` that may have been barred as relocated. One without a cluster was barred when read."""
-    has_cause = np.isin(queries["bar_cause"], [BarCause.RELOCATED, BarCause.BARRED_BEFORE_UPGRADE])
-    return np.asarray((queries["is_barred"] > 0) & has_cause & (queries["cluster"] != NO_INDEX))
+    """Return the `queries` that may have been barred as relocated."""
+    # An earlier release gave no cluster to a query that it barred for another cause when reading it.
+    may_have_cause = (queries["bar_cause"] == BarCause.BARRED_BEFORE_UPGRADE) & (queries["cluster"] != NO_INDEX)
+    return np.asarray((queries["is_barred"] > 0) & ((queries["bar_cause"] == BarCause.RELOCATED) | may_have_cause))
 
 
 def _match_unedited_rows(

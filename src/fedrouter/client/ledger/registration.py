@@ -61,6 +61,10 @@ def register_rows(
     rows = np.flatnonzero(has_tokens & np.isnan(shares[records["evaluation"]]))[::-1]
     shares[records["evaluation"][rows]] = window.output_tokens[rows] / token_counts[rows]
     first_rows = find_first_rows(records, old_evaluation_count)
+    # The pass replaces these with the means of all rows. A label copy has no values.
+    has_values = ~np.isnan(window.quality[first_rows])
+    for name, values in (("logged_quality", window.quality), ("logged_cost", window.cost)):
+        new_evaluations[name] = np.where(has_values, values[first_rows], 0)
     versions = window.table_versions[first_rows]
     # A version is a Unix time, and each price change publishes one, so it tells which price a routed row has paid.
     is_undated = (window.timestamps_ms[first_rows] < 0) & (versions != NOT_ROUTED)
@@ -106,9 +110,7 @@ def _register_rows(
             evaluation.query, evaluation.model = query_indices[row], model_indices[row]
             evaluation.time_ms, evaluation.previous, evaluation.cell = time_ms, query.last_evaluation, NO_INDEX
             evaluation.quality = evaluation.cost = evaluation.row_count = 0
-            evaluation.logged_quality = evaluation.logged_cost = evaluation.frozen_logged_cost = (
-                evaluation.label_kinds
-            ) = 0
+            evaluation.frozen_logged_cost = evaluation.label_kinds = 0
             evaluation.oldest_time_seconds = time_seconds
             query.last_evaluation = index
             evaluation_count += 1

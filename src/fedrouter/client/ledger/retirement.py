@@ -14,6 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.renamed_models import list_moved_evaluations
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
@@ -67,8 +68,16 @@ def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Arra
     return groups, cells
 
 
+def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
+    """Return `query_indices` and the queries under which the feedback or the log has the same requests."""
+    indices = np.flatnonzero(np.isin(ledger.evaluations.values["query"], query_indices))
+    return np.union1d(query_indices, FeedbackCopies(ledger).find_pairs(indices)[1])
+
+
 def withhold_queries(ledger: Ledger, query_indices: Array, cause: BarCause) -> tuple[Array, Array]:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
+    if cause == BarCause.ERASED:
+        query_indices = add_feedback_copies(ledger, query_indices)
     ledger.bar_queries(query_indices, cause)
     return erase_frozen_sums(ledger, query_indices)
 

@@ -12,7 +12,9 @@ import numpy as np
 from threadpoolctl import ThreadpoolController
 
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
+from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.price_factors import compute_row_factors
@@ -23,7 +25,6 @@ from fedrouter.client.ledger.registration import (
     register_rows,
     select_candidates,
 )
-from fedrouter.client.ledger.retirement import erase_frozen_sums
 from fedrouter.client.ledger.state import BarCause, GrowableArray, Ledger
 from fedrouter.client.ledger.undated_rows import date_rows_by_cost
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
@@ -154,6 +155,7 @@ class _Ingestion:
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
+        self._copies = FeedbackCopies(ledger)
         self._clusters = ClusterSet(ledger, settings, executor)
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
@@ -217,16 +219,17 @@ class _Ingestion:
         if window.text_hashes is not None and len(self._barred_text_hashes):
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
             ledger.bar_queries(barred_queries, BarCause.LEDGER_RESET)
+        ledger.bar_queries(self._copies.find_copies(query_indices[is_new]), BarCause.RELOCATED)
         return select_candidates(ledger, query_indices, is_new)
 
     def finish_pass(self) -> None:
         ledger = self._ledger
         # Its table is the largest array that the rest of the pass does not need.
-        del self._index
+        del self._index, self._copies
         for model, parts in self._undated_rows.items():
             date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:
-            erase_frozen_sums(ledger, np.concatenate(self._erased_queries))
+            retirement.withhold_queries(ledger, np.concatenate(self._erased_queries), BarCause.ERASED)
         self._clusters.save_clusters()
         if self._predictor:
             self._predictor.save_offsets()

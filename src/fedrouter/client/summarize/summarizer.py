@@ -16,7 +16,7 @@ from fedrouter.client.erasure.exclusion import (
     retire_excluded_queries,
     withhold_cut_queries,
 )
-from fedrouter.client.identity.feedback_copies import find_feedback_copies
+from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
@@ -27,6 +27,7 @@ from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
     LogCoverage,
+    add_feedback_copies,
     count_absent_passes,
     erase_frozen_sums,
     find_tagged_queries,
@@ -230,8 +231,10 @@ def create_summary(
     withhold_cut_queries(ledger, source)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count, now_ms)):
         withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
-    # A copy keeps its group, which holds enough other queries.
-    ledger.bar_queries(find_feedback_copies(ledger, old_query_count), BarCause.RELOCATED)
+    if ledger.evaluations.values["is_routed"].any():
+        # These match only the values that this pass has changed. Their groups hold enough other queries.
+        copies = FeedbackCopies(ledger).find_copies(np.arange(old_query_count, ledger.queries.count))
+        ledger.bar_queries(copies, BarCause.RELOCATED)
     move_renamed_cells(ledger, old_evaluation_count)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
@@ -290,7 +293,8 @@ def _ingest_with_exclusions(
     assert isinstance(source, DescribedLogSource)
     possible_labels = ledger.possible_labels.values
     possible_queries = possible_labels["query"][np.isin(possible_labels["hash"], np.array(excluded_hashes, np.uint64))]
-    erase_frozen_sums(ledger, np.union1d(find_tagged_queries(ledger, excluded_hashes), possible_queries))
+    excluded_queries = np.union1d(find_tagged_queries(ledger, excluded_hashes), possible_queries)
+    erase_frozen_sums(ledger, add_feedback_copies(ledger, excluded_queries))
     old_row_keys = compute_row_keys(ledger)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.
