@@ -14,8 +14,8 @@ processes check four times a second whether both files were replaced or overwrit
 version in it. A third meeting point, such as an abstract socket, was rejected: containers that share a network namespace and a
 path would take each other's.
 
-**What remains.** A snapshot of the file system, or an overwrite in place, keeps the inode, and is the same to a starting process
-as a restart.
+**What remains.** A snapshot of the file system, or an overwrite in place, keeps the inode, and needs
+[a third floor](bug-node-version-falls.md).
 
 **Cost.** After the floor directory is moved to another file system, one start needs a coordinator.
 

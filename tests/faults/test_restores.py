@@ -200,8 +200,8 @@ def test_block_from_an_outage_survives_a_reboot_on_an_old_disk(federation, tmp_p
     assert federation.route_query().model != "large"
 
 
-@_LAST_COPY_MARK
-def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(federation, tmp_path):
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=_LAST_COPY_MARK)])
+def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(federation, tmp_path, is_rebooted):
     control = federation.control
     control.kill("router-0")
     control.copy_disk("router-0")
@@ -212,6 +212,9 @@ def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(
     control.restore_disk("router-0")
     # Overwriting keeps the inodes, as a snapshot of the file system does.
     shutil.copytree(tmp_path / "snapshot", tmp_path / "floors", dirs_exist_ok=True)
+    if is_rebooted:
+        (path,) = create_volatile_directory().glob(f"{next(tmp_path.glob('floors/*.json')).stem}-*.floor")
+        path.unlink()
     control.start("router-0")
     wait_until(lambda: is_port_listening(control.get_info("router-0").ports[0]))
     assert not poll_until(lambda: 0 < federation.get_served_version() < lost_version, 60)

@@ -345,6 +345,17 @@ def test_replay_applies_min_quality_as_the_release_that_wrote_the_record(
     assert 1 + len(table.route_without_embedding(min_quality=0.6).fallback_models) == expected_count
 
 
+def test_segments_that_are_rotated_out_during_a_replay_are_not_reported_as_dropped(publisher, open_router, directory):
+    def rotate_and_load_table(*key):
+        delete_old_segments(directory, max_size=HEADER_SIZE + 100 * RECORD_SIZE)
+        return publisher.tables[5]
+
+    with open_router(audit_size_mib=1) as router:
+        for _ in range(3):
+            router.route_batch(create_embeddings(100))
+    assert get_gaps(replay_log(directory, rotate_and_load_table)) == [(100, 100, "rotated")]
+
+
 def test_stream_that_is_rotated_out_whole_is_a_gap(publisher, open_router, replay, directory):
     publisher.publish_table(5)
     with open_router() as router:

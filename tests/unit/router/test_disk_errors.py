@@ -3,7 +3,9 @@
 import errno
 import os
 import shutil
+import tempfile
 from functools import partial
+from pathlib import Path
 from unittest import mock
 
 import msgspec
@@ -36,13 +38,6 @@ def directory(publisher, tmp_path):
 def get_models(router):
     decision = router.route(EMBEDDINGS[0])
     return {decision.model, *decision.fallback_models}
-
-
-def refuse_block_files(full_directory):
-    def write_file(path, content, mode):
-        return fail_writing() if path.parent == full_directory else write_file_atomically(path, content, mode)
-
-    return mock.patch.object(block_list, "write_file_atomically", write_file)
 
 
 @pytest.mark.parametrize("has_killed_writer", [False, True])
@@ -108,14 +103,14 @@ def test_node_that_reboots_on_a_full_disk_takes_its_blocks_from_the_coordinator(
     open_router().close()
     shutil.rmtree(directory.with_name("floor"))
     monkeypatch.setattr(synchronizer, "decode_poll_reply", decode_reply)
-    with refuse_block_files(directory):
+    with refuse_new_files(directory):
         assert get_models(open_router(timeout_seconds=10)) == {"b", "c"}
     wait_until((directory / "blocked-models.json").exists)
 
 
 def test_block_with_a_full_floor_directory_applies_and_stops_no_blend(publisher, open_router, directory):
     router = open_router()
-    with refuse_block_files(directory.with_name("floor")):
+    with refuse_new_files(directory.with_name("floor")):
         with pytest.raises(RetryLaterError, match=r"are blocked, but .*\.blocked can be written"):
             block_list.change_blocked_models(directory, ["a"])
         assert get_models(router) == {"b", "c"}
@@ -169,3 +164,43 @@ def test_version_in_a_state_file_that_cannot_be_cleared_confirms_no_table(publis
     publisher.set_available(False)
     with refuse_overwrites(directory / "state"), open_router(timeout_seconds=0), pytest.raises(RetryLaterError):
         open_router(timeout_seconds=0.5)
+
+
+def refuse_new_files(full_directory):
+    def create_file(*, dir, create_file=tempfile.mkstemp, **keywords):
+        return fail_writing() if Path(dir).is_relative_to(full_directory) else create_file(dir=dir, **keywords)
+
+    return mock.patch.object(tempfile, "mkstemp", create_file)
+
+
+@pytest.mark.parametrize("name", ["data", "floor"])
+def test_node_resumes_after_a_full_disk_has_refused_a_table(publisher, open_router, directory, name):
+    router = open_router()
+    with refuse_new_files(directory.with_name(name)):
+        publisher.publish_table(6, models=("a", "b"))
+        wait_until(lambda: get_models(router) == {"a", "b"})
+        assert router.table.version == 5
+        router.close()
+        publisher.set_available(False)
+        router = open_router(timeout_seconds=10)
+        assert get_models(router) == {"a", "b"}
+    publisher.set_available(True)
+    wait_until(lambda: router.table.version == 6)
+
+
+def test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor_directory(
+    publisher, open_router, directory
+):
+    open_router().close()
+    shutil.rmtree(directory.with_name("floor"))
+    publisher.publish_table(6, models=("a", "b"))
+    with refuse_new_files(directory):
+        with open_router(timeout_seconds=10) as router:
+            assert (router.table.version, get_models(router)) == (6, {"a", "b"})
+            publisher.publish_table(7, models=("a",))
+            wait_until(lambda: get_models(router) == {"a"})
+        publisher.set_available(False)
+        router = open_router(timeout_seconds=10)
+        assert (router.table.version, get_models(router)) == (6, {"a"})
+    wait_until(lambda: msgspec.json.decode((directory / "floor.json").read_bytes())["table"]["version"] == 6)
+    assert (directory / "tables/6.table").exists()

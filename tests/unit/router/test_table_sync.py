@@ -222,6 +222,30 @@ def test_restored_floor_directory_confirms_nothing(publisher, open_router, backe
     assert get_version(open_router()) == 6
 
 
+def revert_to_snapshot(tmp_path):
+    """Overwriting keeps the inodes, as a snapshot of the file system does."""
+    (tmp_path / "data/tables/6.table").unlink()
+    for name in ("data", "floor"):
+        shutil.copytree(tmp_path / f"{name}.backup", tmp_path / name, dirs_exist_ok=True)
+
+
+def test_snapshot_of_both_directories_confirms_nothing(publisher, open_router, backed_up_router, tmp_path):
+    backed_up_router.close()
+    revert_to_snapshot(tmp_path)
+    for _ in range(2):
+        with open_router(timeout_seconds=0) as router:
+            assert_version_stays(publisher, router, None)
+    publisher.set_available(True)
+    assert get_version(open_router()) == 6
+
+
+def test_node_with_the_same_paths_and_another_name_resumes(open_router, backed_up_router, tmp_path):
+    """Containers can share /dev/shm, and mount their own volumes at the same paths."""
+    backed_up_router.close()
+    revert_to_snapshot(tmp_path)
+    assert get_version(open_router(name="other-container")) == 5
+
+
 @pytest.mark.parametrize("is_in_place", [False, True])
 def test_node_stays_whole_when_both_directories_are_restored(open_router, backed_up_router, tmp_path, is_in_place):
     with backed_up_router._member.follower._mutex:  # The node would create a directory that is missing for a moment.

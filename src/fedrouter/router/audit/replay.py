@@ -80,9 +80,11 @@ def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
 def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport) -> None:
     next_sequence, header, is_running, is_torn = 0, None, False, False
     has_start = False  # A process that starts on a full disk leaves an empty first segment.
+    path: Path | None = None
     for segment in segments:
+        previous_path, path = path, segment.get_path(directory)
         try:
-            with FileIO(segment.get_path(directory)) as file:
+            with FileIO(path) as file:
                 if is_torn := not has_header(file):
                     is_running = is_running or has_writer(file)
                     has_start |= segment.first_sequence == 0
@@ -90,9 +92,10 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
                 is_running, is_first = has_writer(file), header is None and not has_start
                 header = read_header(file)
                 if (count := segment.first_sequence - next_sequence) > 0:
-                    report.gaps.append(
-                        Gap(segment.stream_id, next_sequence, count, "rotated" if is_first else "dropped")
-                    )
+                    # A running node may have rotated out further segments, which takes the previous one too.
+                    is_rotated = is_first or (previous_path is not None and not previous_path.exists())
+                    cause: GapCause = "rotated" if is_rotated else "dropped"
+                    report.gaps.append(Gap(segment.stream_id, next_sequence, count, cause))
                 next_sequence = max(segment.first_sequence, header.end_sequence)
                 next_sequence = segment.first_sequence + _replay_segment(file, segment, header, load_table, report)
         except FileNotFoundError:

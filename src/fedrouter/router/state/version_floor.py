@@ -1,8 +1,13 @@
-"""The two version floors of a node."""
+"""The version floors of a node."""
+
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.files import create_private_directory, create_volatile_directory
+from fedrouter.formats.files import create_private_directory, create_volatile_directory, sync_directory
 from fedrouter.formats.floors import VersionFloor, open_second_floor
+from fedrouter.formats.proofs import TableProof
 from fedrouter.router.settings import NodeSettings
 
 
@@ -16,3 +21,26 @@ def open_floors(settings: NodeSettings) -> tuple[VersionFloor, VersionFloor]:
         )
     second_floor = open_second_floor(create_private_directory(floor_directory), data_directory, public_key)
     return VersionFloor(data_directory / "floor.json", public_key), second_floor
+
+
+def open_volatile_floor(settings: NodeSettings, node_id: str) -> VersionFloor | None:
+    """Return a floor in memory-backed storage, which shows that `floor_directory` was reverted to a snapshot."""
+    if settings.floor_directory is not None:
+        with suppress(InvalidInputError, OSError):
+            path = create_volatile_directory() / f"{open_floors(settings)[1].path.stem}-{node_id}.floor"
+            return VersionFloor(path, settings.credentials.public_key)
+    return None
+
+
+def get_table_copy_path(settings: NodeSettings) -> Path:
+    return open_floors(settings)[1].path.with_suffix(".table")
+
+
+def raise_floors(floors: Sequence[VersionFloor], proof: TableProof) -> None:
+    """Raise none of `floors` if a disk is full. A floor above the served table would keep a restart from resuming."""
+    paths = [floor.path for floor in floors if not (stored := floor.read_proof()) or stored.version < proof.version]
+    for path in paths:
+        VersionFloor(path.with_suffix(".next"), public_key="").save_proof(proof)
+    for path in paths:
+        path.with_suffix(".next").replace(path)
+        sync_directory(path.parent)

@@ -1,0 +1,37 @@
+# A node's version fell when every floor was reverted
+
+**Found by** a review of the docs (by a model).
+
+## A snapshot of both directories
+
+**How it showed.** A node's data directory and its durable `--floor-directory` were reverted to a file-system snapshot. It started during an
+outage, and served the snapshot's version.
+
+**Cause.** A snapshot keeps the inodes, by which a node [recognizes a restored copy](bug-both-directories-replaced.md).
+
+**Fix.** A node with `--floor-directory` keeps a third floor in `/dev/shm`. If that is above the second, the node takes its version as the minimum
+and waits for a coordinator. The file is named after the node too, because containers can share `/dev/shm` and their paths. A failure to
+write it is ignored, since a full `/dev/shm` is one reason to name another directory.
+
+**Cost.** One small file per node, and such a node answers 503 until the outage ends.
+
+**Test.** `test_snapshot_of_both_directories_confirms_nothing`, and
+`test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node` without `is_rebooted`, on real processes.
+
+**Open.** The fix fails if the machine also reboots, or a container gets a new `/dev/shm`. That case of the test is a strict `xfail`.
+In one history, the node stops at version 5 and reboots during an outage. In another, a snapshot is taken at that stop, the node serves
+version 6, and it reboots on the snapshot during an outage. It reads the same bytes, inodes and clock in both, and reaches nobody. Waiting is
+safe in both, and is what a node does by default and under the systemd units. A durable `--floor-directory` exists only to make
+the node serve in the first history, so it also serves in the second.
+
+## Old disks everywhere, and a clock that is behind
+
+**How it showed.** A table was published while the coordinator's clock was a day ahead. Store and node then rebooted on older disks with the right
+time, and the node served a lower version.
+
+**Open, and no fix is possible.** Let the history without the lost publication give version v after the reboots. It must give one, because an
+ordinary reboot of both machines needs no operator. Now take the history in which a clock that was ahead published a version above v. All disks,
+memories and clocks are the same after the reboots, so it gives v too. A wait or a margin of any fixed length only changes v, and a longer clock step
+defeats it. Capping versions by the monotonic clock would pass the test's step in a running coordinator, but not a clock that is wrong at a
+start, and would break the rule that a version is at least the Unix time after a slow clock is corrected. A `RouterClient` that has returned the
+lost version still refuses the lower one. `test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind` is a strict `xfail`.

@@ -1,0 +1,18 @@
+# A node stayed down after a full disk had refused a table
+
+**Found by** an independent tester (a model).
+
+**How it showed.** A table was published while a node's floor directory was full. The node kept serving, but answered only 503 after a restart.
+With a full data disk, it did so after a reboot, although the coordinator was running.
+
+**Cause.** The node had raised its first floor and failed on the second, so its table was below its own floor. After a reboot, it may serve
+only the coordinator's latest table, which the data disk refused.
+
+**Fix.** Both floors are written under another name before either is renamed. A starting node whose data disk is full keeps the table and its
+floor in the floor directory alone, and adds the data directory's once there is space. Its version cannot fall, because without the second
+floor a node waits for a coordinator. Both cases of the tester's script now pass.
+
+**Cost.** A node whose first floor release 0.3.2 or earlier has raised in this way still needs space in its floor directory, and logs that.
+
+**Test.** `test_node_resumes_after_a_full_disk_has_refused_a_table` and
+`test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor_directory`.
