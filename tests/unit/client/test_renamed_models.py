@@ -171,3 +171,14 @@ def test_expired_sums_return_with_their_retired_model(is_rotated_first):
     summarize_rows(routed_rows if is_rotated_first else ROWS + routed_rows, ledger, POOL)
     for pool, expected_count in ((POOL[1:], 20), (POOL[1:], 20), (POOL, 41), (POOL, 41)):
         assert summarize_rows(routed_rows, ledger, pool).list_entries()["count"].sum() == expected_count
+
+
+@pytest.mark.parametrize("is_rotated", [False, True])
+def test_cell_of_which_half_the_rows_return_to_their_first_model_is_sent_once(is_rotated):
+    rows, ledger = create_rows(26, topics=[0], models=["small"]), Ledger()
+    routed_rows = create_rows(20, seed=1, topics=[0], models=["huge"]).replace_columns(table_version=7)
+    # The last cell has six rows.
+    last_rows = rename_models(rows[: 0 if is_rotated else 23], "large") + rows[23:]
+    for log in (rows, rename_models(rows, "large"), last_rows, last_rows):
+        entries = summarize_rows(log + routed_rows, ledger, POOL, max_centroid_count=1).list_entries()
+        assert entries["count"].sum() == 46

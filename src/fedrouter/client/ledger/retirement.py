@@ -136,7 +136,8 @@ class LogCoverage:
         self.is_evaluation_present = absent_pass_counts == 0
         self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
         self._is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
-        self._is_evaluation_rotated[list_moved_evaluations(ledger)[0]] = False
+        self._moved_evaluations = list_moved_evaluations(ledger)
+        self._is_evaluation_rotated[self._moved_evaluations[0]] = False
         if expired_round_count is not None:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
@@ -155,7 +156,15 @@ class LogCoverage:
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
         is_unchanged = self.is_evaluation_present & ~self.is_edited
         is_withheld = self.is_too_old | self._is_unattributed
-        return _classify_sums(cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_withheld)
+        is_live, is_expired = _classify_sums(
+            cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_withheld
+        )
+        # A cell of which exactly half the rows have moved to another model would be live under both models.
+        old_cells, new_cells = evaluations["cell"][self._moved_evaluations]
+        ranks = np.arange(len(cells)) - len(cells) * is_expired
+        is_replaced = is_live[new_cells] & (ranks[new_cells] > ranks[old_cells])
+        is_live &= 2 * np.bincount(old_cells[is_replaced], minlength=len(cells)) < np.maximum(cells["size"], 1)
+        return Liveness(is_live, is_live & is_expired)
 
     def _find_queries(self, is_evaluation_selected: Array) -> NDArray[np.bool_]:
         is_selected = np.zeros(self._ledger.queries.count, np.bool_)
