@@ -1,6 +1,7 @@
 """The clients' failover rules, on a simulated clock."""
 
 import math
+import random
 
 import msgspec
 import pytest
@@ -273,3 +274,23 @@ def test_refusal_waits_for_a_node_that_another_call_has_suspended():
     simulation = Simulation((422, "no_allowed_model"), 5)
     simulation.pool.nodes[1].suspend(simulation.now)
     assert simulation.get_versions(1) == {5}
+
+
+@pytest.mark.parametrize("pause_seconds", [3, 15])
+def test_hedges_do_not_prolong_the_backlog_of_a_pause(pause_seconds):
+    """Two nodes serve their queues in order, also abandoned attempts, at 67% of their capacity."""
+    random.seed(0)
+    pool, request = Simulation(5, 5).pool, wire.create_route_request([1.0], 10.0, {})
+    body, queues = msgspec.json.encode(Decision("a", [], 5, 0, 0, 0)), {node: [] for node in pool.nodes}
+    calls = []
+    for tick in range(6000):
+        now = 100 + tick / 100
+        calls = [call for call in calls if call.reply is None] + ([] if tick % 3 else [Call(pool, request, now)])
+        for call in calls:
+            if (node := call.advance(now)) is not None:
+                queues[node].append(call)
+        for node, queue in queues.items():
+            is_paused = node is pool.nodes[0] and 105 <= now < 105 + pause_seconds
+            if tick % 4 == 0 and queue and not is_paused and (call := queue.pop(0)).reply is None:
+                call.record_reply(node, 200, body, now)
+    assert sum(map(len, queues.values())) < 50

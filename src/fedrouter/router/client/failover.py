@@ -14,7 +14,8 @@ ReplyT = TypeVar("ReplyT")
 # While no node answers, rounds of attempts repeat until the timeout. The interval is a fraction of the call's age,
 # within these limits, so that retries add little to a lasting overload.
 _RETRY_AGE_FRACTION, _MIN_RETRY_SECONDS, _MAX_RETRY_SECONDS = 0.25, 0.05, 0.5
-# After this many hedge intervals of silence, a suspended node is asked too.
+# After this many hedge intervals of silence, a suspended node is asked too. If most calls take longer, so does that:
+# otherwise a backlog would double the load, and never drain.
 _LATE_HEDGE_COUNT = 12
 _HEDGE_BACKOFF_FACTOR = 4
 _FEEDBACK_HEDGE_FACTOR = 25
@@ -89,7 +90,8 @@ class Call(Generic[ReplyT]):
                 f"no reply within timeout_seconds={self._pool.timeout_seconds}: {cause}",
                 self._error.code if isinstance(self._error, RetryLaterError) else None,
             )
-        late_hedge_time = self._start_time + _LATE_HEDGE_COUNT * self._hedge_seconds
+        late_hedge_count = max(_LATE_HEDGE_COUNT, _HEDGE_LATENCY_FACTOR * self._pool.mean_duration_ratio)
+        late_hedge_time = self._start_time + late_hedge_count * self._hedge_seconds
         if self._running_nodes and now < late_hedge_time and self._is_every_node_slow(now):
             # If every node is slow, the cause is overload, and a second attempt would add to it.
             self.wake_time = min(now + self._hedge_seconds, late_hedge_time, deadline)
@@ -126,6 +128,7 @@ class Call(Generic[ReplyT]):
             return
         pool.highest_version = version or pool.highest_version
         self.reply, node.reply_time = reply, now
+        pool.record_duration((now - self._start_time) / self._hedge_seconds)
         if node is self._first_node and self.request.node_hash is None and node.sampled_start_time != self._start_time:
             node.sampled_start_time = self._start_time
             ratio = min((now - self._start_time) / self._hedge_seconds, _MAX_HEDGE_FACTOR / _HEDGE_LATENCY_FACTOR)

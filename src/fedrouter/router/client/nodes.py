@@ -109,6 +109,8 @@ class NodePool:
         self.highest_version = 0
         # Like `Node.mean_latency_ratio`, over all nodes.
         self.mean_latency_ratio = 0.0
+        # The same for whole calls, and without an upper limit.
+        self.mean_duration_ratio = 0.0
         self._next_index = random.randrange(len(self.nodes))
         self.tls_context = None
         if any(node.is_tls for node in self.nodes):
@@ -120,6 +122,9 @@ class NodePool:
     def record_latency(self, node: Node, latency_ratio: float) -> None:
         node.mean_latency_ratio += _NODE_LATENCY_WEIGHT * (latency_ratio - node.mean_latency_ratio)
         self.mean_latency_ratio += _POOL_LATENCY_WEIGHT * (latency_ratio - self.mean_latency_ratio)
+
+    def record_duration(self, duration_ratio: float) -> None:
+        self.mean_duration_ratio += _POOL_LATENCY_WEIGHT * (duration_ratio - self.mean_duration_ratio)
 
     def order_nodes(self, node_hash: int, now: float) -> list[Node]:
         """Return the order that `node_hash` gives on every client. A failed node goes last, except in a probe."""
