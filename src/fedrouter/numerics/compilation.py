@@ -58,7 +58,8 @@ def njit(cache: bool = False, **options: Any) -> Callable[[FunctionT], FunctionT
     """Like `numba.njit`, whose cache watches only the function's own file, but also watch what that file imports."""
 
     def compile_lazily(function: FunctionT) -> FunctionT:
-        # The qualified name is part of the cache file's name.
+        # The qualified name is part of the cache file's name. Numba saves its index before that file, so a reused
+        # name could lead to the code of an earlier source.
         imports = sorted(set(_describe_imports(function.__module__, {function.__module__})))
         function.__qualname__ += f"_{xxhash.xxh32_hexdigest(repr(imports).encode())}"
         dispatcher = numba.njit(**options)(function)
@@ -174,7 +175,8 @@ def _convert_type(entry: Any) -> Any:
 
 
 def _describe_imports(module_name: str, visited_names: set[str]) -> Iterator[str]:
-    """Yield the module's constants, and recursively those and the source of each module whose kernels it imports."""
+    """Yield the module's source hash and constants, and recursively those of the modules whose kernels it imports."""
+    yield xxhash.xxh3_64_hexdigest(Path(sys.modules[module_name].__file__ or "").read_bytes())
     for name, value in list(vars(sys.modules[module_name]).items()):
         if isinstance(value, np.ndarray):
             yield f"{name}={xxhash.xxh3_64_hexdigest(value.tobytes())}"
@@ -182,7 +184,6 @@ def _describe_imports(module_name: str, visited_names: set[str]) -> Iterator[str
             yield f"{name}={value!r}"
         elif (is_jitted(value) or id(value) in _helper_ids) and value.__module__ not in visited_names:
             visited_names.add(value.__module__)
-            yield xxhash.xxh3_64_hexdigest(Path(sys.modules[value.__module__].__file__ or "").read_bytes())
             yield from _describe_imports(value.__module__, visited_names)
 
 

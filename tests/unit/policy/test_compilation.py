@@ -29,11 +29,21 @@ print(compute_result(), sum(compute_result.stats.cache_hits.values()))
 """
 
 
+def write_kernel(directory):
+    (directory / "constants.py").write_text("FACTOR = 2")
+    (directory / "helper.py").write_text(HELPER_SOURCE.format(offset=0))
+    (directory / "kernel.py").write_text(KERNEL_SOURCE)
+
+
+def run_kernel_file(directory):
+    return subprocess.check_output([sys.executable, "-B", "-c", "import kernel"], cwd=directory, text=True).strip()
+
+
 def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
     def run_kernel(factor, offset):
         (tmp_path / "constants.py").write_text(f"FACTOR = {factor}")
         (tmp_path / "helper.py").write_text(HELPER_SOURCE.format(offset=offset))
-        return subprocess.check_output([sys.executable, "-B", "-c", "import kernel"], cwd=tmp_path, text=True).strip()
+        return run_kernel_file(tmp_path)
 
     (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
     assert [run_kernel(*values) for values in [(2, 0), (2, 0), (3, 0), (3, 1)]] == ["20 0", "20 1", "30 0", "31 0"]
@@ -41,17 +51,26 @@ def test_cached_kernel_follows_a_constant_and_a_helper_in_other_files(tmp_path):
 
 @pytest.mark.parametrize(("pattern", "size"), [("*.nb?", 0), ("*.nbc", 0), ("*.nbi", 100), ("*.nbc", 4096)])
 def test_cache_file_that_a_power_loss_cut_short_is_replaced(tmp_path, monkeypatch, pattern, size):
-    def run_kernel():
-        return subprocess.check_output([sys.executable, "-B", "-c", "import kernel"], cwd=tmp_path, text=True).strip()
-
     monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "cache"))
-    (tmp_path / "constants.py").write_text("FACTOR = 2")
-    (tmp_path / "helper.py").write_text(HELPER_SOURCE.format(offset=0))
-    (tmp_path / "kernel.py").write_text(KERNEL_SOURCE)
-    run_kernel()
+    write_kernel(tmp_path)
+    run_kernel_file(tmp_path)
     for path in tmp_path.rglob(pattern):
         path.write_bytes(path.read_bytes()[:size])
-    assert [run_kernel(), run_kernel()] == ["20 0", "20 1"]
+    assert [run_kernel_file(tmp_path) for _ in range(2)] == ["20 0", "20 1"]
+
+
+def test_interrupted_cache_write_after_an_upgrade_does_not_load_the_old_kernel(tmp_path, monkeypatch):
+    monkeypatch.setenv("NUMBA_CACHE_DIR", str(tmp_path / "cache"))
+    write_kernel(tmp_path)
+    assert run_kernel_file(tmp_path) == "20 0"
+    old_contents = {path: path.read_bytes() for path in tmp_path.rglob("*.nbc")}
+    (tmp_path / "kernel.py").write_text(KERNEL_SOURCE.replace("(10)", "(100)"))
+    assert run_kernel_file(tmp_path) == "200 0"
+    for path in tmp_path.rglob("*.nbc"):  # Numba saves the index first, and then this file.
+        path.unlink()
+    for path, content in old_contents.items():
+        path.write_bytes(content)
+    assert run_kernel_file(tmp_path) == "200 0"
 
 
 @define_kernel((np.uint8, 1))
