@@ -13,7 +13,7 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.identifiers import format_hash, hash_identifier
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
@@ -236,3 +236,23 @@ def test_later_exclusion_of_a_tag_reaches_calibration_rows(calibrate, tmp_path, 
     log.set_default_embedder(get_test_spec())
     batches = log.read_batches(MODELS, get_test_spec().embedding_space)
     assert sum(len(batch.quality) for batch in batches) == expected_count
+
+
+def test_small_run_is_graded_on_the_firms_scale_and_omits_models_with_feedback(calibrate, tmp_path):
+    logged = {"model": MODELS[0], "quality": 0.01}
+    assert calibrate("--queries=5", "--max-spend=50", logged=logged)["graded_count"] == 10
+    rows = read_feedback_rows(tmp_path / "data")
+    assert max(row["quality"] for row in rows) < 0.2
+    with next(tmp_path.glob("data/feedback/*.jsonl")).open("a") as file:
+        for index in range(20):
+            for model, query_id in ((MODELS[1], f"{0:020}-{index}"), (MODELS[2], format_hash(index + 1))):
+                print(json.dumps(rows[0] | {"model": model, "query_id": query_id}), file=file)
+    assert calibrate("--max-spend=50", "--dry-run", logged=logged)["models"] == [MODELS[2]]
+    assert calibrate("--max-spend=50", "--dry-run")["models"] == list(MODELS)
+
+
+def test_run_is_refused_if_no_graded_model_can_show_the_firms_scale(calibrate, tmp_path):
+    (tmp_path / "data").mkdir()
+    change_blocked_models(tmp_path / "data", [MODELS[0]])
+    report = calibrate("--max-spend=50", "--queries=5", logged={"model": MODELS[0], "quality": 0.1}, expected_status=1)
+    assert "scale" in report["error"]["message"] and not list(tmp_path.glob("data/feedback/*.jsonl"))

@@ -113,9 +113,15 @@ class Calibration:
             frozenset(source.erased_hashes), erased_hashes, source.config.exclude, blocked_models
         )
         rows, space = list(_read_finished_rows(node.data_directory)), status.embedding_space
+        feedback_models = [
+            row.model for row in rows if row.embedding_space == space.name and not row.query_id.startswith(HASH_PREFIX)
+        ]
+        rows = [row for row in rows if row.query_id.startswith(HASH_PREFIX)]
         # An upload cannot use a row of another space, and withholds its query for good if it was released there.
         used_ids = {row.query_id for row in rows if row.embedding_space != space.name}
-        plan = plan_calibration(source.read_queries(pool, space), query_count, names, erased_hashes, used_ids)
+        plan = plan_calibration(
+            source.read_queries(pool, space), query_count, names, erased_hashes, used_ids, feedback_models
+        )
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         # A dry run sends no text to a hosted embedder.
         if source.erased_hashes and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
@@ -142,7 +148,12 @@ class Calibration:
         anchors = [query for query in anchors if _hash_anchor(query) not in graded_hashes]
         missing_count = max(len(plan.anchors) - self._anchor_sums.count, 0)
         self._anchor_jobs = [(query, str(query.model)) for query in anchors[:missing_count]]
-        self._needs_anchors, self.job_count = bool(plan.anchors), len(self._anchor_jobs) + len(self._jobs)
+        self._needs_anchors, self.job_count = plan.has_own_scale, len(self._anchor_jobs) + len(self._jobs)
+        if self._jobs and self._needs_anchors and not plan.anchors and self._anchor_sums.count < MIN_GRADED_COUNT:
+            raise InvalidInputError(
+                f"matching the judge's scale to the log's grades needs {MIN_GRADED_COUNT} graded queries of "
+                f"models={names}; unblock a graded model or add its upstream, or calibrate with a log without grades"
+            )
         called_models = {model for _, model in self._anchor_jobs + self._jobs}
         upstreams = {name: Upstream(name, config.upstreams[name]) for name in (*called_models, self._judge)}
         self._prices = {name: self._find_prices(name) for name in upstreams}
@@ -297,10 +308,8 @@ def _hash_anchor(query: LoggedQuery) -> int:
 
 
 def _read_finished_rows(data_directory: Path) -> Iterator[_FinishedRow]:
-    """Yield each feedback row that has the ID of a calibration row."""
     for path in list_feedback_files(data_directory):
         with path.open("rb") as file:
             for line in file:
                 with contextlib.suppress(ValueError):  # An erased or damaged row.
-                    if (row := msgspec.json.decode(line, type=_FinishedRow)).query_id.startswith(HASH_PREFIX):
-                        yield row
+                    yield msgspec.json.decode(line, type=_FinishedRow)

@@ -11,19 +11,24 @@ from fedrouter.formats.identifiers import format_hash, hash_identifier
 
 # With fewer graded rows than this, a firm has not tried a model, and the judge's scale is not matched to the firm's.
 MIN_GRADED_COUNT = MIN_CENTROID_SIZE
-_MAX_ANCHOR_COUNT = 100
+# The minimum leaves room for anchors that are erased or get no grade.
+_MIN_ANCHOR_COUNT, _MAX_ANCHOR_COUNT = 30, 100
 
 
 class CalibrationPlan(NamedTuple):
-    """`anchors` are graded queries. Each runs again on its logged model, which shows how the judge's scale differs."""
+    """`anchors` are graded queries. Each runs again on its logged model, which shows how the judge's scale differs.
+
+    `has_own_scale` means that the log has enough graded queries, whether or not their models can be called.
+    """
 
     queries: list[LoggedQuery]
     anchors: list[LoggedQuery]
     untried_models: list[str]
+    has_own_scale: bool
 
     def omit_queries(self, id_hashes: Collection[int]) -> "CalibrationPlan":
         queries, anchors = ([query for query in group if query.query_id_hash not in id_hashes] for group in self[:2])
-        return CalibrationPlan(queries, anchors if len(anchors) >= MIN_GRADED_COUNT else [], self.untried_models)
+        return self._replace(queries=queries, anchors=anchors if len(anchors) >= MIN_GRADED_COUNT else [])
 
     def omit_repeated_ids(self) -> "CalibrationPlan":
         """A node stores one grade per ID and model. Under another ID, a query would escape an erasure of its own."""
@@ -58,9 +63,14 @@ def plan_calibration(
     models: Collection[str],
     erased_hashes: frozenset[int],
     used_ids: Collection[str],
+    feedback_models: Iterable[str],
 ) -> CalibrationPlan:
-    """`models` are those that the firm can call. The sample omits the feedback rows' IDs in `used_ids`."""
-    sample, anchors, graded_counts = _Sample(query_count), _Sample(min(query_count, _MAX_ANCHOR_COUNT)), Counter[str]()
+    """`models` are those that the firm can call. The sample omits the feedback rows' IDs in `used_ids`.
+
+    `feedback_models` has the model of each graded decision.
+    """
+    sample, graded_sample, graded_counts = _Sample(query_count), _Sample(MIN_GRADED_COUNT), Counter[str]()
+    anchors = _Sample(min(max(query_count, _MIN_ANCHOR_COUNT), _MAX_ANCHOR_COUNT))
     for query in queries:
         is_anchor = query.quality is not None and query.model in models
         if is_anchor:
@@ -71,8 +81,14 @@ def plan_calibration(
                 sample.add_query(text_hash, query)
             if is_anchor:
                 anchors.add_query(text_hash, query)
+            if query.quality is not None:
+                graded_sample.add_query(text_hash, query)
+    # Feedback has no text. Without anchors its models run too, so that the judge grades all models alike.
+    if has_own_scale := len(graded_sample.list_queries()) == MIN_GRADED_COUNT:
+        graded_counts.update(feedback_models)
     return CalibrationPlan(
         sample.list_queries(),
         anchors.list_queries(),
         [model for model in models if graded_counts[model] < MIN_GRADED_COUNT],
+        has_own_scale,
     )
