@@ -11,3 +11,7 @@ Feedback on its IDs failed once their audit records were gone.
 succeeds.
 
 **Test.** `test_key_that_a_full_disk_refused_is_stored_once_there_is_space`.
+
+**Found in the fix,** by another independent tester (a model). A node that got no request between the freeing of space and its stop never
+repeated the write. A thread now repeats it four times a second, and once more at the stop
+(`test_idle_node_stores_the_key_that_a_full_disk_refused`).

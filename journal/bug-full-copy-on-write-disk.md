@@ -14,6 +14,9 @@ Writing the words with `pwrite` was rejected: a reader of the mapping could see 
 
 In the tester's script, both kinds of node now keep serving, and the server restarts. Both also keep serving after ext4 has turned read-only.
 
+The tester also found that a node did not start on a full ext4 disk if a power loss had emptied `state`. The same fix covers that
+(`test_node_starts_on_a_full_disk_with_a_state_file_that_a_power_loss_has_emptied`).
+
 **Cost.** One system call per store. A node does not start while its data directory is read-only, or while `--floor-directory` is on a full
 copy-on-write disk; it exits with that error. A writeback between the system call and the store could still raise the signal, which was not observed.
 

@@ -12,7 +12,7 @@ disk and another host name did not get its blocks from the coordinator.
 write both lists. Without `--name`, the node polls under the stored ID, and backs up under both. The file is ignored in a
 directory at another path, so a command on a copy cannot reach the original.
 
-**What no fix can reach.** A block made during an outage is lost if the machine reboots on a restored disk before a coordinator
+**What no fix can reach.** A block [made during an outage](bug-block-from-an-outage.md) is lost if the machine reboots on a restored disk before a coordinator
 answers. Every copy is then gone, and node and coordinator are in the same state as if the command had never run. Likewise, a node
 with an empty disk and a new name cannot be told from a new node.
 

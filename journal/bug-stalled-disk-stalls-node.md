@@ -50,9 +50,8 @@ the others are the range of two.
 Batching the spool's writes across requests should recover much of the first row. It was not built: the budget relies on a call being in
 a spool file before the event loop admits the next.
 
-**Limits.** A disk that also blocks reads, or that holds the process's standard error, still stops it. So does a stall that begins between the
-follower's `pwrite` and its store. No fix was built. For reads, waiting is also the safe answer: a node that cannot read its block list does not
-know whether a model is blocked. `test_node_serves_while_its_disk_blocks_reads` is expected to fail.
+**Limits.** A stall that begins between the follower's system call and its store still stops the process. So does
+[a disk that blocks reads](bug-disk-blocks-reads.md).
 
 **Test.** `test_stalled_write_blocks_no_answer_and_loses_no_usage`.
 

@@ -79,7 +79,7 @@ def serve_router(
     from fedrouter.http.server.listeners import create_tls_context
     from fedrouter.router.serving.server import RouterServer
 
-    configure_logging()
+    configure_logging(has_write_timeout=True)
     settings = NodeSettings(
         credentials=load_credentials(credentials),
         credentials_path=credentials.absolute(),

@@ -26,7 +26,7 @@ from fedrouter.router.context import pack_context, set_input_tokens
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 from fedrouter.router.feedback.files import has_recent_feedback
-from fedrouter.router.feedback.keys import choose_key, store_key
+from fedrouter.router.feedback.keys import KeyWriter, choose_key
 from fedrouter.router.messages import TableInfo
 from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
@@ -66,7 +66,7 @@ class DecisionEngine:
         self.embedder: Embedder | None = None
         self.table_event = threading.Event()  # Set once a table is loaded.
         self._key = choose_key(settings)
-        self._is_key_stored = store_key(settings.data_directory, self._key)
+        self._key_writer = KeyWriter(settings.data_directory, self._key)
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
         self._load_retry_time = self._file_check_time = 0.0
@@ -209,6 +209,10 @@ class DecisionEngine:
         if batch.first_decision_id:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
 
+    def close(self) -> None:
+        self.audit_writer.close()
+        self._key_writer.close()
+
     def _run_audit_step(self, step: Callable[[], bool], row_count: int) -> None:
         """`step` returns False for a failed write, to which `on_audit_failure` applies. A stalled disk raises."""
         try:
@@ -222,7 +226,6 @@ class DecisionEngine:
             raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
 
     def _check_files(self) -> None:
-        self._is_key_stored = self._is_key_stored or store_key(self._settings.data_directory, self._key)
         rate = self._settings.exploration_rate
         needs_feedback = isinstance(rate, RateWithFeedback)
         self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))

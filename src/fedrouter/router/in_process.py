@@ -70,7 +70,7 @@ class _NodeMember:
     def close(self) -> None:
         if os.getpid() == self._pid:
             self.follower.stop()
-            self.engine.audit_writer.close()
+            self.engine.close()
             self.state.close()
             return
         # A forked child only gives up its copies of the parent's locks.

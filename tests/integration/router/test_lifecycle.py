@@ -5,6 +5,7 @@ import collections
 import concurrent.futures
 import contextlib
 import json
+import os
 import signal
 import socket
 import subprocess
@@ -20,7 +21,7 @@ from fedrouter.errors import RetryLaterError
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.client import wire
 from tests.support.cluster import run_command, wait_until
-from tests.support.routing import TOKEN, create_embeddings
+from tests.support.routing import TOKEN, RouterProcess, create_embeddings
 
 EMBEDDINGS = create_embeddings(200)
 
@@ -210,3 +211,26 @@ def test_tls_needs_the_right_authority(publisher, start_node, tmp_path):
     assert asyncio.run(fedrouter.AsyncRouterClient(**arguments).route(EMBEDDINGS[0])).model == expected_model
     with pytest.raises(RetryLaterError, match="CERTIFICATE_VERIFY_FAILED"):
         fedrouter.RouterClient(node.url, TOKEN).route(EMBEDDINGS[0])
+
+
+def test_node_takes_tables_and_replaces_workers_while_its_standard_error_blocks(publisher, tmp_path, request):
+    def read_log():
+        log_content.extend(pipe.read() or b"")
+        return log_content
+
+    publisher.publish_table(5)
+    os.mkfifo((node := RouterProcess(publisher, tmp_path / "node")).log_path)
+    request.addfinalizer(node.kill)
+    with open(os.open(node.log_path, os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe:
+        while pipe.write(bytes(4096)):
+            pass
+        node.start().wait_for_version(5)
+        publisher.publish_table(6)
+        for child in node.wait_for_version(6).list_children():
+            child.kill()
+        wait_until(lambda: not child.is_running())
+        publisher.publish_table(7)
+        with fedrouter.RouterClient(node.url, TOKEN, timeout_seconds=60) as client:
+            assert client.route(EMBEDDINGS[0], min_table_version=7).table_version == 7
+        log_content = bytearray()
+        wait_until(lambda: b'"table_version":7' in read_log() and log_content.count(b"is replaced") == 2)

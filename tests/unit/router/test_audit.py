@@ -279,6 +279,21 @@ def test_oldest_segment_is_deleted_first_after_the_clock_is_set_back(publisher, 
     assert [segment.first_sequence for segment in delete_old_segments(directory, paths[1].stat().st_size)] == [10]
 
 
+def test_streams_from_a_clock_that_was_ahead_are_deleted_first_and_in_order(open_router, directory):
+    for _ in range(2):
+        with open_router() as router:
+            router.route(create_embeddings(1)[0])
+    for index, segment in enumerate(list_segments(directory)):
+        os.utime(segment.get_path(directory), (time.time() + 86400 + index,) * 2)
+    delete_old_segments(directory, max_size=1 << 20)
+    time.sleep(0.05)  # A file's time comes from a clock with a resolution of up to 10 ms.
+    with open_router() as router:
+        router.route(create_embeddings(1)[0])
+    segments = list_segments(directory)
+    for kept_count in (2, 1):
+        assert delete_old_segments(directory, kept_count * (HEADER_SIZE + RECORD_SIZE)) == segments[-kept_count:]
+
+
 @pytest.mark.parametrize("policy", ["drop", "block"])
 def test_full_disk_drops_or_blocks_and_leaves_a_gap(open_router, replay, monkeypatch, policy):
     monkeypatch.setattr(writer, "_RETRY_SECONDS", 0)

@@ -4,10 +4,13 @@ import base64
 import json
 import shutil
 import socket
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from fedrouter.errors import RetryLaterError
+from fedrouter.router.state import block_list
 from fedrouter.router.state.block_list import change_blocked_models
 from fedrouter.router.state.identity import load_identity
 from tests.support.cluster import wait_until
@@ -88,3 +91,18 @@ def test_identity_of_format_version_1_opens(tmp_path):
     (tmp_path / "identity.json").write_text(json.dumps(fields))
     identity = load_identity(tmp_path)
     assert (identity.block_copy_path, identity.embedding_spaces[0].dimension) == (b"/run/floor.blocked", 6)
+
+
+def test_decision_waits_for_a_block_list_that_cannot_be_read_yet(open_router, directory, monkeypatch):
+    def read_after_stall(paths, read_files=block_list._read_files):
+        if threading.current_thread() is not threading.main_thread():
+            resume_event.wait(30)
+        return read_files(paths)
+
+    router, resume_event = open_router(), threading.Event()
+    change_blocked_models(directory, added_models=["a"])
+    monkeypatch.setattr(block_list, "_read_files", read_after_stall)
+    with ThreadPoolExecutor(1) as executor:
+        wait([future := executor.submit(get_models, router)], timeout=4)
+        resume_event.set()
+        assert future.result() == {"b", "c"}

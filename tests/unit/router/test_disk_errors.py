@@ -21,6 +21,7 @@ from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure import ErasureRequest, erase_node_records
+from fedrouter.router.feedback.keys import load_keys
 from fedrouter.router.state import block_list, synchronizer
 from tests.support.cluster import wait_until
 from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows
@@ -204,3 +205,19 @@ def test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor
         assert (router.table.version, get_models(router)) == (6, {"a"})
     wait_until(lambda: msgspec.json.decode((directory / "floor.json").read_bytes())["table"]["version"] == 6)
     assert (directory / "tables/6.table").exists()
+
+
+def test_node_starts_on_a_full_disk_with_a_state_file_that_a_power_loss_has_emptied(open_router, directory):
+    open_router().close()
+    (directory / "state").write_bytes(b"")
+    with refuse_overwrites(directory / "state"):
+        assert (open_router().table.version, (directory / "state").read_bytes()) == (5, b"")
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_idle_node_stores_the_key_that_a_full_disk_refused(open_router, directory, is_closed):
+    with refuse_new_files(directory / "decision-keys"):
+        router = open_router()
+    if is_closed:
+        router.close()
+    assert wait_until(lambda: load_keys(directory), timeout_seconds=10)

@@ -11,6 +11,7 @@ import fcntl
 import os
 import re
 import struct
+import time
 from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
@@ -120,8 +121,14 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
     for segment, status in statuses.items():
         write_time = max(status.st_mtime_ns, latest_times.get(segment.stream_id, 0))
         write_times[segment] = latest_times[segment.stream_id] = write_time
+    segments, now_ns = sorted(statuses, key=write_times.__getitem__), time.time_ns()
+    # Times in the future would make the segments of a later stream the oldest, so they move to just before now.
+    for time_ns, segment in enumerate(segments, now_ns - len(segments)):
+        if statuses[segment].st_mtime_ns > now_ns:
+            with contextlib.suppress(OSError):
+                os.utime(segment.get_path(data_directory), ns=(time_ns, time_ns))
     last_segments = {segment.stream_id: segment for segment in statuses}
-    for segment in sorted(statuses, key=write_times.__getitem__):
+    for segment in segments:
         if total_size <= max_size:
             break
         with FileIO(segment.get_path(data_directory)) as file:

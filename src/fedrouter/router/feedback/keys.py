@@ -3,12 +3,15 @@
 import functools
 import hashlib
 import secrets
+import threading
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.table_store import save_changed_file
 
 _KEY_SIZE = 32
+_RETRY_SECONDS = 0.25
+_CLOSE_TIMEOUT_SECONDS = 2.0
 
 
 @functools.lru_cache(16)
@@ -45,6 +48,27 @@ def store_key(data_directory: Path, key: bytes) -> bool:
     except OSError:
         return False
     return True
+
+
+class KeyWriter:
+    """Stores `key`. If the disk refuses it, a thread repeats the write until it succeeds, and once more at `close`."""
+
+    def __init__(self, data_directory: Path, key: bytes) -> None:
+        self._store_key, self._close_event = functools.partial(store_key, data_directory, key), threading.Event()
+        self._thread = threading.Thread(target=self._repeat_write, name="fedrouter-key", daemon=True)
+        if not self._store_key():
+            self._thread.start()
+
+    def close(self) -> None:
+        self._close_event.set()
+        if self._thread.is_alive() and self._thread is not threading.current_thread():
+            self._thread.join(_CLOSE_TIMEOUT_SECONDS)
+
+    def _repeat_write(self) -> None:
+        while True:
+            is_closed = self._close_event.wait(_RETRY_SECONDS)
+            if self._store_key() or is_closed:
+                return
 
 
 def load_keys(data_directory: Path) -> list[bytes]:

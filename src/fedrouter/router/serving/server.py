@@ -110,7 +110,7 @@ class RouterServer:
 
         with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
             runner.run(serve())
-        engine.audit_writer.close()
+        engine.close()
 
     def _close_inherited_files(self) -> None:
         self._lock_file.close()
