@@ -77,6 +77,20 @@ def test_node_trusts_neither_lucky_samples_nor_an_estimate_without_samples(feder
     assert federation.node.route(CENTERS[2], min_quality=QUALITY[2, 2] - 0.1).model == "large"
 
 
+def test_node_does_not_rate_a_model_by_the_one_easy_topic_of_three_sources(federation):
+    logs = []
+    for firm in range(FIRM_COUNT):
+        rows = create_log(firm, range(8))
+        is_small, is_specialist = rows.model == "small", firm < 3
+        small_rows = rows[is_small & ((rows.client == "client-0") == is_specialist)]
+        other_rows = rows[~is_small].replace_columns(quality=0.6)
+        logs.append(other_rows + small_rows.replace_columns(quality=0.9 if is_specialist else 0.3))
+    federation.run_round(logs)
+
+    qualities = [federation.node.route(center, allowed_models=["small"]).expected_quality for center in CENTERS[:8]]
+    assert qualities == pytest.approx([0.9, *[0.3] * 7], abs=0.06)
+
+
 def test_node_refuses_a_min_quality_that_only_the_easier_subject_of_a_region_reaches(federation):
     """A firm has 16 rows each of topics 0 and 1, too few for a centroid of either."""
     logs = []

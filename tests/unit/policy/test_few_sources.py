@@ -345,7 +345,23 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed):
     assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.15)
 
 
-@pytest.mark.xfail(strict=True, reason="screening compares the levels of sources that share no region")
+@pytest.mark.parametrize(
+    ("specialist_count", "other_count", "specialty_count", "topic_count", "qualities"),
+    [(3, 2, 1, 8, (0.3, 0.9)), (2, 3, 1, 8, (0.3, 0.9)), (1, 4, 1, 8, (0.9, 0.3)), (3, 2, 8, 30, (0.9, 0.3))],
+)
+def test_sources_without_a_common_topic_decide_their_own_topics(
+    specialist_count, other_count, specialty_count, topic_count, qualities
+):
+    cooperative, is_specialty = create_cooperative(topic_count), np.arange(topic_count) < specialty_count
+    cooperative.quality[:, 0], counts = np.where(is_specialty, *qualities), np.full((20, topic_count, 3), 100)
+    counts[:, :, 0] = 0
+    counts[:specialist_count, is_specialty, 0], counts[-other_count:, ~is_specialty, 0] = 500, 200
+    table, flags = build_with_flags([cooperative.create_summary(*entry) for entry in enumerate(counts)])
+    estimates = [table.estimate_models(center)["cheap"].quality for center in cooperative.centers]
+    assert estimates == pytest.approx(cooperative.quality[:, 0].tolist(), abs=0.08)
+    assert flags == {}
+
+
 def test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics():
     cooperative, is_first = create_cooperative(topic_count=8), np.arange(8) == 0
     cooperative.quality[:, 0], summaries = np.where(is_first, 0.9, 0.3), []

@@ -152,11 +152,10 @@ def test_weak_model_wins_the_topics_in_which_it_is_far_better_on_evidence_that_i
     assert build_table(summaries, MODELS).route_batch(cooperative.centers[:8]).models.count("cheap") >= 7
 
 
-@pytest.mark.parametrize(
-    "score", [0.35, pytest.param(0.95, marks=pytest.mark.xfail(strict=True, reason="an untried region keeps the gain"))]
-)
-def test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic(score):
-    cooperative, summaries = create_varied_cooperative(topic_count=8, seed=8), []
+@pytest.mark.parametrize(("seed", "score"), [(8, 0.35), (8, 0.95), (1, 0.85), (5, 0.7), (45, 1.0)])
+def test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic(seed, score):
+    """Nor do they win their own topic, as they did with seeds 1 and 5."""
+    cooperative, summaries = create_varied_cooperative(topic_count=8, seed=seed), []
     cooperative.quality[:2] = [0.35, 0.5, 0.62]
     for index, sample_count in enumerate([7, 8, *[0] * 6]):
         counts = np.full((8, 3), 60)

@@ -126,12 +126,5 @@ def _fit_firm_covariance(quality: Regression) -> Floats:
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
     """Return scores [K, M] averaged over the trees, and their variances."""
     fit = regression.joint_fit
-    posteriors = [
-        regression.regions.create_solver(fit.precisions, index).compute_posterior(fit.weighted_sums)[:2]
-        for index in range(len(regression.design.trees))
-    ]
-    scores, variances = np.mean(posteriors, axis=0)
-    # The covariances are fitted on the first tree, and can be far too narrow for another.
-    errors = np.sqrt(regression.regions.variances)
-    scores = np.clip(scores, posteriors[0][0] - errors, posteriors[0][0] + errors)
+    scores, variances = regression.regions.average_trees(fit.precisions, fit.weighted_sums)
     return scores + regression.initial_scores + regression.trend, variances

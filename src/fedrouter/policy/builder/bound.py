@@ -12,8 +12,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
 from fedrouter.policy.builder.model.design import Design, sum_cells
-from fedrouter.policy.builder.model.effects import ROOT_VARIANCE
-from fedrouter.policy.builder.model.joint_fit import Contributions, fit_jointly
+from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
+from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit, fit_jointly
 from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -29,6 +29,9 @@ _PARTIAL_TRUST_RANGE = (0.8, 2.0)
 _MAX_PARTIAL_TRUST_DEVIATIONS = 2.5
 # Without evidence, the margin is at least one standard deviation. That minimum falls to 0 at this strength.
 _MIN_MARGIN_STRENGTH = 30
+# Over this range of a region's share of the traffic, the rules for a busy region take effect. In all regions, they
+# would cost several percent of regret.
+_BUSY_SHARE_RANGE = (0.02, 0.05)
 # Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
 # reaches the usual one at this many samples in regions with sufficient evidence.
 _THIN_PRIOR_DEVIATIONS, _MIN_TRUSTED_SAMPLE_COUNT = 1.0, 100
@@ -84,13 +87,15 @@ def compute_bounds(
     strengths, threshold = _measure_evidence(design, quality.is_excluded)
     trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
 
-    def solve_scores(shares: ArrayLike) -> Floats:
+    def fit_shares(shares: ArrayLike) -> JointFit:
         remaining, firms = Contributions(*(np.multiply(values, shares) for values in contributions)), quality.firms
-        return fit_jointly(design, quality.regions, firms.get_prior(), remaining, firms.source_effects).posterior.means
+        return fit_jointly(design, quality.regions, firms.get_prior(), remaining, firms.source_effects)
 
     other_sources = ~is_dominant.ravel()[design.contribution_firm_models]
     trusted_evidence = trusted_shares.ravel()[design.contribution_region_models]
-    full, without_dominant, without_thin = executor.map(solve_scores, (1.0, other_sources, trusted_evidence))
+    full_fit, other_fit, trusted_fit = executor.map(fit_shares, (1.0, other_sources, trusted_evidence))
+    source_gains = full_fit.posterior.means - other_fit.posterior.means
+    without_thin, trusted_variances = _refit_regions(quality, trusted_fit)
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
     # Where routed answers are graded, an overrated model is corrected in one round and an underrated one is not.
@@ -99,16 +104,18 @@ def compute_bounds(
     trusted_counts = (trusted_shares * design.sample_counts[:-1]).sum(axis=0)
     doubts = np.maximum(1 - trusted_counts / _MIN_TRUSTED_SAMPLE_COUNT, 0) * (1 - feedback.min(axis=0))
     doubts *= np.interp(design.sample_counts[-1], _TOTAL_SAMPLE_RANGE, (1, 0))
-    source_margins = _limit_sources(full - without_dominant, precisions, is_dominant, prior, doubts, weights, settings)
+    source_margins = _limit_sources(source_gains, precisions, is_dominant, prior, doubts, weights, settings)
 
     # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
     # A level that only thin evidence supports counts as far as it is believed.
-    levels = quality.initial_scores + weights @ (without_thin - doubts * source_margins)
+    levels = weights @ (without_thin - doubts * source_margins)
     is_tried = design.sample_counts[:-1] > 0
     deficits = np.clip(np.where(strengths >= threshold, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
-    thin_gains = np.maximum(full - without_thin, 0) * deficits * (is_tried & (trusted_shares < 1))
+    thin_gains = np.maximum(scores - without_thin, 0) * deficits * (trusted_shares < 1)
+    traffic_factors = np.interp(weights, _BUSY_SHARE_RANGE, (0, 1))[:, None]
     # Where most evidence is thin, the thinnest is little worse than the rest.
-    thin_gains *= (threshold / MIN_EVIDENCE_STRENGTH) ** 2
+    threshold_factor = (threshold / MIN_EVIDENCE_STRENGTH) ** 2
+    thin_gains *= threshold_factor * np.maximum(is_tried, traffic_factors)
     # Typical samples raise an estimate a little, which the third power ignores. A large rise is more than undone.
     thin_margins = (thin_gains / (1 + feedback) / settings.thin_scale) ** 3
     max_margins = _MAX_PARTIAL_TRUST_DEVIATIONS * (1 - trusted_shares) * np.sqrt(variances)
@@ -116,7 +123,10 @@ def compute_bounds(
     margins = source_margins + np.minimum(thin_margins, max_margins)
     variance_margins = settings.variance_penalty * np.minimum(variances, variances**2 / _FULL_PENALTY_VARIANCE)
     min_margins = np.sqrt(variances) * np.maximum(1 - strengths / _MIN_MARGIN_STRENGTH, 0) ** 2
-    margins += (1 - feedback) * np.maximum(variance_margins, min_margins)
+    # In a busy region, a weaker model's bound on thin evidence is at most the bound that it has without that evidence.
+    busy_margins = (scores - without_thin + np.sqrt(trusted_variances)) * ((strengths < threshold) & (deficits > 0))
+    busy_margins *= threshold_factor * traffic_factors
+    margins += (1 - feedback) * np.max([variance_margins, min_margins, busy_margins], axis=0)
 
     level_variances = 1 / (precisions.sum(axis=0) + 1 / ROOT_VARIANCE)
     deviations = np.sqrt(variances + level_variances + _compute_grader_variance(quality))
@@ -134,6 +144,20 @@ def compute_bounds(
     bounds[:, (design.firm_counts[-1] <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
     is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
     return Bounds(qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited)
+
+
+def _refit_regions(quality: QualityRegression, fit: JointFit) -> tuple[Floats, Floats]:
+    """Return the logits [K, M] and their variances under a prior that is fitted to the observations of `fit` alone.
+
+    With few regions, one score can set its model's loading. The full fit's prior then predicts it without its samples.
+    """
+    regions = RegionEffects(quality.design, quality.initial_scores, quality.settings)
+    regions.is_unpooled = quality.regions.is_unpooled
+    for _ in range(quality.iteration_count):
+        posterior = regions.create_solver(fit.precisions).compute_posterior(fit.weighted_sums)
+        regions.update(posterior, fit.precisions, fit.weighted_sums, quality.is_excluded)
+    scores, variances = regions.average_trees(fit.precisions, fit.weighted_sums)
+    return scores + quality.initial_scores + quality.trend, variances
 
 
 def _limit_sources(

@@ -48,12 +48,26 @@ class RegionEffects:
         self.variances: Floats = np.zeros_like(self.scores)
         # Prior variances of deviations that belong to one region and model alone. They make the prior heavy-tailed.
         self.outlier_variances: Floats = np.zeros_like(self.scores)
+        # Scores that rest on their own cells alone, and predict no other score.
+        self.is_unpooled = np.zeros(self.scores.shape, bool)
         self.values: Cells = np.zeros_like(design.counts)
 
     def create_solver(self, precisions: Floats, tree_index: int = 0) -> TreeSolver:
         identity, (leaves, *others) = np.eye(self._design.model_count), self.covariances
-        covariances = [leaves + self.outlier_variances[:, :, None] * identity, *others, ROOT_VARIANCE * identity]
+        own_variances = np.where(self.is_unpooled, ROOT_VARIANCE, self.outlier_variances)
+        covariances = [leaves + own_variances[:, :, None] * identity, *others, ROOT_VARIANCE * identity]
         return TreeSolver(self._design.trees[tree_index], covariances, precisions)
+
+    def average_trees(self, precisions: Floats, weighted_sums: Floats) -> tuple[Floats, Floats]:
+        """Return the posterior means [K, M] averaged over the trees, and their variances."""
+        posteriors = [
+            self.create_solver(precisions, index).compute_posterior(weighted_sums)[:2]
+            for index in range(len(self._design.trees))
+        ]
+        scores, variances = np.mean(posteriors, axis=0)
+        # The covariances are fitted on the first tree, and can be far too narrow for another.
+        errors = np.sqrt(self.variances)
+        return np.clip(scores, posteriors[0][0] - errors, posteriors[0][0] + errors), variances
 
     def update(
         self, posterior: TreePosterior, precisions: Floats, weighted_sums: Floats, is_excluded: NDArray[np.bool_]

@@ -96,6 +96,11 @@ class Regression(ABC):
         self.weights *= is_included
         self.capped_weights *= is_included
 
+    def unpool_scores(self, is_selected: NDArray[np.bool_]) -> None:
+        """Stop shrinking the scores `is_selected` [K, M], so that their sources' effects do not absorb them."""
+        self.is_converged &= bool(self.regions.is_unpooled[is_selected].all())
+        self.regions.is_unpooled |= is_selected
+
     def compute_levels(self) -> FittedLevels:
         weights = self.design.firm_counts[:-1].sum(axis=1)
         levels = self.initial_scores + np.average(self.regions.scores + self.trend, axis=0, weights=weights)
@@ -262,12 +267,13 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         list(executor.map(Regression.iterate, (quality, cost)))
         levels = quality.compute_levels()
         levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
-        screening = screen_sources(levels, cost.compute_levels(), cost.firms.variances[-1], list_prices)
+        screening = screen_sources(quality.design, levels, cost.compute_levels(), cost.firms.variances[-1], list_prices)
         # A firm with another unit or only discounts is used just for a model that no other firm has costs of.
         ratios = np.exp(screening.firm_cost_errors)
         has_other_unit = (ratios < MIN_FIRM_COST_RATIO) | (ratios > MAX_FIRM_COST_RATIO)
         is_replaceable = ((cost.sources.precisions > 0) & ~has_other_unit).any(axis=0)
         quality.exclude_sources(screening.quality_errors != 0)
+        quality.unpool_scores(screening.is_specialty)
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
         if quality.is_converged and cost.is_converged:
             break

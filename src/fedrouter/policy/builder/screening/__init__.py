@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.policy.builder.evidence import is_evidence_thin
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
 from fedrouter.policy.builder.model.shrinkage import Floats
@@ -25,6 +26,9 @@ _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
 # A source contradicts a level from this distance on: standard errors, plus a constant.
 _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
+# Two sets of sources contradict each other only if both have samples in the same regions: this fraction of the smaller
+# set's, or this many beyond the first such region, which may hold two topics.
+_MIN_SHARED_FRACTION, _MIN_SHARED_COUNT = 0.25, 20
 # In log cost: midway between the full price and half of it.
 _MAX_NEAR_DEVIATION = 0.35
 # This many firms may upload anything about a model. So may this share of its sources, if that is more.
@@ -76,6 +80,7 @@ class Screening(NamedTuple):
     """An error is 0 for a source that agrees with its model's level."""
 
     quality_errors: Floats  # [firm_count, M]; logits.
+    is_specialty: NDArray[np.bool_]  # [K, M]; the scores that explain why sources without a common region differ.
     firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the full prices.
     source_cost_errors: Floats  # [firm_count, M]; the log ratio to the full price, beyond the firm's.
 
@@ -119,7 +124,9 @@ def _find_opposed_firms(design: Design) -> NDArray[np.bool_]:
     return np.asarray(is_inverted)
 
 
-def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: float, list_prices: Floats) -> Screening:
+def screen_sources(
+    design: Design, quality: FittedLevels, cost: FittedLevels, cost_variance: float, list_prices: Floats
+) -> Screening:
     """Find the sources that contradict the most plausible quality and price of their model.
 
     `cost_variance` is the variance of log costs between sources. `list_prices` [M] are not positive where unknown.
@@ -138,9 +145,37 @@ def screen_sources(quality: FittedLevels, cost: FittedLevels, cost_variance: flo
     quality_prior = predict_from_other_models(quality.levels, cost.levels, is_known)
     quality_prior.variances[~is_known] = cost_priors[1].variances[list_prices <= 0] = np.inf
     errors = _find_errors(quality.sources, quality.is_excluded, [quality_prior], _QUALITY_LOSSES)[1]
+    is_disjoint, is_specialty = _find_disjoint_sources(design, quality.sources.means, errors)
+    errors[is_disjoint] = 0
     max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, SUSPECT_COUNT))
     errors *= np.count_nonzero(errors, axis=0) <= max_count
-    return Screening(errors, *_find_cost_errors(cost, cost_variance, cost_priors))
+    return Screening(errors, is_specialty, *_find_cost_errors(cost, cost_variance, cost_priors))
+
+
+def _find_disjoint_sources(
+    design: Design, means: Floats, errors: Floats
+) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+    """Return the sources [firm_count, M] with `errors` of one sign that share almost no region with the other side.
+
+    Their topics explain the difference. The second array [K, M] marks the regions of the side that has fewer.
+    """
+    is_disjoint = np.zeros(errors.shape, bool)
+    is_specialty = np.zeros((design.region_count, design.model_count), bool)
+    for has_error in (errors > 0, errors < 0):
+        # A source within its tolerance is on their side too if it is nearer to their mean than to the level.
+        midpoints = np.ma.masked_array(means - errors / 2, ~has_error).mean(axis=0).filled(0)
+        is_on_side = has_error | ((means - midpoints) * (errors * has_error).sum(axis=0) > 0)
+        counts, other_counts = (design.count_evidence(mask)[0] for mask in (~is_on_side, is_on_side | (errors != 0)))
+        shared_counts = np.minimum(counts, other_counts)
+        totals, min_totals = shared_counts.sum(axis=0), np.minimum(counts.sum(axis=0), other_counts.sum(axis=0))
+        is_separate = totals < _MIN_SHARED_FRACTION * min_totals
+        is_separate &= totals - shared_counts.max(axis=0) < _MIN_SHARED_COUNT
+        # Thin evidence stays excluded, because luck explains it as well.
+        is_separate &= ~is_evidence_thin(counts.sum(axis=0), has_error.sum(axis=0))
+        is_narrower = np.count_nonzero(counts, axis=0) <= np.count_nonzero(other_counts, axis=0)
+        is_disjoint |= has_error & is_separate
+        is_specialty |= np.where(is_narrower, counts > other_counts, other_counts > counts) & is_separate
+    return is_disjoint, is_specialty
 
 
 def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
