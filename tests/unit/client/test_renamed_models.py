@@ -5,7 +5,9 @@ import pytest
 
 from fedrouter import summarize_log
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows, summarize_rows
+from tests.support.samples import create_table_data
 from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
 
 POOL = ("small", "large", "huge")
@@ -182,3 +184,15 @@ def test_cell_of_which_half_the_rows_return_to_their_first_model_is_sent_once(is
     for log in (rows, rename_models(rows, "large"), last_rows, last_rows):
         entries = summarize_rows(log + routed_rows, ledger, POOL, max_centroid_count=1).list_entries()
         assert entries["count"].sum() == 46
+
+
+@pytest.mark.parametrize("has_timestamps", [False, True])
+def test_rotation_after_a_rename_keeps_the_expired_sums(has_timestamps):
+    numbers, table = np.arange(1, 901), RoutingTable(create_table_data(101, POOL))
+    rows = create_rows(900, models=["small"]).replace_columns(
+        timestamp=numbers if has_timestamps else -1, table_version=np.where(numbers > 300, 7, -1)
+    )
+    expected_count = summarize_rows(rows, ledger := Ledger(), POOL, table).list_entries()["count"].sum()
+    for start in (0, 150, 300, 600):
+        summary = summarize_rows(rename_models(rows, "large")[start:], ledger, POOL, table)
+        assert summary.list_entries()["count"].sum() == expected_count

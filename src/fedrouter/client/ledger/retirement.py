@@ -89,9 +89,10 @@ def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
     counts[:] = np.where(row_counts > 0, 0, np.minimum(counts, max_count - 1) + 1)
     if kinds := [kind for kind, count in header.passes_since_erasure.items() if count == 0]:
         # A row that was deleted around an erasure may have got the erased label first. Its return restores the bit.
-        evaluations = ledger.evaluations.values
-        is_rotated = _find_rotated_evaluations(evaluations, counts == 0)
+        evaluations, moved_evaluations = ledger.evaluations.values, list_moved_evaluations(ledger)
+        is_rotated = _find_rotated_evaluations(evaluations, moved_evaluations)
         is_deleted = (counts == 1) & ~(is_rotated & (np.count_nonzero(is_rotated) >= _MIN_ROTATED_ROW_COUNT))
+        is_deleted[moved_evaluations[0]] = False
         evaluations["label_kinds"][is_deleted] &= ~(sum(LABEL_BITS[kind] for kind in kinds) | UNKNOWN_LABEL_BIT)
     header.passes_since_erasure = {
         kind: min(count + 1, max_count) for kind, count in header.passes_since_erasure.items()
@@ -134,10 +135,9 @@ class LogCoverage:
         self.is_too_old = ledger.evaluations.values["oldest_time_seconds"] < min_time_ms // 1000
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
-        self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self.is_evaluation_present)
-        self._is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
         self._moved_evaluations = list_moved_evaluations(ledger)
-        self._is_evaluation_rotated[self._moved_evaluations[0]] = False
+        self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self._moved_evaluations)
+        self._is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
         if expired_round_count is not None:
             self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
@@ -172,15 +172,23 @@ class LogCoverage:
         return is_selected
 
 
-def _find_rotated_evaluations(evaluations: Array, is_present: Array) -> NDArray[np.bool_]:
-    """Return the absent evaluations before the point in time that best separates the absent from the present ones."""
-    is_rotated = np.zeros(len(evaluations), np.bool_)
-    if not is_present.all():
-        order = np.lexsort((evaluations["time_ms"], evaluations["period"]))
-        # Few rows of a rotated span remain, such as those of a query that was asked again.
-        balances = np.cumsum(np.where(is_present[order], -_ABSENT_ROWS_PER_REMAINING_ROW, 1))
-        is_rotated[order[: np.append(0, balances).argmax()]] = True
-    return np.asarray(is_rotated & ~is_present)
+def _find_rotated_evaluations(evaluations: Array, moved_evaluations: Array) -> NDArray[np.bool_]:
+    """Return the absent evaluations before the point in time that best separates the absent from the present ones.
+
+    A row that has moved to another model counts once, at the time of its first evaluation.
+    """
+    is_absent, (old_indices, new_indices) = evaluations["absent_pass_count"] > 0, moved_evaluations
+    if not is_absent.any():
+        return np.asarray(is_absent)
+    keys = np.arange(len(evaluations)), evaluations["time_ms"].copy(), evaluations["period"].copy()
+    for values in keys:
+        np.minimum.at(values, new_indices, values[old_indices])
+    # Few rows of a rotated span remain, such as those of a query that was asked again.
+    weights = np.where(is_absent, 1, -_ABSENT_ROWS_PER_REMAINING_ROW)
+    weights[old_indices] = 0
+    order, is_rotated = np.lexsort(keys), np.zeros_like(is_absent)
+    is_rotated[order[: np.append(0, np.cumsum(weights[order])).argmax()]] = True
+    return np.asarray(is_rotated & (weights > 0))
 
 
 def _classify_sums(
