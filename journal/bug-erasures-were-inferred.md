@@ -18,6 +18,8 @@ The statement is in the safetensors metadata, which earlier coordinators ignore,
 
 **Privacy.** The difference of two uploads already shows the mean of each group that left. The statement adds that the cause was a withdrawal, which the
 sequence number showed in most cases. It has no vector and no count. Its regions follow from centroids that were already released, and the next table shows them by not carrying them.
+If the erased query's sums had already left with a rotation, no difference shows its subject, and only the statement names its centroid. On real processes, it named one of 69 queries. The coordinator needs that
+to end the carry-over of just that region. Naming none would end it for all of the upload's regions at each such erasure.
 
 **Attempts.**
 

@@ -21,6 +21,15 @@ distribution, and the two logs are equal, but one must be withheld and the other
 for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. The test is an
 expected failure in `tests/unit/client/test_known_leaks.py`.
 
+**Failed attempt.** We raised the signature distance up to which members of a cell are copies. Any limit that stops them drops ordinary topics:
+
+| Limit | Trials of 40 in which 200 copies at 0.99 outweigh 8 other queries | Votes of 1,800 in topics at cosine 0.975 | At 0.92 |
+|---|---|---|---|
+| Now | 40 | 1,728 | 1,789 |
+| x 1.15 | 35 | 1,480 | 1,781 |
+| x 1.3 | 17 | 1,273 | 1,643 |
+| x 1.5 | 1 | 636 | 1,141 |
+
 **Cost.** One firm of the anisotropic world has 0.1% fewer votes at 20,000 rows, and 0.4% fewer at 100,000. The default world has as many
 as before.
 
