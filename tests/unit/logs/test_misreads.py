@@ -1,6 +1,7 @@
 """Logs that can be read in a wrong way give the right rows, or a message that names the cause."""
 
 import base64
+import json
 import shutil
 from datetime import UTC, datetime
 from pathlib import Path
@@ -259,3 +260,22 @@ def test_ungraded_answer_leaves_the_other_models_their_scores(tmp_path):
     path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"id": key, "model": model} for key, model in answers])
     rows, problems = read_log(path, SCORE_JOIN)
     assert (rows.quality.tolist(), problems) == ([0.25] * 19 + [1], {"ambiguous_score": 2})
+
+
+@pytest.mark.parametrize("file_encoding", ["cp1252", "utf-8", "utf-8-sig"])
+def test_utf_8_file_is_not_read_in_another_encoding(tmp_path, file_encoding):
+    frame = create_frame(30).assign(client=["Beta"] * 20 + ["Müller"] * 10)
+    frame.assign(embedding=frame.embedding.map(np.ndarray.tolist)).to_csv(tmp_path / "log.csv", encoding=file_encoding)
+    config_text = 'encoding = "cp1252"\nexclude.clients = ["Müller"]'
+    if file_encoding == "cp1252":
+        assert read_log(tmp_path / "log.csv", config_text)[1] == {"excluded": 10}
+    else:
+        with pytest.raises(InvalidLogError, match=r"log\.csv is UTF-8 text"):
+            read_log(tmp_path / "log.csv", config_text)
+
+
+def test_json_lines_with_a_byte_order_mark_and_metadata_that_is_encoded_twice(tmp_path):
+    frame = create_frame(30).assign(metadata=json.dumps(json.dumps({"client": "Acme"})))
+    (path := tmp_path / "log.jsonl").write_text(frame.to_json(orient="records", lines=True), "utf-8-sig")
+    config_text = 'encoding = "UTF-8"\nexclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
+    assert read_log(path, config_text)[1] == {"excluded": 30}

@@ -136,10 +136,10 @@ def list_values(cells: pa.Array) -> list[Any]:
 
 
 def decode_json_cell(value: Any) -> Any:
-    """Return the object or array that a cell holds as JSON text, or else the cell itself."""
-    if isinstance(value, str) and value.lstrip()[:1] in ("{", "["):
+    """Return the object or array that a cell holds as JSON text, also if encoded twice, or else the cell itself."""
+    if isinstance(value, str) and value.lstrip().startswith(("{", "[", '"{\\"')):
         try:
-            return msgspec.json.decode(value)
+            return decode_json_cell(msgspec.json.decode(value))
         except (msgspec.DecodeError, RecursionError):
             pass
     return value

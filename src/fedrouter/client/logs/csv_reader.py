@@ -1,5 +1,7 @@
 """Reads delimited text in batches. Row numbers are those that a spreadsheet shows."""
 
+import codecs
+import contextlib
 import csv
 import io
 import itertools
@@ -33,7 +35,21 @@ def open_stream(path: Path, source: pa.NativeFile | None = None) -> pa.NativeFil
 
 
 def open_text(path: Path, encoding: str, source: pa.NativeFile | None = None) -> io.TextIOWrapper:
-    return io.TextIOWrapper(open_stream(path, source), "utf-8-sig" if encoding == "utf-8" else encoding)
+    is_utf_8 = codecs.lookup(encoding).name.startswith("utf-8")
+    if not is_utf_8 and source is None and _has_utf_8_characters(path):
+        # Most encodings accept any bytes, and a misread label escapes its exclusion.
+        raise InvalidLogError(
+            f"{path} is UTF-8 text, but the log config has encoding={encoding!r}; "
+            "save all of the log's files as UTF-8, and remove that setting"
+        )
+    return io.TextIOWrapper(open_stream(path, source), "utf-8-sig" if is_utf_8 else encoding)
+
+
+def _has_utf_8_characters(path: Path) -> bool:
+    """Return whether the file has a character outside ASCII, and is valid UTF-8 up to the end of that block."""
+    with contextlib.suppress(UnicodeDecodeError), io.TextIOWrapper(open_stream(path), "utf-8") as file:
+        return not all(map(str.isascii, iter(partial(file.read, BLOCK_SIZE), "")))
+    return False
 
 
 def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:

@@ -46,7 +46,7 @@ from fedrouter.formats.identifiers import IdentifierKind
 logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 4
+_READER_VERSION = 5
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
