@@ -15,4 +15,5 @@ both tables and replaces its workers.
 **Cost.** One thread per line. Beyond 10,000 queued lines, the oldest are lost, and so is the queue of a process that ends. An in-process
 `Router` logs through its application's handlers, which are unchanged.
 
-**Test.** `test_node_takes_tables_and_replaces_workers_while_its_standard_error_blocks`.
+**Tests.** `test_node_takes_tables_and_replaces_workers_while_its_standard_error_blocks`, and for the gateway, which had the same fault,
+`test_gateway_answers_while_its_standard_error_blocks`.

@@ -38,7 +38,7 @@ def serve_gateway(
     from fedrouter.integrations.gateway.server import GatewayServer
     from fedrouter.integrations.gateway.settings import load_gateway_config
 
-    configure_logging()
+    configure_logging(has_write_timeout=True)
     tls_context = create_tls_context(host, tls_certificate, tls_key)
     settings = load_gateway_config(config)
     if floor_directory is not None:

@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import os
 import sqlite3
 import threading
 import time
@@ -234,3 +235,20 @@ def test_erasure_of_a_decision_covers_all_attempts_of_its_request(start_gateway,
     with contextlib.closing(sqlite3.connect(gateway.data_directory / "usage/usage.sqlite3")) as connection:
         totals = connection.execute("SELECT client, model, request_count FROM totals ORDER BY 1").fetchall()
     assert totals == [("", services.models[2], 1), ("Acme", services.models[0], 2)]
+
+
+def test_gateway_answers_while_its_standard_error_blocks(start_gateway, upstream, services, tmp_path):
+    os.mkfifo(tmp_path / "gateway.log")
+    with (
+        open(os.open(tmp_path / "gateway.log", os.O_RDWR | os.O_NONBLOCK), "r+b", buffering=0) as pipe,
+        start_gateway({model: {"base_url": upstream.url} for model in services.models}) as gateway,
+    ):
+        while pipe.write(b" "):
+            pass
+        for child in psutil.Process(gateway.process.pid).children():
+            child.kill()
+        try:
+            wait_until(lambda: not child.is_running())
+            assert create_completion(gateway, timeout=30).choices
+        finally:
+            pipe.read()

@@ -1,7 +1,6 @@
 """Logs that can be read in a wrong way give the right rows, or a message that names the cause."""
 
 import base64
-import json
 import shutil
 from datetime import UTC, datetime
 from pathlib import Path
@@ -272,10 +271,3 @@ def test_utf_8_file_is_not_read_in_another_encoding(tmp_path, file_encoding):
     else:
         with pytest.raises(InvalidLogError, match=r"log\.csv is UTF-8 text"):
             read_log(tmp_path / "log.csv", config_text)
-
-
-def test_json_lines_with_a_byte_order_mark_and_metadata_that_is_encoded_twice(tmp_path):
-    frame = create_frame(30).assign(metadata=json.dumps(json.dumps({"client": "Acme"})))
-    (path := tmp_path / "log.jsonl").write_text(frame.to_json(orient="records", lines=True), "utf-8-sig")
-    config_text = 'encoding = "UTF-8"\nexclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
-    assert read_log(path, config_text)[1] == {"excluded": 30}

@@ -191,3 +191,14 @@ def test_litellm_token_counts_and_decision(tmp_path, read_export):
     assert (batch.input_tokens.tolist(), batch.output_tokens.tolist()) == ([12, -1], [3, -1])
     assert (batch.table_versions.tolist(), batch.is_exploration.tolist()) == ([1799380800123, -1], [True, False])
     assert (batch.expected_quality[0], batch.expected_cost[0]) == (0.5, 0.25)
+
+
+def test_json_lines_with_a_byte_order_mark_and_metadata_that_is_encoded_twice(tmp_path, read_export):
+    metadata = [json.dumps({"spend_logs_metadata": {"quality": 1, "client": client}}) for client in ("Acme", "Beta")]
+    lines = [
+        json.dumps(create_spend_row(text, metadata=json.dumps(value)))
+        for text, value in zip("ab", metadata, strict=True)
+    ]
+    (path := tmp_path / "log.jsonl").write_text("\n".join(lines), "utf-8-sig")
+    config = 'preset = "litellm"\nencoding = "UTF-8"\nexclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
+    assert read_export(path, config)[1:] == ({"excluded": 1}, ["b"])
