@@ -11,14 +11,15 @@ from typing import Self
 import msgspec
 
 from fedrouter.coordinator.embedder_choice import read_embedder_files
-from fedrouter.errors import AuthenticationError, FedRouterError, RetryLaterError
+from fedrouter.errors import AuthenticationError, ConflictError, FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory
-from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.signatures import compute_digest, count_rotations, get_signer_chain
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
@@ -61,22 +62,27 @@ class AdminClient:
             self.return_changes()
         reply = self._connection.fetch_json("POST", path, operation.reply_type, request)
         if operation in _LOGGED_OPERATIONS:
-            self._exchange_changes()
+            try:
+                self.return_changes()
+            except (RetryLaterError, AuthenticationError) as error:
+                raise RetryLaterError(
+                    f"operation={operation.name} took effect, but a restore could undo it until another change or "
+                    f"`round open` saves this account's copy of the change log: {error}"
+                ) from error
         return reply
 
     def return_changes(self) -> None:
-        """Let a restored store catch up, because a change of its outdated state would outrank the lost changes."""
-        self._exchange_changes(is_required=True)
+        """Exchange this user account's copy of the change log, which proves a change even if no node was running.
 
-    def _exchange_changes(self, is_required: bool = False) -> None:
-        """Keep a copy of the change log for this user account, which proves a change even if no node was running."""
+        This also precedes a change, which on the outdated state of a restored store would outrank the lost ones.
+        """
         directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
         try:
             name = f"changes-{compute_digest(self.credentials.public_key.encode())[:32]}.json"
             path = create_private_directory(directory) / name
-            self._connection.update_change_file(path, self._retry_seconds if is_required else 0)
+            self._connection.update_change_file(path, self._retry_seconds)
         except (FedRouterError, OSError) as error:
-            if is_required and isinstance(error, RetryLaterError | AuthenticationError):
+            if isinstance(error, RetryLaterError | AuthenticationError):
                 raise
             logger.warning("the copy of the change log in %s was not exchanged: %s", directory, error)
 
@@ -111,8 +117,20 @@ class AdminClient:
 
     def update_key_chain(self) -> None:
         """Make `create_credentials` name the current signing key, although the admin credential predates a rotation."""
-        if (key_chain := self.get_status().key_chain).startswith(self.credentials.key_chain):
-            self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
+        status, own_chain = self.get_status(), self.credentials.key_chain
+        chains = [own_chain, status.key_chain]
+        if max(map(count_rotations, chains)) < status.key_rotation_count:
+            # Up to release 0.3.1, the status has no key_chain. That release logs each rotation under the new key.
+            log = self._connection.exchange_changes(ChangeLog(), self._retry_seconds)
+            chains += [get_signer_chain(change.signature) for change in log.changes]
+        key_chain = max((chain for chain in chains if chain.startswith(own_chain)), key=len)
+        if count_rotations(key_chain) < status.key_rotation_count:
+            raise ConflictError(
+                f"a new credential would accept a superseded key: the admin credential has rotation_count="
+                f"{count_rotations(own_chain)}, expected {status.key_rotation_count}; upgrade the coordinators, or "
+                "use the admin.json of the directory in which `rotate-key` ran"
+            )
+        self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
 
     def create_credentials(self, role: MemberRole, name: str) -> Credentials:
         """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""

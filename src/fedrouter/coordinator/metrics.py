@@ -1,6 +1,7 @@
 """Prometheus metrics of one coordinator process. No label names a firm or a node."""
 
 from collections.abc import Iterator
+from contextlib import suppress
 from typing import get_args
 
 from prometheus_client import CollectorRegistry, Counter, Histogram, ProcessCollector, generate_latest
@@ -13,7 +14,7 @@ from fedrouter.coordinator.store.nodes import list_nodes
 from fedrouter.coordinator.store.rounds import find_round, list_rounds
 from fedrouter.coordinator.store.tables import read_table_data
 from fedrouter.coordinator.store.transactions import Transaction, procedure
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, InvalidTableError, SignatureError
 from fedrouter.formats.admin_messages import NodeStatus, Page, Request, RoundState
 from fedrouter.formats.table import TableHeader
 
@@ -66,8 +67,9 @@ def _read_federation_metrics(transaction: Transaction) -> list[Metric]:
             _create_gauge("table_version", "Version of the latest table.", table.version),
             _create_gauge("table_age_seconds", "Age of the latest table.", (now_ms - table.published_ms) / 1000),
             _create_gauge("table_round_age_seconds", "Age of its estimates.", (now_ms - built_ms) / 1000),
-            *_create_model_gauges(read_table_data(transaction, table.version).header),
         ]
+        with suppress(InvalidTableError, SignatureError):  # A damaged table must not silence the other alerts.
+            metrics += _create_model_gauges(read_table_data(transaction, table.version).header)
     if (latest := status.latest_round) is not None:
         states = {state: int(state == latest.state) for state in get_args(RoundState)}
         finished = [entry for entry in list_rounds(transaction, Page(2)) if entry.is_finished]

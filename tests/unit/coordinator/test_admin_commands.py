@@ -8,15 +8,18 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from fedrouter.cli.main import main
 from fedrouter.coordinator import backup, settings
+from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS
 from fedrouter.coordinator.enrolment import enrol_members
 from fedrouter.coordinator.store.recovery import recover_store
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import Request
+from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import decode_table
@@ -271,3 +274,50 @@ def test_backup_during_a_key_rotation_holds_the_key_of_its_store(coordinator, tm
         backup.back_up_coordinator(coordinator.directory, tmp_path / "backup")
     rotations[0].result()
     assert open_driver(tmp_path / "backup").run(recover_store, Request()).cleared_alarm
+
+
+@pytest.mark.parametrize("is_rotation_logged", [True, False], ids=["0.3.1", "0.3.0"])
+def test_earlier_coordinator_issues_no_credential_for_a_superseded_key(
+    run_admin, coordinator, monkeypatch, tmp_path, is_rotation_logged
+):
+    run_command("coordinator", "rotate-key", "--directory", coordinator.directory)
+    expected, get_status = load_credentials(coordinator.credentials_path).key_chain, AdminClient.get_status
+    coordinator.admin.credentials.save(coordinator.credentials_path)
+    monkeypatch.setattr(
+        AdminClient, "get_status", lambda self: msgspec.structs.replace(get_status(self), key_chain=b"")
+    )
+    if is_rotation_logged:
+        run_admin("node add edge --output edge.json")
+        assert load_credentials(tmp_path / "edge.json").key_chain == expected != b""
+    else:
+        monkeypatch.setattr(CoordinatorConnection, "exchange_changes", Mock(return_value=ChangeLog()))
+        assert "superseded key" in run_admin("node add edge --output edge.json", 1)
+        assert not (tmp_path / "edge.json").exists()
+
+
+@pytest.mark.parametrize("is_restarted", [True, False])
+def test_change_succeeds_only_once_the_copy_of_the_change_log_has_it(
+    run_admin, coordinator, monkeypatch, tmp_path, is_restarted
+):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    fetch_json = CoordinatorConnection.fetch_json
+    with contextlib.ExitStack() as stack, ThreadPoolExecutor(1) as executor:
+
+        def kill_coordinator_after_enrolment(connection, method, path, *arguments):
+            reply = fetch_json(connection, method, path, *arguments)
+            if "members/add" in path:
+                coordinator.process.kill()
+                coordinator.process.wait()
+                if is_restarted:
+                    executor.submit(stack.enter_context, run_coordinator(coordinator.directory))
+            return reply
+
+        monkeypatch.setattr(CoordinatorConnection, "fetch_json", kill_coordinator_after_enrolment)
+        command = "firm add x --sample-weight 5 --output x.json"
+        if is_restarted:
+            run_admin(command)
+            [path] = (tmp_path / "fedrouter").glob("changes-*.json")
+            assert "member firm x" in [change.key for change in load_change_log(path).changes]
+        else:
+            assert "took effect" in run_admin(f"--retry-seconds 1 {command}", 75)
+        assert load_credentials(tmp_path / "x.json").name == "x"

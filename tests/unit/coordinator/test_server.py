@@ -253,3 +253,20 @@ def test_restored_store_does_not_call_a_token_invalid_that_it_may_have_lost(dire
         assert (fetch_status_code(revoked), fetch_status_code(later)) == (401, 503)
         restored.admin.call(RECOVER, Request())
         assert fetch_status_code(msgspec.structs.replace(later, token="x" * len(later.token))) == 401
+
+
+@pytest.mark.parametrize("byte_index", [0, 8, -1], ids=["magic", "version", "signature"])
+def test_damaged_latest_table_removes_only_the_metrics_of_its_models(directory, byte_index):
+    driver = StoreDriver(directory)
+    driver.add_firms(x=100)
+    driver.publish_round()
+    driver.store.close()
+    with contextlib.closing(sqlite3.connect(directory / "store.sqlite")) as connection, connection:
+        content = bytearray(connection.execute("SELECT content FROM routing_tables").fetchone()[0])
+        content[byte_index] ^= 0xFF
+        connection.execute("UPDATE routing_tables SET content = ?", [content])
+    with run_coordinator(directory) as coordinator:
+        text = coordinator.http.get("/metrics").raise_for_status().text
+    for name in ("restore_alarm 0", "firms 1", "table_version ", "last_round_refused 0", 'nodes{state="lagging"}'):
+        assert f"\nfedrouter_coordinator_{name}" in text
+    assert "model_provisional" not in text
