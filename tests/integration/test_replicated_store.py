@@ -6,6 +6,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import ssl
 import subprocess
 from pathlib import Path
@@ -15,10 +16,17 @@ import msgspec
 import psycopg
 import pytest
 
+from fedrouter.cluster import launcher
+from fedrouter.cluster.info import ClusterError, load_cluster_info
 from fedrouter.cluster.layout import get_store_directory
 from fedrouter.cluster.ports import allocate_port
-from fedrouter.cluster.processes import kill_group, poll_until, send_signal, spawn_process, stop_groups
-from fedrouter.cluster.store.configuration import load_node_configuration, write_store_configuration
+from fedrouter.cluster.processes import is_alive, kill_group, poll_until, send_signal, spawn_process, stop_groups
+from fedrouter.cluster.store.configuration import (
+    REPLICATION_USER_NAME,
+    load_node_configuration,
+    write_store_configuration,
+)
+from fedrouter.cluster.store.coordination import MAX_LEASE_AGE_SECONDS, Coordination
 from fedrouter.cluster.store.etcd_client import EtcdClient, create_http_client
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.service import create_unprivileged_command
@@ -201,6 +209,65 @@ def test_store_is_not_healthy_while_a_standby_has_a_full_disk(store):
         subprocess.run(["umount", "--lazy", data_path], check=True)
     store.start_processes(name)
     store.wait_until_healthy()
+
+
+def test_store_is_not_healthy_while_a_standby_with_a_vote_receives_no_wal(store):
+    primary, standby, _ = store.wait_until_healthy()
+    store.execute_statement(primary, f"ALTER ROLE {REPLICATION_USER_NAME} NOLOGIN")
+    try:
+        send_signal(store.find_wal_sender(primary, standby), signal.SIGTERM)
+        wait_until(lambda: not store.fetch_status().is_healthy, 5, interval_seconds=0.2)
+        status = store.fetch_status()
+        assert (status.list_failing_services(), status.nodes[standby].has_vote) == ([("postgres", standby)], True)
+    finally:
+        store.execute_statement(primary, f"ALTER ROLE {REPLICATION_USER_NAME} LOGIN")
+    store.wait_until_healthy()
+
+
+def test_store_is_not_healthy_while_one_standby_cannot_reach_the_other(store):
+    _, standby, unreachable = store.wait_until_healthy()
+    name, path = f"postgres-{standby}", get_store_directory(store.directory) / f"store-{standby}" / "node.json"
+    settings = msgspec.json.decode(content := path.read_bytes())
+    with socket.socket() as closed_socket:
+        closed_socket.bind(("127.0.0.1", 0))
+        settings["nodes"][unreachable]["postgres_port"] = closed_socket.getsockname()[1]
+        try:
+            path.write_bytes(msgspec.json.encode(settings))
+            store.kill_processes(name)
+            store.start_processes(name)
+            wait_until(lambda: store.fetch_status().nodes[standby].has_vote, 90, interval_seconds=0.3)
+            assert not poll_until(lambda: store.fetch_status().is_healthy, 2, interval_seconds=0.3)
+            assert not store.fetch_status().nodes[standby].is_connected
+        finally:
+            path.write_bytes(content)
+            store.kill_processes(name)
+
+
+def test_start_names_a_paused_process(store, monkeypatch):
+    store.wait_until_healthy()
+    monkeypatch.setattr(launcher, "START_TIMEOUT_SECONDS", 2)
+    with store.pause_processes(store.find_processes("etcd-1")), pytest.raises(ClusterError, match=r"^etcd-1 is paused"):
+        launcher.start_store(load_cluster_info(store.directory))
+
+
+def test_stopping_primary_releases_the_leader_lock_without_waiting_for_patroni(store):
+    primary, *standbys = store.wait_until_healthy()
+    name, coordination = f"postgres-{primary}", Coordination(store.configuration)
+    [patroni] = [
+        process for process in store.find_processes(name, include_servers=False) if "patroni" in process.cmdline()
+    ]
+    supervisor, [postmaster, *_] = patroni.parent(), find_server_processes(store.get_data_path(name) / "pgdata")
+    # The test sends Patroni's signal for a fast shutdown, and the pause stands for its slow exit.
+    with store.pause_processes([patroni]):
+        supervisor.terminate()
+        postmaster.send_signal(signal.SIGINT)
+        wait_until(lambda: not is_alive(postmaster))
+        wait_until(lambda: coordination.read_state().leader_name != f"store-{primary}", MAX_LEASE_AGE_SECONDS / 2)
+    store.write_records(1)
+    wait_until(lambda: not is_alive(supervisor))
+    store.start_processes(name)
+    assert store.find_lost_ids() == set()
+    assert store.wait_until_healthy()[0] in standbys
 
 
 def test_etcd_leader_returns_on_an_old_disk_while_a_follower_lags(store):

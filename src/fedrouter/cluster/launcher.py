@@ -29,6 +29,7 @@ from fedrouter.cluster.ports import release_ports, reserve_port
 from fedrouter.cluster.processes import (
     create_start_error,
     find_group_leader,
+    find_group_members,
     is_alive,
     is_paused,
     poll_until,
@@ -223,12 +224,15 @@ def start_store(cluster: ClusterInfo) -> None:
                     raise create_start_error(cluster.get_process(name), "exited during start-up")
             return fetch_status().is_healthy
 
-        is_healthy = poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3)
-    if not is_healthy:
-        reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
-        # The processes that only wait for the failing one write nothing.
-        infos = cluster.get_processes("etcd", "postgres")
-        raise create_start_error(max(infos, key=lambda info: os.path.getmtime(info.log_path)), reason)
+        if poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
+            return
+        infos = [cluster.get_process(f"{role}-{index}") for role, index in fetch_status().list_failing_services()]
+    reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
+    for info in cluster.get_processes("etcd", "postgres"):
+        if any(map(is_paused, find_group_members(info))):
+            raise create_start_error(info, f"is paused, and {reason}")
+    # The processes that only wait for the failing one write nothing.
+    raise create_start_error(max(infos, key=lambda info: os.path.getmtime(info.log_path)), reason)
 
 
 def _initialize_coordinator(cluster: ClusterInfo, missing_path: Path) -> None:

@@ -49,6 +49,7 @@ class ServerState(msgspec.Struct, frozen=True, kw_only=True):
     start_time: str
     clock_seconds: float
     is_disk_full: bool = False
+    has_unreachable_peer: bool = False
 
 
 class Upstream(NamedTuple):

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedrouter.cluster.processes import is_alive, poll_until
 from fedrouter.cluster.store.configuration import NodeConfiguration
 from fedrouter.cluster.store.coordination import Coordination, SharedState
 from fedrouter.cluster.store.data_directory import DataDirectory
@@ -27,10 +28,15 @@ from fedrouter.cluster.store.election import (
 from fedrouter.cluster.store.patroni_settings import create_patroni_settings, write_server_wrapper
 from fedrouter.cluster.store.pause_detector import PauseDetector
 from fedrouter.cluster.store.poll_rules import Instructions, Poll, decide_poll
-from fedrouter.cluster.store.postmaster import stop_server, stop_server_on_exit
+from fedrouter.cluster.store.postmaster import find_server_processes, stop_server, stop_server_on_exit
 from fedrouter.cluster.store.programs import create_postgres_environment, run_child
 from fedrouter.cluster.store.receiver_gate import Permit, ReceiverGate
-from fedrouter.cluster.store.server_monitor import ServerMonitor, ServerPoller
+from fedrouter.cluster.store.server_monitor import (
+    DISK_FULL_LOCK_KEY,
+    UNREACHABLE_PEER_LOCK_KEY,
+    ServerMonitor,
+    ServerPoller,
+)
 from fedrouter.cluster.store.server_tracker import ServerTracker, StopReason
 from fedrouter.cluster.store.wal_matching import match_primaries
 from fedrouter.errors import RetryLaterError
@@ -85,7 +91,12 @@ class PostgresSupervisor:
             with run_child(command, create_postgres_environment(), _SHUTDOWN_TIMEOUT_SECONDS) as patroni:
                 # On the outer stack, so that Patroni's graceful shutdown comes first.
                 outer_stack.enter_context(stop_server_on_exit(self._data.path, patroni.pid))
-                reason = self._watch_server(patroni, gate, upstream, write_settings)
+                try:
+                    reason = self._watch_server(patroni, gate, upstream, write_settings)
+                except KeyboardInterrupt:
+                    if not self._data.is_standby():
+                        self._stop_primary(patroni)
+                    raise
                 logger.warning("postgres_stopping", extra={"reason": reason})
                 patroni.kill()
         self._is_rolled_back = reason is StopReason.ROLLED_BACK
@@ -95,6 +106,16 @@ class PostgresSupervisor:
             self._max_unanswered_polls *= 2
         elif reason is StopReason.PATRONI_EXITED:
             raise RetryLaterError(f"Patroni exited with exit_status={patroni.returncode}")
+
+    def _stop_primary(self, patroni: "subprocess.Popen[bytes]") -> None:
+        """Release the leader lock as soon as the server has exited. Patroni would delay the failover by over 2 s."""
+        server_processes = find_server_processes(self._data.path)
+        patroni.terminate()
+        has_stopped = poll_until(lambda: not any(map(is_alive, server_processes)), _SHUTDOWN_TIMEOUT_SECONDS)
+        patroni.kill()
+        if has_stopped:
+            with contextlib.suppress(RetryLaterError):
+                self._coordination.release_leader_lock(self._name)
 
     def _fetch_primary(self, shared: SharedState) -> ServerState | None:
         server = self._monitors[shared.primary_name].fetch_state() if shared.primary_name else None
@@ -186,7 +207,9 @@ class PostgresSupervisor:
             matches = match_primaries(servers, {**self._peer_poller.monitors, self._name: monitor})
             free_byte_count = shutil.disk_usage(self._data.path.parent).free
             if local and local.is_disk_full != (free_byte_count < MIN_FREE_BYTE_COUNT):
-                monitor.set_disk_full(not local.is_disk_full)
+                monitor.set_flag(DISK_FULL_LOCK_KEY, not local.is_disk_full)
+            if local and local.has_unreachable_peer != (len(peers) < len(self._configuration.peers)):
+                monitor.set_flag(UNREACHABLE_PEER_LOCK_KEY, not local.has_unreachable_peer)
             poll = Poll(local, shared, peers, matches, self._detect_pause(peers), free_byte_count)
             result = decide_poll(tracker, upstream, poll, endpoints)
             if isinstance(result, StopReason):

@@ -17,7 +17,9 @@ TIMEOUT_SECONDS = 2
 _VOTER_SESSION_NAME = "fedrouter-voter"
 TERM_SETTING_NAME = "fedrouter.term"
 # A supervisor holds this advisory lock on its server while the disk is full. Unlike a write, that needs no space.
-_DISK_FULL_LOCK_KEY = int.from_bytes(b"full")
+DISK_FULL_LOCK_KEY = int.from_bytes(b"full")
+# It holds this one while another node's server does not answer it.
+UNREACHABLE_PEER_LOCK_KEY = int.from_bytes(b"peer")
 # The startup process has the wait event below only with no WAL receiver, and with no more WAL to replay. It then reads
 # the current primary_conninfo before it starts another receiver.
 _STATE_QUERY = f"""
@@ -31,7 +33,8 @@ SELECT pg_is_in_recovery(),
        current_setting('{TERM_SETTING_NAME}', true),
        extract(epoch FROM pg_postmaster_start_time()),
        extract(epoch FROM clock_timestamp()),
-       EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {_DISK_FULL_LOCK_KEY})
+       EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {DISK_FULL_LOCK_KEY}),
+       EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 0 AND objid = {UNREACHABLE_PEER_LOCK_KEY})
 """
 # initdb's default.
 _WAL_SEGMENT_SIZE = 16 * 2**20
@@ -93,7 +96,7 @@ class ServerMonitor:
                     self._connection_string, password=self._password, dbname="postgres", replication="database"
                 )
             # Upstreams first: a position is final only if it was read after the server had left its primary.
-            is_in_recovery, has_vote, conninfo, sender, term, start_time, clock, is_full = self._fetch_row(_STATE_QUERY)
+            is_in_recovery, has_vote, conninfo, sender, term, start_time, clock, *flags = self._fetch_row(_STATE_QUERY)
             _, timeline, lsn, _ = self._fetch_row("IDENTIFY_SYSTEM")
         except (psycopg.Error, OSError):
             self.close()
@@ -108,7 +111,8 @@ class ServerMonitor:
             term=int(term or 0) or None,
             start_time=start_time,
             clock_seconds=float(clock),
-            is_disk_full=is_full == "t",
+            is_disk_full=flags[0] == "t",
+            has_unreachable_peer=flags[1] == "t",
         )
 
     def fetch_wal_digest(self, position: WalPosition) -> str | None:
@@ -128,9 +132,9 @@ class ServerMonitor:
         """Give the vote to the server that answered the last `fetch_state`, and to no later one."""
         self._fetch_value(f"SELECT set_config('application_name', '{_VOTER_SESSION_NAME}', false)")
 
-    def set_disk_full(self, is_full: bool) -> None:
-        """Change `is_disk_full` of the server that answered the last `fetch_state`."""
-        self._fetch_value(f"SELECT pg_advisory_{'lock' if is_full else 'unlock'}_shared({_DISK_FULL_LOCK_KEY})")
+    def set_flag(self, lock_key: int, is_set: bool) -> None:
+        """Take or release the advisory lock `lock_key` on the server that answered the last `fetch_state`."""
+        self._fetch_value(f"SELECT pg_advisory_{'lock' if is_set else 'unlock'}_shared({lock_key})")
 
     def replace_role(self, prefix: str, suffix: str) -> None:
         """Make `prefix + suffix` the only role with `prefix`, in the session of the last `fetch_wal_digest`."""

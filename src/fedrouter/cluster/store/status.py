@@ -14,7 +14,10 @@ from fedrouter.cluster.store.server_monitor import ServerPoller
 
 
 class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
-    """`has_vote`: the server has caught up since it started, so it may take part in a failover."""
+    """`has_vote`: the server has caught up since it started, so it may take part in a failover.
+
+    `is_connected`: the node reaches both other servers and, as a standby, receives WAL.
+    """
 
     name: str
     host: str
@@ -22,6 +25,7 @@ class NodeStatus(msgspec.Struct, frozen=True, kw_only=True):
     role: Literal["primary", "standby", "down"]
     has_vote: bool
     is_disk_full: bool = False
+    is_connected: bool
     timeline: int | None
     lsn: int | None
 
@@ -35,6 +39,13 @@ class StoreStatus(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def primary_indexes(self) -> list[int]:
         return [index for index, node in enumerate(self.nodes) if node.role == "primary"]
+
+    def list_failing_services(self) -> list[tuple[str, int]]:
+        """Return the role and the node index of each service that fails the most basic of the failed checks."""
+        if services := [("etcd", index) for index, node in enumerate(self.nodes) if not node.etcd_has_quorum]:
+            return services
+        checks = [(node.role != "down", not node.is_disk_full, node.has_vote, node.is_connected) for node in self.nodes]
+        return [("postgres", index) for index, results in enumerate(checks) if results == min(checks)]
 
 
 def fetch_store_status(configuration: NodeConfiguration) -> StoreStatus:
@@ -76,12 +87,15 @@ def _create_status(
                 role="down" if server is None else "primary" if server.is_primary else "standby",
                 has_vote=server is not None and server.has_vote,
                 is_disk_full=server is not None and server.is_disk_full,
+                is_connected=server is not None
+                and not server.has_unreachable_peer
+                and (server.is_primary or server.is_streaming),
                 timeline=server.position.timeline if server else None,
                 lsn=server.position.lsn if server else None,
             )
         )
     is_healthy = (
-        all(node.etcd_has_quorum and node.has_vote and not node.is_disk_full for node in nodes)
+        all(node.etcd_has_quorum and node.has_vote and node.is_connected and not node.is_disk_full for node in nodes)
         and [node.role for node in nodes].count("primary") == 1
         and len({node.timeline for node in nodes}) == 1
     )
