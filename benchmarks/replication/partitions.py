@@ -11,6 +11,7 @@ import os
 import shutil
 import socket
 import subprocess
+import sys
 import tempfile
 import time
 from pathlib import Path
@@ -27,6 +28,8 @@ ALL_PAIRS = list(itertools.permutations(MACHINE_INDICES, 2))
 # Long enough for a failover, and for Patroni to demote a primary that cannot reach etcd.
 PARTITION_SECONDS = 20
 DOWNTIME_SECONDS = 3
+# The launcher replaces argv[0] with its own interpreter.
+EXEC_COMMAND = (sys.executable, "-c", "import os, sys; os.execvp(sys.argv[1], sys.argv[1:])")
 
 
 def run_commands(text, prefix=()):
@@ -151,7 +154,7 @@ def main():
             write_store_configuration(get_store_directory(directory), parse_node_addresses(HOSTS))
             for index in MACHINE_INDICES:
                 for name in get_machine_names(index):
-                    cluster.get_process(name).argv[:0] = prefixes[index]
+                    cluster.get_process(name).argv[:0] = [*EXEC_COMMAND, *prefixes[index]]
 
         store = stack.enter_context(run_replicated_store(directory, move_to_namespaces))
         for fault in arguments.faults:

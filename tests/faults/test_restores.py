@@ -172,7 +172,6 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
         download_table(leaked, version, retry_seconds=120)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="the body of an unknown token's poll is not read")
 def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(create_cluster, tmp_path):
     federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
     version, leaked = federation.publish_round(), federation.firms[0]
@@ -181,8 +180,34 @@ def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(c
         federation.admin.revoke_member(leaked.name)
         wait_until((tmp_path / "node" / "changes.json").exists)
         reboot_coordinator_on_old_disk(federation)
+
+        def is_restore_reported():
+            with pytest.raises(RetryLaterError) as error_info:
+                download_table(leaked, version, retry_seconds=0)
+            return error_info.value.code == "restore_detected"
+
+        wait_until(is_restore_reported)
+        with pytest.raises(RetryLaterError, match="admin recover"):
+            download_table(leaked, version, retry_seconds=CATCH_UP_SECONDS + 1)
+        federation.admin.recover()
         with pytest.raises(AuthenticationError):
             download_table(leaked, version, retry_seconds=60)
+
+
+def test_refused_poll_counts_only_for_the_node_that_sent_it(create_cluster, tmp_path):
+    federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
+    federation.publish_round()
+    admin, credentials = federation.admin, federation.firms[0]
+    with Router(credentials, tmp_path / "running"):
+        with Router(credentials, tmp_path / "stopped"):
+            wait_until(lambda: len(admin.list_nodes()) == 2)
+        admin.revoke_member(credentials.name)
+
+        def has_one_recent_poll():
+            ages = sorted(node.poll_age_seconds for node in admin.list_nodes())
+            return ages[0] < 1 and ages[1] > 3
+
+        wait_until(has_one_recent_poll, 30)
 
 
 _LAST_COPY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process can reach a later copy")

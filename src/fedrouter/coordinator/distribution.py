@@ -5,7 +5,7 @@ import gzip
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Callable, Hashable
+from collections.abc import AsyncIterator, Callable, Hashable, Mapping
 from contextlib import suppress
 from functools import partial
 from typing import Any
@@ -42,6 +42,7 @@ from fedrouter.formats.messages import (
     TablePoll,
     merge_blocks,
 )
+from fedrouter.formats.poll_header import decode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.table import decode_table
@@ -54,6 +55,8 @@ MAX_PENDING_POLL_COUNT = 5000
 CHECKED_PROOF_COUNT = 256
 # Thousands of nodes may hold the same lost table, so only one in this interval is asked for it.
 TABLE_REQUEST_INTERVAL_SECONDS = 1.0
+# After a start. Without this limit, a leaked signing key alone could keep the alarm set, and so prevent `rotate-key`.
+UNKNOWN_TOKEN_PROOF_SECONDS = 60.0
 
 logger = logging.getLogger(__name__)
 
@@ -96,7 +99,7 @@ class TableDistributor:
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._renewals = _CallCache(follower, capacity=1)
         self._pending_polls: dict[tuple[str, ...], NodePoll] = {}
-        self._refusal_times_ms: dict[str, int] = {}
+        self._refusal_times_ms: dict[tuple[str, str | None], int] = {}
         self._adoption_lock = asyncio.Lock()
         self._table_request_time = -math.inf
         self._table_suppliers: set[Caller] = set()
@@ -164,7 +167,11 @@ class TableDistributor:
         self._store.run(recovery.adopt_table, *decode_table(content, self._public_key), content)
 
     async def download_table(self, caller: Caller, version: int) -> bytes:
-        latest = (await self._follower.confirm_caller(caller)).latest_table
+        snapshot = await self._follower.confirm_caller(caller)
+        if caller.role != "admin" and snapshot.state.restore_alarm == recovery.UNKNOWN_TOKEN_EVIDENCE:
+            # That node cannot return its changes, which may revoke the caller.
+            snapshot.state.check_alarm()
+        latest = snapshot.latest_table
         if latest is not None and latest.version == version:
             return await self._get_content(latest, bytes)
         return await self._follower.run_procedure(read_table_content, version)
@@ -180,11 +187,21 @@ class TableDistributor:
         if polls or refusal_times_ms:
             await self._follower.run_procedure(record_polls, polls.values(), refusal_times_ms)
 
-    def record_refused_poll(self, token: str) -> None:
-        """A token that was never valid causes no write."""
-        snapshot, digest = self._follower.snapshot, compute_token_digest(token)
-        if snapshot is not None and digest in snapshot.used_digests:
-            self._refusal_times_ms[digest] = get_time_ms()
+    async def record_refused_poll(self, token: str, headers: Mapping[str, str]) -> None:
+        """Raise RestoreDetectedError if `headers` prove a restore, which may have lost an unknown `token` too."""
+        snapshot, digest = await self._follower.get_recent_snapshot(), compute_token_digest(token)
+        header = decode_poll_header(headers)
+        if digest in snapshot.used_digests:
+            if len(self._refusal_times_ms) < MAX_PENDING_POLL_COUNT:
+                self._refusal_times_ms[digest, header.node_id] = get_time_ms()
+        elif (
+            statement := header.change or header.table
+        ) and time.monotonic() < self._follower.first_read_time + UNKNOWN_TOKEN_PROOF_SECONDS:
+            with suppress(SignatureError):
+                statement.verify(self._public_key)
+                await self._checked_proofs.get_result(
+                    statement, partial(recovery.check_unauthenticated_statement, self._store, statement)
+                )
 
     async def run(self) -> None:
         while True:

@@ -56,7 +56,7 @@ class StoreFollower:
         public_key = derive_public_key(self.store.private_key)
         self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
         self._latest_proof = self._floor.read_proof()
-        self._catch_up_time = math.inf
+        self.first_read_time = self._catch_up_time = math.inf
         self._catch_up = CatchUp(self.store, self._floor, is_local=settings.database_url is None)
         self._is_caught_up = False
         self._receipts: set[Receipt] = set()
@@ -190,7 +190,8 @@ class StoreFollower:
         self.snapshot, self._snapshot_time, self._failure = snapshot, time.monotonic(), None
         self._is_caught_up = self._catch_up.is_finished
         if previous is None:
-            self._catch_up_time = time.monotonic() + CATCH_UP_SECONDS
+            self.first_read_time = time.monotonic()
+            self.extend_catch_up()
         elif previous.latest_table != snapshot.latest_table or previous.change_log is not snapshot.change_log:
             self.wake_polls()
 

@@ -230,6 +230,7 @@ class CoordinatorConnection:
         body: bytes | msgspec.Struct | None = None,
         *,
         parameters: Mapping[str, str | int | float] | None = None,
+        extra_headers: Mapping[str, str] | None = None,
         timeout_seconds: float = DEFAULT_TIMEOUT_SECONDS,
         retry_seconds: float | None = None,
     ) -> httpx.Response:
@@ -241,7 +242,7 @@ class CoordinatorConnection:
         is_message = isinstance(body, msgspec.Struct)
         content = msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
-        headers["authorization"] = f"Bearer {self.credentials.token}"
+        headers.update(extra_headers or {}, authorization=f"Bearer {self.credentials.token}")
         is_poll = isinstance(body, TablePoll) and body.node is not None
         timeout = httpx.Timeout(timeout_seconds, connect=timeout_seconds if is_poll else CONNECT_TIMEOUT_SECONDS)
 

@@ -458,19 +458,45 @@ def test_rotation_that_returns_after_the_recovery_raises_the_alarm_again(driver,
     assert [model.name for model in header.models] == ["a", "c"]
 
 
-@pytest.mark.parametrize(
-    "recovery_count",
-    [1, pytest.param(2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it may be a republish"))],
-)
+@pytest.mark.parametrize("recovery_count", [1, 2])
 def test_table_of_an_earlier_recovery_does_not_outrank_a_later_round(driver, restore_store, recovery_count):
     version = publish_other_manifest(driver)
     first, second = restore_store(), restore_store()
     recovery_versions = [first.run(recover_store, api.Request()).table_version for _ in range(recovery_count)]
+    if recovery_count > 1:  # A node returns its change log before its table. Only a lost parent requires that.
+        return_copy(first, second, "node")
     return_table(first, second, recovery_versions[-1])
     second.run(recover_store, api.Request())
     return_table(driver, second, version)
     header = second.read_table(second.list_tables()[0].version)[0].header
     assert header.manifest_digest == NEW_DIGEST
+
+
+@pytest.mark.parametrize("is_republished", [False, True])
+def test_only_a_republish_after_a_lost_recovery_outranks_a_later_round(driver, restore_store, is_republished):
+    old_version, version = driver.list_tables()[0].version, publish_other_manifest(driver)
+    first, second = restore_store(), restore_store()
+    first.run(recover_store, api.Request())
+    if is_republished:
+        first.run(tables.republish_table, api.TableSelector(old_version))
+    derived_version = first.run(tables.set_context_size, api.NewContextSize("a", 1000)).table_version
+    return_copy(first, second, "node")
+    return_table(first, second, derived_version)
+    second.run(recover_store, api.Request())
+    return_table(driver, second, version)
+    header = second.read_table(second.list_tables()[0].version)[0].header
+    assert (header.manifest_digest == NEW_DIGEST) != is_republished
+
+
+def test_lost_recovery_that_returns_late_refuses_no_round(restore_store):
+    first, second = restore_store(), restore_store()
+    first.run(recover_store, api.Request())
+    second.now_ms += 60_000
+    second.run(recover_store, api.Request())
+    second.open_round()
+    assert return_copy(first, second, "node") == 1
+    snapshot = read_snapshot(second)
+    assert (snapshot.progress.state, snapshot.state.restore_alarm) == ("open", None)
 
 
 @pytest.mark.parametrize("later_round_count", range(4))
@@ -521,12 +547,52 @@ def test_returned_pool_change_after_a_removal_bars_no_table(driver, restore_stor
     assert restored.run(tables.republish_table, api.TableSelector(old_version)).version > version
 
 
-@pytest.mark.xfail(strict=True, raises=ConflictError, reason="the store does not know when a returned table was built")
-def test_returned_table_from_after_a_removal_can_be_republished(driver, restore_store):
+@pytest.mark.parametrize("is_derived", [False, True])
+def test_returned_table_of_a_round_before_the_removal_stays_barred(driver, restore_store, is_derived):
+    version = publish_other_manifest(driver)
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    if is_derived:
+        version = driver.run(tables.set_context_size, api.NewContextSize("a", 1000)).table_version
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    return_table(driver, restored, version)
+    recovery_version = restored.run(recover_store, api.Request()).table_version
+    restored.publish_round()
+    for barred_version in (version, recovery_version):
+        with pytest.raises(ConflictError, match="removed firm"):
+            restored.run(tables.republish_table, api.TableSelector(barred_version))
+
+
+@pytest.mark.parametrize(
+    "is_derived",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=ConflictError, reason="its round is undated")),
+    ],
+)
+def test_returned_table_from_after_a_removal_can_be_republished(driver, restore_store, is_derived):
     driver.run(members.remove_member, api.MemberName("firm", "y"))
     version = publish_other_manifest(driver)
+    if is_derived:
+        version = driver.run(tables.set_context_size, api.NewContextSize("a", 1000)).table_version
     restored = restore_store()
     return_copy(driver, restored, "node")
     return_table(driver, restored, version)
     restored.run(recover_store, api.Request())
     assert restored.run(tables.republish_table, api.TableSelector(version)).version > version
+
+
+def test_lost_republish_from_after_a_removal_stays_barred(driver, restore_store):
+    old_version = publish_other_manifest(driver)
+    data = change_table(create_table_data(), manifest_digest=THIRD_DIGEST)
+    parent_version = driver.run(builds.publish_round, driver.seal_full_round(), data, {}).version
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    version = driver.run(tables.republish_table, api.TableSelector(old_version)).version
+    restored = restore_store()
+    return_copy(driver, restored, "node")
+    for returned_version in (parent_version, version):
+        return_table(driver, restored, returned_version)
+    restored.run(recover_store, api.Request())
+    restored.publish_round()
+    with pytest.raises(ConflictError, match="removed firm"):
+        restored.run(tables.republish_table, api.TableSelector(version))

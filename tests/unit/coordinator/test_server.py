@@ -1,13 +1,15 @@
 """Starting, restarting and restoring coordinator processes."""
 
 import asyncio
+import base64
 import contextlib
 import functools
 import select
 import shutil
 import socket
 import sqlite3
-from unittest.mock import Mock
+import time
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import psutil
@@ -17,14 +19,19 @@ import uvloop
 
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.coordinator.backup import back_up_coordinator
+from fedrouter.coordinator.distribution import UNKNOWN_TOKEN_PROOF_SECONDS, TableDistributor
 from fedrouter.coordinator.rounds.rules import BUILD_LEASE_MS
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler
-from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token
+from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token, rotate_signing_key
 from fedrouter.coordinator.store.members import list_firms
+from fedrouter.coordinator.store.recovery import UNKNOWN_TOKEN_EVIDENCE, read_admin_change_log
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import RECOVER, RETIRE_MODEL, Request
-from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.changes import Change, ChangeLog, load_change_log
 from fedrouter.formats.messages import LedgerAdvance, TablePoll
+from fedrouter.formats.poll_header import POLL_HEADER_NAME, encode_poll_header
+from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.signatures import generate_private_key
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import connect_to, encode_request_head, read_until_closed
@@ -270,3 +277,47 @@ def test_damaged_latest_table_removes_only_the_metrics_of_its_models(directory, 
     for name in ("restore_alarm 0", "firms 1", "table_version ", "last_round_refused 0", 'nodes{state="lagging"}'):
         assert f"\nfedrouter_coordinator_{name}" in text
     assert "model_provisional" not in text
+
+
+def test_unknown_token_raises_the_alarm_only_with_a_lost_statement_of_the_trusted_key(directory):
+    driver = StoreDriver(directory)
+    driver.add_firms(x=100)
+    driver.publish_round()
+    superseded_key, version = driver.store.private_key, rotate_signing_key(directory)
+    driver.store.reload_private_key()
+    stored_proof, stored_log = driver.read_table(version)[1], driver.run(read_admin_change_log)
+    driver.store.close()
+    lost_proof = TableProof(version + 1, "0" * 64)
+    with run_coordinator(directory) as coordinator:
+
+        def send_poll(headers):
+            return coordinator.http.post("/v1/tables/poll", headers=headers | {"authorization": "Bearer unknown"})
+
+        for headers in (
+            {},
+            {POLL_HEADER_NAME: "not base64"},
+            {POLL_HEADER_NAME: base64.b64encode(b'{"node_id": "\xff"}')},
+            {POLL_HEADER_NAME: base64.b64encode(b'{"unknown": ' + b"[" * 8000)},
+            encode_poll_header("id", stored_proof, ChangeLog()),
+            encode_poll_header("id", None, stored_log),
+            encode_poll_header("id", lost_proof.sign(generate_private_key()), ChangeLog()),
+            encode_poll_header("id", lost_proof.sign(superseded_key), ChangeLog()),
+        ):
+            assert send_poll(headers).status_code == 401
+        assert coordinator.admin.get_status().restore_alarm is None
+        oversized_log = ChangeLog((Change(version + 2, "setting rubric", "x" * 20_000),))
+        headers = encode_poll_header("id", lost_proof.sign(driver.store.private_key), oversized_log)
+        assert send_poll(headers).json()["error"]["code"] == "restore_detected"
+        assert coordinator.admin.get_status().restore_alarm == UNKNOWN_TOKEN_EVIDENCE
+
+
+def test_unknown_token_raises_no_alarm_long_after_the_start():
+    private_key, snapshot = generate_private_key(), Mock(used_digests=set())
+    follower = Mock(
+        store=Mock(private_key=private_key), get_recent_snapshot=AsyncMock(return_value=snapshot), call=AsyncMock()
+    )
+    headers = encode_poll_header("id", TableProof(1, "0" * 64).sign(private_key), ChangeLog())
+    for age_seconds, expected_call_count in ((UNKNOWN_TOKEN_PROOF_SECONDS, 0), (0, 1)):
+        follower.first_read_time = time.monotonic() - age_seconds
+        asyncio.run(TableDistributor(follower, Mock()).record_refused_poll("unknown", headers))
+        assert follower.call.await_count == expected_call_count

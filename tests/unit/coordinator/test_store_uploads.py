@@ -240,11 +240,13 @@ def test_node_with_a_revoked_token_is_refused_until_it_stops_polling(driver):
     driver.add_firms(x=100)
     digest = get_caller("x").token_digest
     for name, age_ms in (("running", 0), ("stopped", 2 * nodes.SILENCE_MS)):
-        driver.run(nodes.record_polls, [nodes.NodePoll("x", name, "id", digest, None, driver.now_ms - age_ms)])
+        driver.run(nodes.record_polls, [nodes.NodePoll("x", name, name, digest, None, driver.now_ms - age_ms)])
     driver.run(members.revoke_member, api.MemberName("firm", "x"))
     assert list_states() == ["refused", "silent"]
     driver.now_ms += 2 * nodes.SILENCE_MS
     assert list_states() == ["silent", "silent"]
-    driver.run(nodes.record_polls, [], {digest: driver.now_ms})
+    driver.run(nodes.record_polls, [], {(digest, "running"): driver.now_ms})
+    assert list_states() == ["refused", "silent"]
+    driver.run(nodes.record_polls, [], {(digest, None): driver.now_ms})
     # Either node may have sent that poll.
     assert list_states() == ["refused", "refused"]

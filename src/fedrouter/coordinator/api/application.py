@@ -69,19 +69,22 @@ def create_application(
 
 def _create_handler(endpoint: Endpoint, follower: StoreFollower, metrics: CoordinatorMetrics) -> Handler:
     async def handle_request(request: Request) -> Response:
-        start_time, caller, token, code = time.monotonic(), None, "", "ok"
+        start_time, caller, code = time.monotonic(), None, "ok"
         try:
             token = get_bearer_token(request)
             if not endpoint.serves_catch_up:
                 await follower.get_recent_snapshot()
                 follower.check_caught_up()
-            caller = await authenticate_token(follower, token, endpoint.roles)
+            try:
+                caller = await authenticate_token(follower, token, endpoint.roles)
+            except AuthenticationError:
+                if endpoint.record_refusal is not None:
+                    await endpoint.record_refusal(token, request.headers)
+                raise
             return await endpoint.handler(request, caller)
         except Exception as cause:
             error = _convert_error(cause)
             code = error.code
-            if isinstance(error, AuthenticationError) and endpoint.record_refusal is not None:
-                endpoint.record_refusal(token)
             # Anyone can send unauthenticated requests, and an outage fails every request. Both are only counted.
             if caller is not None and error.http_status != 503:
                 fields = {"route": endpoint.path, "member": caller.name, "code": code, "error": str(error)}

@@ -2,7 +2,7 @@
 
 import inspect
 import re
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from dataclasses import dataclass
 from importlib.metadata import version
 from typing import Any
@@ -21,7 +21,7 @@ class Endpoint:
     """A body type is a message type, `bytes`, or None for no body. `description` defaults to the docstring.
 
     One that `serves_catch_up` also answers while the store may be outdated, because members return losses through it.
-    `record_refusal` receives each token that fails authentication.
+    `record_refusal` receives each token that fails authentication, and the headers. It may raise another error.
     """
 
     method: str
@@ -34,7 +34,7 @@ class Endpoint:
     has_empty_reply: bool = False
     has_request_id: bool = False
     serves_catch_up: bool = False
-    record_refusal: Callable[[str], None] | None = None
+    record_refusal: Callable[[str, Mapping[str, str]], Awaitable[None]] | None = None
 
 
 def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:

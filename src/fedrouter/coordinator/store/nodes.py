@@ -20,6 +20,9 @@ _MAX_POLL_INTERVAL_MS = 15_000
 # Per credential. Every coordinator holds all blocks in memory.
 MAX_BLOCKING_NODE_COUNT = 10_000
 
+# The time of the latest refused poll, by token digest and node ID. Nodes up to release 0.3.2 state no ID.
+RefusalTimes = Mapping[tuple[str, str | None], int]
+
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(
     "INSERT INTO node_polls (member_name, node_name, node_id, token_digest, table_version, last_poll_ms) "
@@ -41,19 +44,21 @@ class NodePoll(NamedTuple):
 
 @procedure("shared")
 def record_polls(
-    transaction: Transaction, polls: Collection[NodePoll], refusal_times_ms: Mapping[str, int] | None = None
+    transaction: Transaction, polls: Collection[NodePoll], refusal_times_ms: RefusalTimes | None = None
 ) -> None:
-    """`refusal_times_ms` has the time of each revoked token's latest poll, by token digest."""
     refused_polls = _attribute_refusals(transaction, refusal_times_ms) if refusal_times_ms else []
     if polls_by_node := {poll[:3]: poll for poll in (*refused_polls, *polls)}:
         # Sorted keys make concurrent coordinators lock rows in the same order.
         transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls_by_node.values())])
 
 
-def _attribute_refusals(transaction: Transaction, times_ms: Mapping[str, int]) -> list[NodePoll]:
-    """The body of a refused poll is not read, so it counts for each node that last used its token."""
-    polls = _select_polls(transaction, nodes.c.token_digest.in_(times_ms))
-    return [poll._replace(last_poll_ms=times_ms[poll.token_digest]) for poll in polls]
+def _attribute_refusals(transaction: Transaction, times_ms: RefusalTimes) -> list[NodePoll]:
+    """A refused poll without a node ID counts for each node that last used its token."""
+    return [
+        poll._replace(last_poll_ms=time_ms)
+        for poll in _select_polls(transaction, nodes.c.token_digest.in_({digest for digest, _ in times_ms}))
+        if (time_ms := times_ms.get((poll.token_digest, poll.node_id)) or times_ms.get((poll.token_digest, None)))
+    ]
 
 
 def _select_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:

@@ -30,9 +30,11 @@ from fedrouter.coordinator.store.schema import (
 )
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
+    RECOVERY_KEY,
     find_latest_origin,
     find_table_record,
     insert_table,
+    log_recovery_source,
     publish_table,
     read_table_data,
     replace_model,
@@ -55,6 +57,7 @@ from fedrouter.formats.signatures import get_key_chain, get_signer_chain
 from fedrouter.formats.table import TableData
 
 Proof = Receipt | TableProof
+UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest change or table"
 _MAX_LISTED_NODE_COUNT = 20
 _LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
 
@@ -121,6 +124,33 @@ def _set_alarm(transaction: Transaction, proof: Proof) -> str | None:
     return None
 
 
+def check_unauthenticated_statement(store: Store, statement: TableProof | Change) -> None:
+    """Raise the alarm, and RestoreDetectedError, if the store has lost `statement`, whose signature is verified.
+
+    Its sender has no valid token, so the store adopts nothing from it, not even the version.
+    """
+    if store.run(_is_statement_lost, statement) and (evidence := store.run(_set_alarm_for_statement, statement)):
+        logger.error("restore_detected", extra={"evidence": evidence})
+        raise RestoreDetectedError(evidence)
+
+
+@procedure("read")
+def _is_statement_lost(transaction: Transaction, statement: TableProof | Change) -> bool:
+    column = (changes if isinstance(statement, Change) else routing_tables).c.version
+    return (
+        statement.version > transaction.state.recovered_identifier
+        and _has_trusted_signer(transaction, statement)
+        and transaction.execute(select(column).where(column == statement.version).limit(1)).first() is None
+    )
+
+
+@procedure("exclusive")
+def _set_alarm_for_statement(transaction: Transaction, statement: TableProof | Change) -> str | None:
+    if transaction.state.restore_alarm is None and _is_statement_lost(transaction, statement):
+        transaction.update_state(restore_alarm=UNKNOWN_TOKEN_EVIDENCE)
+    return transaction.state.restore_alarm
+
+
 def read_change_log(transaction: Transaction) -> ChangeLog:
     """Return the changes that every member may read."""
     return ChangeLog(_read_changes(transaction, ~changes.c.key.startswith(MEMBER_KEY_PREFIX)))
@@ -169,7 +199,7 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     for change in sorted(lost):
         if change.key.startswith(TOKEN_KEY_PREFIX):
             adopt_revocation(transaction, change)
-        elif change.key not in member_keys and change == histories[change.key][-1]:
+        elif change.key not in member_keys and change.key != RECOVERY_KEY and change == histories[change.key][-1]:
             transaction.write_state(transaction.state.apply_change(change))
             if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
                 refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
@@ -301,6 +331,7 @@ def _republish_latest_estimates(transaction: Transaction) -> int | None:
     source = find_table_record(transaction, _find_latest_estimates(transaction))
     if source is None:
         return None
+    log_recovery_source(transaction, source.version)
     return publish_table(transaction, read_table_data(transaction, source.version), source.round_id, "recover").version
 
 

@@ -34,6 +34,8 @@ from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs, scale_costs
 
+# Earlier releases ignore the unknown fields of a setting.
+RECOVERY_KEY = "setting recovery"
 # A change that clients have restated stays in the table, with a size near 0.
 _MIN_FOLLOWED_SIZE = 0.1
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
@@ -84,7 +86,7 @@ def _find_origin_version(transaction: Transaction, version: int) -> int:
         ):
             header = read_table_data(transaction, version).header
             query = select(routing_tables.c.version).filter_by(digest=header.parent_digest)
-            parent_version = transaction.execute(query).scalar()
+            parent_version = transaction.execute(query).scalar() or _find_lost_recovery_source(transaction, version)
             if (
                 parent_version is None
                 or read_table_data(transaction, parent_version).header.manifest_digest != header.manifest_digest
@@ -92,6 +94,18 @@ def _find_origin_version(transaction: Transaction, version: int) -> int:
                 break
             version = parent_version
     return version
+
+
+def log_recovery_source(transaction: Transaction, source_version: int | None) -> None:
+    """Log the table whose estimates a recovery republishes, or None once the operator has chosen a table."""
+    transaction.log_changes({RECOVERY_KEY: {"source_version": source_version}})
+
+
+def _find_lost_recovery_source(transaction: Transaction, version: int) -> int | None:
+    """Return the `source_version` of the last recovery before `version`, if another restore has lost that recovery."""
+    query = select(changes).filter_by(key=RECOVERY_KEY).where(changes.c.version < version)
+    row = transaction.execute(query.order_by(changes.c.version.desc()).limit(1)).first()
+    return None if row is None or row.adopted_ms is None else msgspec.json.decode(row.value)["source_version"]
 
 
 def publish_table(transaction: Transaction, source: TableData, round_id: int, cause: str) -> TableRecord:
@@ -301,6 +315,8 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     _check_removed_firms(transaction, source)
     refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
     data = read_table_data(transaction, source.version)
+    if transaction.state.recovered_identifier:
+        log_recovery_source(transaction, None)
     return publish_table(transaction, data, source.round_id, f"republish {source.version}")
 
 
@@ -308,6 +324,12 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
     row = find_round(transaction, source.round_id)
     built_version = (row and row.table_version) or source.round_id
+    if adopted := find_lost_round_table(transaction, read_table_data(transaction, source.version), source.round_id):
+        # If its parent was never lost, it is the lost round's own table. Any other may repeat an earlier lost table.
+        parent_digest = read_table_data(transaction, adopted.version).header.parent_digest
+        parent = transaction.execute(_SELECT_RECORDS.filter_by(digest=parent_digest)).first()
+        if parent is not None and parent.cause != "adopted":
+            built_version = adopted.version
     # The round of an adopted table may be lost.
     is_built = routing_tables.c.cause.in_(["round", "adopted"])
     _, latest_built_version = find_latest_origin(transaction, is_built)

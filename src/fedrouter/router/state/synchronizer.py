@@ -13,6 +13,7 @@ from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
+from fedrouter.formats.poll_header import encode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.http.poll_reply import decode_poll_reply
@@ -164,7 +165,10 @@ class Synchronizer:
         )
         poll = TablePoll(self._settings.name, proof, wait_seconds, node)
         timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
-        return self.connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=timeout_seconds)
+        headers = encode_poll_header(self._node_id, proof, self._change_log)
+        return self.connection.send_request(
+            "POST", "/v1/tables/poll", poll, extra_headers=headers, timeout_seconds=timeout_seconds
+        )
 
     def _apply_reply(self, reply: PollReply) -> None:
         if reply.needs_changes:
