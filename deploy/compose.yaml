@@ -16,7 +16,7 @@ services:
     entrypoint: [sh, -c]
     command:
       - >-
-        test -f /data/admin.json ||
+        test -f /data/settings.json ||
         fedrouter coordinator init --directory /data --models "$$MODELS" $${EMBEDDER:+--embedder "$$EMBEDDER"}
     environment:
       EMBEDDER: ${EMBEDDER:-}  # Without one, members bring their own vectors.
@@ -38,8 +38,9 @@ services:
     entrypoint: [sh, -c]
     command:
       - >-
-        test -f /credentials/node.json ||
-        fedrouter admin --credentials /data/admin.json node add router-0 --output /credentials/node.json
+        test -f /credentials/node.json || {
+        fedrouter admin --credentials /data/admin.json node add router-0 --output /credentials/pending.json &&
+        mv /credentials/pending.json /credentials/node.json; }
     volumes: ["coordinator:/data:ro", "credentials:/credentials"]
     depends_on: [coordinator]
 

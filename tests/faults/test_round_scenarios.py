@@ -276,3 +276,23 @@ def test_coordinator_that_starts_with_its_clock_ahead_does_not_seal_the_round(cr
     with step_clocks(["coordinator-0"], 2 * 86400):
         federation.control.start("coordinator-0")
         assert not poll_until(lambda: federation.admin.get_round().state != "open", 60)
+
+
+def test_coordinator_that_resumes_with_its_clock_ahead_does_not_shorten_a_new_round(
+    create_cluster, monkeypatch, tmp_path
+):
+    for name, value in create_trigger_environment(tmp_path / "triggers").items():
+        monkeypatch.setenv(name, value)
+    federation = Federation(create_cluster(coordinator_count=2, router_count=0, dimension=DIMENSION))
+    wait_until(lambda: all(count_store_reads(url) > 3 for url in federation.cluster.coordinator_urls))
+    with step_clocks(["coordinator-1"], 3600):
+        federation.control.pause("coordinator-1")
+        try:
+            time.sleep(4)
+            federation.admin.get_status()  # The client moves to coordinator-0.
+            start_time = time.monotonic()
+            report = federation.admin.open_round(4)
+        finally:
+            federation.control.resume("coordinator-1")
+        federation.admin.wait_for_round(report.round_id)
+    assert time.monotonic() - start_time > 3.9

@@ -5,6 +5,8 @@ import importlib
 import os
 import re
 import shlex
+import subprocess
+import sys
 from pathlib import Path
 
 import httpx
@@ -17,6 +19,7 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import find_free_port, run_coordinator
 from tests.support.embedder import get_test_model_directory
 
 DEPLOY_DIRECTORY = Path(__file__).parents[2] / "deploy"
@@ -31,7 +34,7 @@ def list_commands():
     for name, service in yaml.safe_load((DEPLOY_DIRECTORY / "compose.yaml").read_text())["services"].items():
         if "entrypoint" in service:
             line = re.sub(r"\$\$\{\w+:\+(.*)\}", r"\1", service["command"][0])
-            commands[name] = shlex.split(line.partition("|| fedrouter")[2])
+            commands[name] = shlex.split(line.partition(" fedrouter ")[2].partition("&&")[0])
         elif "build" in service:
             commands[name] = service["command"]
     return commands
@@ -89,3 +92,25 @@ def test_alerts_on_the_metrics_of_a_coordinator_worker_drop_its_label():
     expressions = re.findall(r"expr: (.*fedrouter_coordinator_(?:store_|requests_).*)", rules)
     assert expressions
     assert all(re.match(r"\w+ (without \(worker\)|by \(instance\))", expression) for expression in expressions)
+
+
+def test_interrupted_compose_steps_are_repeated(tmp_path):
+    services = yaml.safe_load((DEPLOY_DIRECTORY / "compose.yaml").read_text())["services"]
+    environment = os.environ | {"MODELS": "a,b", "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}"}
+    url = f"http://127.0.0.1:{find_free_port()}"
+
+    def run_service(name, retry_seconds=60):
+        line = re.sub(r" /(data|credentials)", rf" {tmp_path}/\1", services[name]["command"][0]).replace("$$", "$")
+        line = line.replace(" init ", f" init --url {url} ").replace(
+            " admin ", f" admin --retry-seconds {retry_seconds} "
+        )
+        return subprocess.run(["sh", "-c", line], env=environment).returncode
+
+    assert run_service("initialize") == 0
+    (tmp_path / "data/settings.json").unlink()  # `init` writes it last.
+    assert (run_service("initialize"), run_service("enroll", retry_seconds=0)) == (0, 75)
+    assert (tmp_path / "data/settings.json").exists()
+    with run_coordinator(tmp_path / "data") as coordinator:
+        assert run_service("enroll") == 0
+        assert coordinator.admin.is_token_valid(load_credentials(tmp_path / "credentials/node.json").token)
+    assert (run_service("initialize"), run_service("enroll", retry_seconds=0)) == (0, 0)

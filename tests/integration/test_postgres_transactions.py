@@ -260,3 +260,43 @@ def test_role_that_reads_statistics_takes_no_archiver_for_a_standby(server, url)
         wait_until(lambda: server.execute_statement("SELECT 1 FROM pg_stat_replication"))
         assert run_statement(database, "INSERT INTO records VALUES (1) RETURNING record_id", "shared") == [1]
     wait_until(lambda: not server.execute_statement("SELECT 1 FROM pg_stat_replication"))
+
+
+def test_pooler_that_first_connected_to_a_read_only_server_is_used_after_its_promotion(server, url, tmp_path):
+    name = url.rpartition("/")[2]
+    server.execute_statement(f"ALTER DATABASE {name} SET default_transaction_read_only = on")
+    with run_pooler(url, tmp_path) as pooler_url, contextlib.closing(PostgresDatabase(pooler_url)) as database:
+        with pytest.raises(StoreUnavailableError, match="read-only"):
+            run_statement(database, "SELECT 1")
+        server.execute_statement(f"ALTER DATABASE {name} RESET default_transaction_read_only")
+        server.execute_statement(
+            f"SELECT pg_terminate_backend(pid, 30000) FROM pg_stat_activity WHERE datname = '{name}'"
+        )
+
+        def can_commit():
+            with contextlib.suppress(StoreUnavailableError):
+                return run_statement(database, "SELECT 1") == [1]
+
+        wait_until(can_commit, 10, interval_seconds=0.2)
+
+
+def test_connections_of_a_burst_are_closed_once_they_are_idle(server, url, database, monkeypatch):
+    barrier = threading.Barrier(6)
+
+    def hold_connection(_):
+        with database.begin_transaction("read", LONG_TIMEOUT_SECONDS):
+            barrier.wait(LONG_TIMEOUT_SECONDS)
+
+    def count_sessions():
+        return run_statement(
+            database,
+            "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database() AND usename = current_user",
+        )[0]
+
+    for _ in range(2):
+        with ThreadPoolExecutor(barrier.parties) as executor:
+            list(executor.map(hold_connection, range(barrier.parties)))
+        assert count_sessions() == barrier.parties
+        with monkeypatch.context() as patch:
+            patch.setattr("fedrouter.coordinator.store.postgres.MAX_IDLE_SECONDS", 0.2, raising=False)
+            wait_until(lambda: count_sessions() == 1, 10)

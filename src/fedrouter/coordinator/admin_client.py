@@ -124,6 +124,11 @@ class AdminClient:
             log = self._connection.exchange_changes(ChangeLog(), self._retry_seconds)
             chains += [get_signer_chain(change.signature) for change in log.changes]
         key_chain = max((chain for chain in chains if chain.startswith(own_chain)), key=len)
+        if not key_chain.startswith(status.key_chain):
+            raise ConflictError(
+                "the admin credential's key_chain names another signing key than the coordinators use, so a new "
+                "credential would refuse their tables; run `coordinator rotate-admin` and use the new admin.json"
+            )
         if count_rotations(key_chain) < status.key_rotation_count:
             raise ConflictError(
                 f"a new credential would accept a superseded key: the admin credential has rotation_count="

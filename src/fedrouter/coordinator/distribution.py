@@ -250,7 +250,7 @@ class TableDistributor:
             with suppress(SignatureError):
                 change.verify(self._public_key)
                 verified_changes.append(change)
-        if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes, is_admin)):
+        if verified_changes and (change_count := recovery.run_adoption(self._store, verified_changes, is_admin)):
             logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
     def _record_poll(self, caller: Caller, poll: TablePoll) -> None:

@@ -203,10 +203,12 @@ def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> in
                 key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path
             )
             store.reload_private_key()
+            version = retry_while_unavailable(partial(store.run, activate_signing_key))
+            # Saved last: another coordinator may activate another key after an interruption.
             if admin_path.exists():
                 key_chain = get_key_chain(store.private_key)
                 msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
-            return retry_while_unavailable(partial(store.run, activate_signing_key))
+            return version
     finally:
         store.close()
 

@@ -1,6 +1,8 @@
 """What fedrouter requires of a database server: a supported version, and verified TLS off loopback."""
 
+import os
 import socket
+import ssl
 from unittest import mock
 
 import psycopg
@@ -58,6 +60,22 @@ def test_remote_server_is_verified_by_default(monkeypatch, url, environment, exp
         monkeypatch.delenv(name, raising=False)
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
-    monkeypatch.setattr(psycopg, "connect", lambda **parameters: parameters)
-    parameters, _ = PrimaryConnector(url).open_connection(timeout_seconds=30)
-    assert parameters.get("sslmode") == expected_mode
+    monkeypatch.setattr(psycopg, "connect", connect := mock.Mock())
+    PrimaryConnector(url).open_connection(timeout_seconds=30)
+    assert connect.call_args.kwargs.get("sslmode") == expected_mode
+
+
+@pytest.mark.parametrize(
+    ("root", "environment", "expected"),
+    [
+        ("system", {}, {"SSL_CERT_DIR": "/system/certs"}),
+        ("system", {"SSL_CERT_FILE": "own.pem"}, {"SSL_CERT_FILE": "own.pem"}),
+        ("ca.crt", {}, {}),
+    ],
+)
+def test_system_root_certificate_is_the_trust_store_of_the_machine(monkeypatch, root, environment, expected):
+    paths = ssl.get_default_verify_paths()._replace(cafile=None, capath="/system/certs")
+    monkeypatch.setattr(ssl, "get_default_verify_paths", lambda: paths)
+    with mock.patch.dict(os.environ, environment, clear=True):
+        PrimaryConnector(f"postgresql://db.example:7430/name?sslrootcert={root}")
+        assert os.environ == expected

@@ -21,7 +21,7 @@ from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import Request
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.signatures import compute_digest, generate_successor_key, get_key_chain
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import run_command
@@ -321,3 +321,21 @@ def test_change_succeeds_only_once_the_copy_of_the_change_log_has_it(
         else:
             assert "took effect" in run_admin(f"--retry-seconds 1 {command}", 75)
         assert load_credentials(tmp_path / "x.json").name == "x"
+
+
+def test_interrupted_rotation_leaves_the_admin_credential_unchanged(coordinator, monkeypatch):
+    monkeypatch.setattr(settings, "retry_while_unavailable", Mock(side_effect=RetryLaterError("interrupted")))
+    with pytest.raises(RetryLaterError):
+        settings.rotate_signing_key(coordinator.directory)
+    assert load_credentials(coordinator.credentials_path).key_chain == b""
+
+
+def test_admin_credential_with_a_forked_key_chain_issues_no_credential(run_admin, coordinator, tmp_path):
+    unused_key = generate_successor_key((coordinator.directory / "signing.key").read_text().strip())
+    settings.rotate_signing_key(coordinator.directory)
+    credentials = load_credentials(coordinator.credentials_path)
+    msgspec.structs.replace(credentials, key_chain=get_key_chain(unused_key)).save(coordinator.credentials_path)
+    assert "rotate-admin" in run_admin("node add edge --output edge.json", 1)
+    settings.rotate_admin_token(coordinator.directory)
+    run_admin("node add edge --output edge.json")
+    assert load_credentials(tmp_path / "edge.json").key_chain == credentials.key_chain

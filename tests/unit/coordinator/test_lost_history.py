@@ -3,16 +3,24 @@
 import itertools
 import os
 import shutil
+import time
 from dataclasses import replace
 
 import msgspec
 import pytest
+import sqlalchemy
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.settings import rotate_signing_key
 from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
-from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log, recover_store
+from fedrouter.coordinator.store.recovery import (
+    adopt_changes,
+    adopt_table,
+    read_admin_change_log,
+    recover_store,
+    run_adoption,
+)
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError
@@ -596,3 +604,22 @@ def test_lost_republish_from_after_a_removal_stays_barred(driver, restore_store)
     restored.publish_round()
     with pytest.raises(ConflictError, match="removed firm"):
         restored.run(tables.republish_table, api.TableSelector(version))
+
+
+def test_timeout_of_an_adoption_grows_with_the_lost_changes(driver, restore_store, monkeypatch):
+    """The round trips of 5 ms for 100 firms exceed the fixed part of the timeout, which is 1 s here."""
+    driver.add_firms(**{f"firm{index}": 100 for index in range(100)})
+    restored, changes, statements = restore_store(), driver.run(read_admin_change_log).changes, []
+    monkeypatch.setattr(f"{run_adoption.__module__}.adopt_changes", replace(adopt_changes, timeout_seconds=1.0))
+
+    def delay_statement(statement, **_):
+        statements.append(statement)
+        time.sleep(0.005)
+
+    sqlalchemy.event.listen(sqlalchemy.Engine, "before_cursor_execute", delay_statement, named=True)
+    try:
+        assert run_adoption(restored.store, changes, is_admin=True) == 100
+        statements.clear()
+        assert len(restored.run(recover_store, api.Request()).adopted) == 100 > len(statements)
+    finally:
+        sqlalchemy.event.remove(sqlalchemy.Engine, "before_cursor_execute", delay_statement)

@@ -250,3 +250,13 @@ def test_node_with_a_revoked_token_is_refused_until_it_stops_polling(driver):
     driver.run(nodes.record_polls, [], {(digest, None): driver.now_ms})
     # Either node may have sent that poll.
     assert list_states() == ["refused", "refused"]
+
+
+def test_polls_from_a_clock_that_was_ahead_do_not_freeze_the_node_list(driver):
+    driver.add_firms(x=100)
+    digest, now_ms = get_caller("x").token_digest, driver.now_ms
+    for name, time_ms in (("running", now_ms + 86_400_000), ("stopped", now_ms + 86_400_000), ("running", now_ms)):
+        driver.now_ms = time_ms
+        driver.run(nodes.record_polls, [nodes.NodePoll("x", name, name, digest, None, time_ms)])
+    assert [node.state for node in driver.run(nodes.list_nodes, api.Request())] == ["waiting", "silent"]
+    assert driver.run(nodes.begin_catch_up, 25_000) == now_ms

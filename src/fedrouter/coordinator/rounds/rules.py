@@ -23,6 +23,8 @@ MAX_BUILD_FAILURE_COUNT = 3
 MAX_BUILD_CLAIM_COUNT = 20
 SIZE_GROUP_COUNT = 4
 MAX_CLOCK_SKEW_MS = 5000
+# Two reads that are further apart do not date a round that opened between them.
+MAX_OPENING_ERROR_SECONDS = 2.0
 
 _TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
     "open": ("sealed", "refused"),
@@ -84,7 +86,7 @@ class RoundTimer:
         self._opening_time = max(self._opening_time, monotonic_time - age_ms / 1000)
 
     def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
-        """Call this for each read of the store. Only for a round that precedes the first read does `now_ms` count."""
+        """Call this for each read of the store. `now_ms` only dates a round within the gap before its first read."""
         previous_time, self._previous_time = self._previous_time, monotonic_time
         if progress is None:
             return None
@@ -94,7 +96,7 @@ class RoundTimer:
             self._opening_time, self._was_clock_behind = min(self._opening_time, monotonic_time - age_ms / 1000), False
         if progress.round_id != self._round_id:
             self._round_id, self._was_clock_behind = progress.round_id, previous_time == -math.inf and age_ms < 0
-            self.relies_on_wall_clock = previous_time == -math.inf
+            self.relies_on_wall_clock = monotonic_time - previous_time > MAX_OPENING_ERROR_SECONDS
             # Whatever the clocks say, the round opened between the previous read and this one.
             self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
             if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:

@@ -8,10 +8,10 @@ from sqlalchemy import func, insert, select
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, list_used_digests, log_enrolments, set_admin_token
-from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, read_blocks
+from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
-from fedrouter.coordinator.store.schema import federation, nodes
+from fedrouter.coordinator.store.schema import federation
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
@@ -129,8 +129,10 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
             "node_id in `admin node list`, or pass --ignore-old-nodes"
         )
     if (
-        polls := list_accepted_polls(transaction, nodes.c.last_poll_ms < transaction.state.recovered_ms)
-    ) and not ignore_old_nodes:
+        (polls := list_accepted_polls(transaction, ~match_polls_since(transaction, transaction.state.recovered_ms)))
+        and transaction.state.recovered_ms
+        and not ignore_old_nodes
+    ):
         raise ConflictError(
             f"node_count={len(polls)} nodes have not reported since the recovery, such as node={polls[-1].node_name!r} "
             f"of member={polls[-1].member_name!r}, and the store would ignore the lost changes that they may hold; "

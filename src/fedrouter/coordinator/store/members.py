@@ -285,7 +285,7 @@ def adopt_revocation(transaction: Transaction, change: Change) -> None:
     This logs nothing about the member: the entry would outrank the lost changes that have not returned yet.
     """
     digest, revocation = change.key.removeprefix(TOKEN_KEY_PREFIX), msgspec.json.decode(change.value, type=_Revocation)
-    role, name = find_token_holder(transaction, digest) or (None, None)
+    role, name = list_token_holders(transaction, digest).get(digest, (None, None))
     _store_revocation(transaction, digest, role, name, _read_expiry(transaction, digest))
     # A member with another token has been enrolled again since.
     holder = update(members).where(members.c.token_digest == digest, members.c.state != "removed")
@@ -317,15 +317,13 @@ def _read_expiry(transaction: Transaction, digest: str) -> _Revocation:
     return _Revocation(min(msgspec.json.decode(value, type=_Revocation).expires_ms for value in values))
 
 
-def find_token_holder(transaction: Transaction, token_digest: str) -> tuple[Any, str] | None:
-    """Return the role and the name of the member that has or had the token."""
-    for table in (members, former_tokens):
-        query = select(table.c.role, table.c.name).where(
-            table.c.token_digest == token_digest, table.c.name.is_not(None)
-        )
-        if (row := transaction.execute(query).first()) is not None:
-            return row.role, row.name
-    return None
+def list_token_holders(transaction: Transaction, token_digest: str | None = None) -> dict[str, tuple[Any, str]]:
+    """Return, by digest, the role and the name of the member that has or had each token, or only `token_digest`."""
+    holders, filters = {}, {} if token_digest is None else {"token_digest": token_digest}
+    for table in (former_tokens, members):
+        query = select(table).filter_by(**filters).where(table.c.name.is_not(None))
+        holders.update({row.token_digest: (row.role, row.name) for row in transaction.execute(query)})
+    return holders
 
 
 def _has_unfinished_upload(transaction: Transaction, name: str) -> bool:

@@ -9,7 +9,13 @@ from sqlalchemy import ColumnElement, delete, func, insert, select, text
 from fedrouter.coordinator.store.members import list_callers
 from fedrouter.coordinator.store.schema import members, node_blocks, nodes, routing_tables
 from fedrouter.coordinator.store.tables import find_table_record
-from fedrouter.coordinator.store.transactions import Transaction, encode_json, generate_revision, procedure
+from fedrouter.coordinator.store.transactions import (
+    MAX_CLOCK_SKEW_MS,
+    Transaction,
+    encode_json,
+    generate_revision,
+    procedure,
+)
 from fedrouter.errors import InputTooLargeError
 from fedrouter.formats.admin_messages import NodeRecord, NodeStatus, Request
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Blocks, merge_blocks
@@ -29,7 +35,7 @@ _UPSERT_NODE = text(
     "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms) "
     "ON CONFLICT (member_name, node_name, node_id) DO UPDATE SET token_digest = excluded.token_digest, "
     "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms "
-    "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms"
+    "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms OR node_polls.last_poll_ms > :max_poll_ms"
 )
 
 
@@ -48,8 +54,9 @@ def record_polls(
 ) -> None:
     refused_polls = _attribute_refusals(transaction, refusal_times_ms) if refusal_times_ms else []
     if polls_by_node := {poll[:3]: poll for poll in (*refused_polls, *polls)}:
+        limit = {"max_poll_ms": transaction.now_ms + MAX_CLOCK_SKEW_MS}  # A later time comes from a wrong clock.
         # Sorted keys make concurrent coordinators lock rows in the same order.
-        transaction.execute(_UPSERT_NODE, [poll._asdict() for poll in sorted(polls_by_node.values())])
+        transaction.execute(_UPSERT_NODE, [poll._asdict() | limit for poll in sorted(polls_by_node.values())])
 
 
 def _attribute_refusals(transaction: Transaction, times_ms: RefusalTimes) -> list[NodePoll]:
@@ -66,6 +73,11 @@ def _select_polls(transaction: Transaction, *conditions: ColumnElement[bool]) ->
     return [NodePoll(*row) for row in transaction.execute(query)]
 
 
+def match_polls_since(transaction: Transaction, start_ms: int) -> ColumnElement[bool]:
+    """A poll that is dated far in the future may precede `start_ms`."""
+    return nodes.c.last_poll_ms.between(start_ms, transaction.now_ms + SILENCE_MS)
+
+
 def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
     """Return the last poll of each node that can return lost changes: it has a valid token and a node ID."""
     callers = list_callers(transaction)
@@ -76,7 +88,8 @@ def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[boo
 def begin_catch_up(transaction: Transaction, duration_ms: float) -> int:
     """Return the time of the last poll before the wait for the nodes, which an earlier process may have begun."""
     if abs(transaction.now_ms - transaction.state.catch_up_ms) > duration_ms:
-        poll_ms = transaction.execute(select(func.max(nodes.c.last_poll_ms))).scalar() or 0
+        query = select(func.max(nodes.c.last_poll_ms)).where(match_polls_since(transaction, 0))
+        poll_ms = transaction.execute(query).scalar() or 0
         transaction.update_state(catch_up_ms=transaction.now_ms, catch_up_poll_ms=poll_ms)
     return transaction.state.catch_up_poll_ms
 
@@ -159,7 +172,7 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
 def _classify_node(
     poll_age_ms: int, has_valid_token: bool, version: int | None, latest_version: int | None
 ) -> NodeStatus:
-    if poll_age_ms > SILENCE_MS:
+    if abs(poll_age_ms) > SILENCE_MS:
         return "silent"
     if not has_valid_token:
         return "refused"

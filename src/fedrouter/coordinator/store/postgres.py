@@ -7,13 +7,14 @@ journal/postgres-transactions.md for the failure that each step prevents.
 import contextlib
 import random
 import threading
+import time
 from collections.abc import Iterator
 from typing import Any, cast
 
 import psycopg
 import sqlalchemy
 from sqlalchemy.engine import ExecutionContext
-from sqlalchemy.exc import DBAPIError, InterfaceError, InternalError, OperationalError
+from sqlalchemy.exc import DBAPIError, DisconnectionError, InterfaceError, InternalError, OperationalError
 from sqlalchemy.pool import ConnectionPoolEntry
 
 from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
@@ -21,6 +22,7 @@ from fedrouter.coordinator.store.postgres_connections import Deadline, PrimaryCo
 from fedrouter.coordinator.store.schema import BARRIER_SLOT_COUNT
 
 POOL_SIZE = 16
+MAX_IDLE_SECONDS = 5.0
 _ROUND_LOCK_KEY = int.from_bytes(b"fedround")
 _LOCK_STATEMENTS = {
     "read": "",
@@ -108,6 +110,31 @@ def _commit_transaction(connection: sqlalchemy.Connection) -> None:
         raise StoreUnavailableError(f"the commit may not be replicated: {warnings[0]}")
 
 
+class _IdleConnectionCloser:
+    """Closes the connections that a burst has left in the pool. A build or a backup may need their server slots."""
+
+    def __init__(self, engine: sqlalchemy.Engine) -> None:
+        self._lock = threading.RLock()
+        self._checkin_times: dict[psycopg.Connection[Any], float] = {}
+        sqlalchemy.event.listen(engine, "checkin", self._record_checkin)
+        sqlalchemy.event.listen(engine, "checkout", self._record_checkout)
+
+    def _record_checkin(self, connection: psycopg.Connection[Any] | None, record: object) -> None:
+        with self._lock:
+            for idle_connection, checkin_time in list(self._checkin_times.items()):
+                if time.monotonic() - checkin_time > MAX_IDLE_SECONDS:
+                    del self._checkin_times[idle_connection]
+                    idle_connection.close()
+            if connection is not None:
+                self._checkin_times[connection] = time.monotonic()
+
+    def _record_checkout(self, connection: psycopg.Connection[Any], record: object, proxy: object) -> None:
+        with self._lock:
+            self._checkin_times.pop(connection, None)
+        if connection.closed:
+            raise DisconnectionError  # The pool then opens another connection.
+
+
 class PostgresDatabase:
     """`url` is a libpq URL, which may list several hosts. The first transaction connects."""
 
@@ -120,9 +147,11 @@ class PostgresDatabase:
             pool_size=POOL_SIZE,
             # The number of threads bounds the connections, so no caller waits for the pool.
             max_overflow=-1,
+            pool_use_lifo=True,
             hide_parameters=True,
             use_native_hstore=False,
         )
+        _IdleConnectionCloser(self._engine)
         sqlalchemy.event.listen(self._engine, "do_connect", self._open_connection)
         sqlalchemy.event.listen(self._engine, "before_cursor_execute", _select_result_format, named=True)
 

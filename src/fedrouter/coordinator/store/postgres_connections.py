@@ -3,6 +3,7 @@
 import contextlib
 import os
 import socket
+import ssl
 import threading
 import time
 from concurrent.futures import Future
@@ -15,6 +16,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.http.transport import is_loopback_host
 
 Endpoint = tuple[str, str]
+_CONNECT_TIMEOUT_SECONDS = 2  # libpq's minimum.
 
 
 class Deadline:
@@ -63,6 +65,30 @@ def _is_remote_address(address: str) -> bool:
     return address[:1] not in ("", "/", "@") and not is_loopback_host(address)
 
 
+def _export_system_trust_store() -> None:
+    """The OpenSSL in psycopg's wheel has default paths of its own, so only these variables lead it to the system's."""
+    paths = ssl.get_default_verify_paths()
+    variables = {paths.openssl_cafile_env: paths.cafile, paths.openssl_capath_env: paths.capath}
+    if variables.keys().isdisjoint(os.environ):
+        os.environ.update({name: path for name, path in variables.items() if path})
+
+
+def _check_writable(connection: psycopg.Connection[Any], timeout_seconds: float) -> None:
+    """Close `connection` and raise psycopg.Error unless its server accepts writes."""
+    deadline = Deadline(timeout_seconds)
+    try:
+        deadline.watch_connection(connection)
+        connection.autocommit = True
+        if connection.execute("SHOW transaction_read_only").fetchone() == ("on",):
+            raise psycopg.OperationalError(f"host={connection.info.host} port={connection.info.port} is read-only")
+        connection.autocommit = False
+    except psycopg.Error:
+        connection.close()
+        raise
+    finally:
+        deadline.cancel()
+
+
 class PrimaryConnector:
     """Tries the hosts of a libpq URL in turn, the one that failed most recently last.
 
@@ -80,8 +106,11 @@ class PrimaryConnector:
             raise InvalidInputError(f"database_url has host_count={len(hosts)} but port_count={len(ports)}")
         self._endpoints: list[Endpoint] = list(zip(hosts, ports * (len(hosts) // len(ports)), strict=True))
         self._lock = threading.Lock()
-        # 2 s is libpq's minimum.
-        defaults = {"connect_timeout": "2", "target_session_attrs": "read-write"}
+        if parameters.get("sslrootcert", os.environ.get("PGSSLROOTCERT")) == "system":
+            _export_system_trust_store()
+        # libpq would go by the start-up parameters, which a pooler repeats from before a promotion.
+        parameters["target_session_attrs"] = "any"
+        defaults = {"connect_timeout": str(_CONNECT_TIMEOUT_SECONDS)}
         addresses = [host or os.environ.get("PGHOST", "") for host in hosts]
         addresses.append(parameters.get("hostaddr") or os.environ.get("PGHOSTADDR", ""))
         if any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
@@ -95,7 +124,9 @@ class PrimaryConnector:
     def open_connection(self, timeout_seconds: float) -> tuple[psycopg.Connection[Any], Endpoint]:
         """Raise psycopg.OperationalError unless a primary accepts within `timeout_seconds`."""
         future: Future[tuple[psycopg.Connection[Any], Endpoint]] = Future()
-        threading.Thread(target=self._try_endpoints, args=(future,), name="postgres-connect", daemon=True).start()
+        threading.Thread(
+            target=self._try_endpoints, args=(future, timeout_seconds), name="postgres-connect", daemon=True
+        ).start()
         try:
             return future.result(timeout_seconds)
         except TimeoutError:
@@ -107,11 +138,12 @@ class PrimaryConnector:
         with self._lock:
             self._endpoints = sorted(self._endpoints, key=endpoint.__eq__)
 
-    def _try_endpoints(self, future: Future[tuple[psycopg.Connection[Any], Endpoint]]) -> None:
+    def _try_endpoints(self, future: Future[tuple[psycopg.Connection[Any], Endpoint]], timeout_seconds: float) -> None:
         failures = []
         for endpoint in self._endpoints:
             try:
                 connection = psycopg.connect(host=endpoint[0], port=endpoint[1], **self._parameters)
+                _check_writable(connection, max(timeout_seconds, _CONNECT_TIMEOUT_SECONDS))
             except psycopg.Error as error:
                 failures.append(" ".join(str(error).split()))
                 self.record_failure(endpoint)

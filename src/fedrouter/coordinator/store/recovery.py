@@ -3,6 +3,7 @@
 import logging
 from collections import defaultdict
 from collections.abc import Collection, Sequence
+from dataclasses import replace
 
 import msgspec
 from sqlalchemy import ColumnElement, func, select, update
@@ -13,17 +14,16 @@ from fedrouter.coordinator.store.members import (
     TOKEN_KEY_PREFIX,
     adopt_enrolment,
     adopt_revocation,
-    find_token_holder,
     get_enrolled_digest,
     invalidate_callers,
+    list_token_holders,
 )
-from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes
+from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
     embedder_files,
     members,
-    nodes,
     participants,
     rounds,
     routing_tables,
@@ -59,6 +59,8 @@ from fedrouter.formats.table import TableData
 Proof = Receipt | TableProof
 UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest change or table"
 _MAX_LISTED_NODE_COUNT = 20
+# A change takes about 5 round trips to the database.
+_TIMEOUT_SECONDS_PER_CHANGE = 0.25
 _LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
 
 logger = logging.getLogger(__name__)
@@ -216,6 +218,12 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     return len(lost)
 
 
+def run_adoption(store: Store, offered_changes: Sequence[Change], is_admin: bool = False) -> int:
+    """Run `adopt_changes` with a timeout that grows with its input. A part of the log could revive a revoked token."""
+    timeout_seconds = adopt_changes.timeout_seconds + _TIMEOUT_SECONDS_PER_CHANGE * len(offered_changes)
+    return store.run(replace(adopt_changes, timeout_seconds=timeout_seconds), offered_changes, is_admin)
+
+
 def _merge_prices(transaction: Transaction, lost_entry: Change, entries: Sequence[Change]) -> None:
     """Keep both a lost price history and the prices that the operator has set on the restored store since."""
     merged = replay_price_entries(lost_entry, entries)
@@ -338,8 +346,9 @@ def _republish_latest_estimates(transaction: Transaction) -> int | None:
 def _list_adopted(transaction: Transaction) -> tuple[str, ...]:
     recovered_ms, lines = transaction.state.recovered_ms, []
     query = select(changes).where(changes.c.adopted_ms > recovered_ms).order_by(changes.c.version, changes.c.key)
-    for row in transaction.execute(query).all():
-        holder = find_token_holder(transaction, row.key.removeprefix(TOKEN_KEY_PREFIX))
+    holders = list_token_holders(transaction)
+    for row in transaction.execute(query):
+        holder = holders.get(row.key.removeprefix(TOKEN_KEY_PREFIX))
         lines.append(f"{row.key if holder is None else f'token of {holder[0]} {holder[1]}'}: {row.value}")
     is_adopted = (routing_tables.c.cause == "adopted") & (routing_tables.c.published_ms > recovered_ms)
     versions = transaction.execute(select(routing_tables.c.version).where(is_adopted)).scalars()
@@ -348,7 +357,7 @@ def _list_adopted(transaction: Transaction) -> tuple[str, ...]:
 
 def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
     records = list_nodes(transaction, Request())
-    polls = list_accepted_polls(transaction, nodes.c.last_poll_ms >= transaction.state.started_ms)
+    polls = list_accepted_polls(transaction, match_polls_since(transaction, transaction.state.started_ms))
     reported_nodes = {poll[:3] for poll in polls}
     names = [
         f"{node.member_name}/{node.node_name}"
