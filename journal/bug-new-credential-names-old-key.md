@@ -10,6 +10,8 @@
 
 **Review.** A second tester (a model) showed that a restored store reported its outdated chain until `recover`. While the alarm is set, it now reports the longest that it knows (`test_restored_store_reports_the_later_key_before_the_recovery`).
 
-**Cost.** One more request. Coordinators of release 0.3.1 report no chain.
+**Earlier coordinators** report only the number of rotations. From one of release 0.3.1, the command takes the chain from the signatures in the change log. Release 0.3.0 logs no rotation, so the command refuses unless a later change shows the key. Both were run against those releases (`test_earlier_coordinator_issues_no_credential_for_a_superseded_key`).
+
+**Cost.** One more request.
 
 **Test.** `test_credentials_name_the_current_key_although_the_admin_credential_predates_it` in `tests/unit/coordinator/test_admin_commands.py`.

@@ -1,13 +1,15 @@
-# A node whose token is newer than the old disk raises no alarm (open)
+# A node whose token was newer than the old disk raised no alarm
 
 **Found by** an independent tester (a model), on real processes.
 
-**How it shows.** A coordinator reboots on a snapshot from before the enrolment of every running node. The nodes hold a later revocation, but get 401, so the revoked token works.
+**How it showed.** A coordinator rebooted on a snapshot from before the enrolment of every running node. The nodes held a later revocation, but got 401, so the revoked token worked.
 
-**Cause.** The coordinator promises to check a token before it reads a body, and the signed changes are in the body.
+**Cause.** The coordinator checks a token before it reads a body, and the signed changes are in the body.
 
-**Why it stays open.** Reading the bodies of unknown tokens breaks that promise. An unknown token alone is no evidence, because anyone could then stop the rounds. A signed proof in a header would do, but needs a new protocol on the nodes and lets anyone cause signature checks; it was not built.
+**Fix.** A header of each poll holds the node's latest signed change or table proof. If the token is unknown, and the store lacks that statement of a trusted key, the alarm is raised. That stops uploads and polls, and this alarm also stops members' table downloads. `recover` then returns the revocation and the node's token from the admin's copy. No body is read without a valid token.
 
-**What limits it.** One node with an older token suffices. So does the operator's next command that adds to the change log, opens or closes a round, or recovers.
+**Limits, by design.** The store adopts nothing from such a node, because a leaked signing key would then suffice to change prices and floors. The header counts only for 60 s after a coordinator's start, or that key could keep the alarm set and prevent its own rotation. A change of over about 1.4 KB does not fit, and the statement before it is sent. Nodes of release 0.3.2 or earlier send no header.
 
-**Test.** `test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk` in `tests/faults/test_restores.py`, a strict `xfail`.
+**Cost.** About 330 bytes for each poll, and at most 2 KiB.
+
+**Tests.** `test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk`, and the two `test_unknown_token_raises_...` in `tests/unit/coordinator/test_server.py`. The first expected 401 without an operator while it was an `xfail`. It now requires 503 until `recover`, and 401 afterwards.

@@ -1,6 +1,6 @@
 # After a second restore, old estimates outranked a later round's
 
-**Found by** an independent tester (a model), on real processes. **Partly open.**
+**Found by** an independent tester (a model), on real processes.
 
 **How it showed.** One backup was restored twice while the only holder of a later round's table was down. Another node returned the first recovery's table, which has the backup's estimates. When the later round's table came back, it was adopted but not put in force.
 
@@ -8,6 +8,6 @@
 
 **Fix.** An adopted table that has the manifest of its parent ranks as that parent does. The cost is reading those ancestors during an adoption or a recovery.
 
-**What remains.** If the parent is lost too, as after two publications on the first restored store, the table is the same as one from `table republish` whose parent is lost. That one must outrank the round, which the operator has rejected. A new table format could state the origin, but not for the tables of released versions; it was not built. The older estimates stay until the next round.
+**A lost parent.** After two publications on the first restored store, the table looks like one from `table republish`, which must outrank the round that the operator has rejected. A recovery therefore logs the version of its source as `setting recovery`, and a later republish logs that it no longer applies. A node returns its change log before its table, so the store can follow that entry where the parent is missing. Only an entry that was itself lost counts, so a single restore ranks tables as before. Earlier releases ignore the entry's field, and their recoveries write none. It costs one entry for each recovery, and for each republish after one.
 
-**Test.** `test_table_of_an_earlier_recovery_does_not_outrank_a_later_round` in `tests/unit/coordinator/test_lost_history.py`. Its case with two recoveries is a strict `xfail`.
+**Tests.** `test_table_of_an_earlier_recovery_does_not_outrank_a_later_round` and the two after it, in `tests/unit/coordinator/test_lost_history.py`.
