@@ -8,7 +8,7 @@
 
 **Fix.** A supervisor holds an advisory lock on its server while a peer's server does not answer it, as it does for a full disk. The status reports that as `is_connected`, which for a standby also requires a WAL receiver. No election rule reads it. Supervisors of release 0.3.2 or earlier take no such lock.
 
-**Cost.** After a cut was repaired, the store was healthy within 1.4 to 1.8 s, against 0.1 to 1.0 s.
+**Cost.** After a cut was repaired, the store was healthy within 1.0 to 1.8 s, against 0.1 to 1.0 s.
 
 **Also.** `benchmarks.replication.partitions` could not start, because the launcher replaced its `nsenter` with the interpreter.
 

@@ -107,7 +107,8 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
 
     try:
         catalog = retry_while_unavailable(partial(source.run, _read_catalog))
-        retry_while_unavailable(partial(target.run, _prepare_target))
+        if not retry_while_unavailable(partial(target.run, _prepare_target, catalog)):
+            return catalog
         for row in catalog.rounds[:-1]:
             copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
         for version in catalog.versions:
@@ -180,13 +181,17 @@ def _select_catalog(transaction: Transaction) -> _Catalog:
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def _prepare_target(transaction: Transaction) -> None:
+def _prepare_target(transaction: Transaction, catalog: _Catalog) -> bool:
+    """Return False if an interrupted command has already committed this copy, and no coordinator has started on it."""
     migrations.upgrade_schema(transaction.connection)
-    if _select_rows(transaction, schema.federation, true()):
+    if (rows := _select_rows(transaction, schema.federation, true())) == [catalog.federation]:
+        return False
+    if rows:
         raise ConflictError("the database already holds a federation; restore into an empty database")
     # Only an interrupted copy leaves rows without a federation.
     for table in (schema.participants, schema.routing_tables, schema.upload_contents, schema.embedder_files):
         transaction.execute(delete(table))
+    return True
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -60,8 +60,9 @@ def test_remote_server_is_verified_by_default(monkeypatch, url, environment, exp
         monkeypatch.delenv(name, raising=False)
     for name, value in environment.items():
         monkeypatch.setenv(name, value)
-    monkeypatch.setattr(psycopg, "connect", connect := mock.Mock())
-    PrimaryConnector(url).open_connection(timeout_seconds=30)
+    monkeypatch.setattr(psycopg, "connect", connect := mock.Mock(side_effect=psycopg.OperationalError("refused")))
+    with pytest.raises(psycopg.OperationalError, match="refused"):
+        PrimaryConnector(url).open_connection(timeout_seconds=30)
     assert connect.call_args.kwargs.get("sslmode") == expected_mode
 
 

@@ -2,6 +2,7 @@
 
 import errno
 import shutil
+from unittest import mock
 from unittest.mock import Mock
 
 import pytest
@@ -300,3 +301,33 @@ def test_killed_restore_can_be_repeated_and_is_not_initialized(driver, open_driv
     assert open_driver(directory).list_tables() == [record]
     with pytest.raises(ConflictError, match="not empty"):
         restore_coordinator(tmp_path / "backup", directory)
+
+
+def test_restore_that_fails_after_its_last_commit_can_be_repeated(driver, postgres_server, open_driver, tmp_path):
+    driver.add_firms(x=100)
+    version, url = driver.publish_round().version, postgres_server.create_database()
+    for name in ("backup", "later"):
+        back_up_coordinator(driver.directory, tmp_path / name)
+    with (
+        mock.patch("fedrouter.coordinator.settings.Settings.save", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        restore_coordinator(tmp_path / "backup", tmp_path / "restored", url)
+    with pytest.raises(ConflictError, match="already holds"):
+        restore_coordinator(tmp_path / "later", tmp_path / "restored", url)
+    restore_coordinator(tmp_path / "backup", tmp_path / "restored", url)
+    assert open_driver(tmp_path / "restored").run(recover_store, api.Request()).table_version > version
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the correction of a slow clock passes for elapsed time")
+def test_unnoticed_restore_publishes_above_a_version_from_after_a_slow_clock(open_driver, tmp_path):
+    initialize_coordinator(tmp_path / "store", MODELS, ["http://127.0.0.1:1"])
+    driver = open_driver(tmp_path / "store")
+    driver.add_firms(x=100)
+    driver.publish_round()
+    shutil.copytree(driver.directory, tmp_path / "snapshot")
+    for step_ms in (-3_600_000, 3_600_000):
+        driver.now_ms += step_ms
+        lost_version = driver.publish_round().version
+    restored = open_driver(tmp_path / "snapshot", driver.now_ms + 60_000)
+    assert restored.publish_round(seed=1).version > lost_version

@@ -74,7 +74,7 @@ class RoundTimer:
     def __init__(self) -> None:
         self._round_id, self._opening_time, self._previous_time = 0, 0.0, -math.inf
         self._was_clock_behind = False
-        self.relies_on_wall_clock = False
+        self.relies_on_wall_clock = self.has_missed_opening = False
 
     def set_age(self, age_ms: float, monotonic_time: float) -> None:
         """Replace the wall clock's estimate by the age that a monotonic clock measured at `monotonic_time`."""
@@ -96,7 +96,8 @@ class RoundTimer:
             self._opening_time, self._was_clock_behind = min(self._opening_time, monotonic_time - age_ms / 1000), False
         if progress.round_id != self._round_id:
             self._round_id, self._was_clock_behind = progress.round_id, previous_time == -math.inf and age_ms < 0
-            self.relies_on_wall_clock = monotonic_time - previous_time > MAX_OPENING_ERROR_SECONDS
+            self.relies_on_wall_clock = previous_time == -math.inf
+            self.has_missed_opening = monotonic_time - previous_time > MAX_OPENING_ERROR_SECONDS
             # Whatever the clocks say, the round opened between the previous read and this one.
             self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
             if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:

@@ -45,8 +45,7 @@ class RoundScheduler:
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
         self._timer = RoundTimer()
-        self._timed_round_id = 0
-        self._initial_clock: RoundClock | None = None
+        self._initial_clocks: set[RoundClock | None] = set()
 
     async def run(self) -> None:
         try:
@@ -80,23 +79,26 @@ class RoundScheduler:
             self._worker = await self._start_worker()
 
     async def _exchange_round_age(self, age: RoundAge, clock: RoundClock | None) -> None:
-        """Get the age of a round whose opening this process missed without the wall clock, or give it to such a peer.
+        """Get the age of a round whose opening was missed without the wall clock, or give it to a starting peer.
 
         Peers on other machines answer within the catch-up time, during which this coordinator seals nothing.
         """
         now = time.monotonic()
         clock = clock if clock is not None and clock.round_id == age.round_id else None
-        if self._timer.relies_on_wall_clock and self._timed_round_id != age.round_id:
+        self._initial_clocks = self._initial_clocks or {clock}
+        if self._timer.has_missed_opening:
             if (age_ms := await self._follower.run_procedure(read_server_round_age_ms, age.round_id)) is not None:
                 self._timer.limit_age(age_ms, now)
-            self._timed_round_id, self._initial_clock = age.round_id, clock
+            if clock is not None and clock.boot_id == read_boot_id():
+                self._timer.limit_age(clock.age_ms, min(clock.monotonic_time, now))
+            self._timer.has_missed_opening = False
         if not self._timer.relies_on_wall_clock:
             if clock is None:
                 clock = RoundClock(age.round_id, age.age_ms, read_boot_id(), now)
                 await self._follower.run_procedure(set_round_clock, clock)
         elif clock is not None and clock.boot_id == read_boot_id():
             self._timer.set_age(clock.age_ms, min(clock.monotonic_time, now))
-        elif clock is not None and clock != self._initial_clock:
+        elif clock is not None and clock not in self._initial_clocks:
             self._timer.set_age(clock.age_ms, now)
         elif clock is not None:
             await self._follower.run_procedure(set_round_clock, None)

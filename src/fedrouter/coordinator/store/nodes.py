@@ -75,7 +75,7 @@ def _select_polls(transaction: Transaction, *conditions: ColumnElement[bool]) ->
 
 def match_polls_since(transaction: Transaction, start_ms: int) -> ColumnElement[bool]:
     """A poll that is dated far in the future may precede `start_ms`."""
-    return nodes.c.last_poll_ms.between(start_ms, transaction.now_ms + SILENCE_MS)
+    return nodes.c.last_poll_ms.between(start_ms, max(start_ms, transaction.now_ms) + SILENCE_MS)
 
 
 def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:

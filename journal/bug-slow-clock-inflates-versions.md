@@ -1,0 +1,18 @@
+# A clock that was behind pushes versions into the future (open)
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it shows.** A sole coordinator's clock was an hour behind during one publication. After its correction, the next version was 30 minutes in the future. Store and node then rebooted on disks from before the step, and the node's version fell. Coordinators whose clocks differ add half of that difference each time that the slower one publishes before the faster.
+
+**Cause.** A version that is ahead of the clock grows by half of the time since the last one, so that a restored store outruns the versions that it lost. The correction passes for elapsed time.
+
+| Attempt | Result |
+|---|---|
+| The stored time of the last version never falls | Does not fix it, and a restored store reuses a version in 1 of the 3 cases of `test_unnoticed_restore_publishes_above_lost_versions_after_a_clock_step` |
+| That, and no growth until the clock has passed that time | Fixes it, but 2 of those 3 cases fail |
+
+The wall clock gives the same readings in two histories: it was behind and has been corrected, or it was ahead, was corrected, and an hour has passed. The second needs the growth. A monotonic clock could tell them apart within one boot, and the PostgreSQL server's clock among several machines; neither was built.
+
+**What limits it.** One node that holds the lost table raises the alarm. The versions are level with the clock again after the length of the step.
+
+**Test.** `test_unnoticed_restore_publishes_above_a_version_from_after_a_slow_clock` is a strict `xfail`.
