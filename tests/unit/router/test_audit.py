@@ -21,6 +21,7 @@ from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
+from fedrouter.router.audit.label_lists import find_label_lists
 from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
@@ -369,6 +370,15 @@ def test_segments_that_are_rotated_out_during_a_replay_are_not_reported_as_dropp
         for _ in range(3):
             router.route_batch(create_embeddings(100))
     assert get_gaps(replay_log(directory, rotate_and_load_table)) == [(100, 100, "rotated")]
+
+
+def test_decisions_are_recorded_after_the_log_of_a_running_node_was_deleted(open_router, replay, directory):
+    (router := open_router()).route(embedding := create_embeddings(1)[0], client="Acme; Beta")
+    shutil.rmtree(directory / "audit")
+    time.sleep(0.15)
+    router.route(embedding, client="Acme; Beta")
+    assert (replay().replayed_count, get_gaps(replay())) == (1, [(0, 1, "rotated")])
+    assert find_label_lists(directory, {hash_identifier("client", "Beta")}) == {hash_identifier("client", "Acme; Beta")}
 
 
 def test_stream_that_is_rotated_out_whole_is_a_gap(publisher, open_router, replay, directory):

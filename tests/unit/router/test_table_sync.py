@@ -8,12 +8,14 @@ from pathlib import Path
 import msgspec
 import pytest
 
-from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats import floors
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.signatures import generate_private_key, generate_successor_key, get_key_chain
 from fedrouter.formats.table import TableData
+from fedrouter.http.server.messages import encode_error_reply
 from fedrouter.router.state import table_store, table_sync
-from fedrouter.router.state.shared_state import ACTIVE_VERSION
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, REFUSED_MS
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings, fail_writing
 from tests.support.samples import create_table_data
@@ -332,3 +334,19 @@ def test_superseded_signing_key_is_refused_also_after_a_restart(publisher, open_
     for private_key in (leaked_key, generate_successor_key(generate_successor_key(leaked_key))):
         publish_table(6, private_key)
         assert_version_stays(publisher, router, 5)
+
+
+@pytest.mark.parametrize("index", [LAST_CONTACT_MS, REFUSED_MS])
+def test_sync_state_follows_the_latest_poll_after_the_clock_is_set_back(publisher, open_router, monkeypatch, index):
+    def run_polls(status):
+        body = encode_error_reply(AuthenticationError("revoked")).partition(b"\r\n\r\n")[2] if status == 401 else b""
+        monkeypatch.setattr(publisher, "_answer_poll", lambda poll: publisher.polls.append(poll) or (status, body))
+        publisher.wait_for_polls(3)
+
+    publisher.publish_table(5)
+    router = open_router()
+    run_polls(503)
+    router._member.state.set_word(index, get_time_ms() + 86_400_000)
+    for status, expected_state in [(401, "refused"), (204, "current")]:
+        run_polls(status)
+        assert router.get_sync_state() == expected_state

@@ -30,6 +30,7 @@ from fedrouter.router.state.locks import open_private_file
 _SEGMENTS_PER_LOG = 64
 _MAX_SEGMENT_SIZE = 256 << 20
 _RETRY_SECONDS = 0.25
+_DELETION_CHECK_INTERVAL_SECONDS = 0.1
 # A disk that takes longer for a flush counts as stalled.
 FLUSH_TIMEOUT_SECONDS = 2.0
 TIMEOUT_TICK_COUNT = 20
@@ -72,6 +73,8 @@ class AuditWriter:
         self._size = 0
         self._retry_time: float | None = None
         self._pending_label_lists, self._unwritten_label_lists = bytearray(), bytearray()
+        self._written_label_lists: set[bytes] = set()
+        self._deletion_check_time = 0.0
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
         # The ends of the records that were queued, were written, that a flush has covered, and that have failed.
         self._queued_sequence = self._written_sequence = self._flushed_sequence = self._failed_sequence = 0
@@ -165,6 +168,7 @@ class AuditWriter:
 
     def _write_records(self, queue: list[_QueuedRecords], end_sequence: int) -> None:
         try:
+            self._check_deleted_files()
             parts: list[Array] = []
             next_sequence = self._written_sequence
             for table, sequence, records, _ in queue:
@@ -179,6 +183,15 @@ class AuditWriter:
             self._record_failure(error)
             self._update_header(SegmentState.OPEN, end_sequence)
         self._flush_segment()
+
+    def _check_deleted_files(self) -> None:
+        """If the open segment was deleted, start another, and repeat the label lists, which may be deleted too."""
+        if (now := time.monotonic()) >= self._deletion_check_time:
+            self._deletion_check_time = now + _DELETION_CHECK_INTERVAL_SECONDS
+            if self._file is not None and not os.fstat(self._file.fileno()).st_nlink:
+                self._table = None
+                self._unwritten_label_lists += b"".join([b"\n" + line for line in self._written_label_lists])
+                self._written_label_lists.clear()
 
     def _write_parts(self, parts: list[Array], end_sequence: int) -> None:
         """Empty `parts` with one system call, because this thread waits for the interpreter lock after each."""
@@ -221,6 +234,7 @@ class AuditWriter:
             _write_content(file, bytes(self._unwritten_label_lists))
             os.fsync(file.fileno())
         sync_directory(self._directory)
+        self._written_label_lists.update(bytes(self._unwritten_label_lists).strip().splitlines())
         self._unwritten_label_lists.clear()
 
     def _open_segment(self, table: RoutingTable, sequence: int) -> None:

@@ -16,11 +16,11 @@ from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import hold_lock, open_private_file, try_lock_file
 from fedrouter.router.state.version_floor import open_floors
 
-# Indices of the words. Only the holder of the follower lock changes them, and these four never fall.
+# Indices of the words. Only the holder of the follower lock changes them, and the version never falls.
 ACTIVE_VERSION = 0  # The version that every process must serve, or 0 while the node may not answer.
 LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
-REFUSED_MS = 3  # When a coordinator last refused the token, or sent something that the node had to refuse.
+REFUSED_MS = 3  # Above LAST_CONTACT_MS if a coordinator has since refused the token, or sent an invalid signature.
 # While the node cannot store the latest table: a bit for each model of table RETIREMENT_VERSION that the latest lacks.
 # The mask can fall. Both words outlast a restart, which is safe because they apply to one table only.
 RETIREMENT_VERSION, RETIRED_MASK = 4, 5

@@ -28,6 +28,7 @@ from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
     COORDINATOR_TIME_MS,
     LAST_CONTACT_MS,
+    REFUSED_MS,
     RETIRED_MASK,
     RETIREMENT_VERSION,
     SharedState,
@@ -125,6 +126,7 @@ class Synchronizer:
             self._accept_table(self.store.verify_table(reply) if reply else self._table)
         with self._lock_changes():
             self._state.set_word(LAST_CONTACT_MS, get_time_ms())
+            self._state.set_word(REFUSED_MS, 0)
 
     def back_up_blocks(self) -> None:
         """Give the coordinator the node's blocks. Another thread may be inside `poll_coordinator`."""

@@ -15,7 +15,13 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file, try_lock_file
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, REFUSED_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.state.shared_state import (
+    ACTIVE_VERSION,
+    LAST_CONTACT_MS,
+    REFUSED_MS,
+    SYNC_FAILURE_COUNT,
+    SharedState,
+)
 from fedrouter.router.state.synchronizer import Synchronizer
 
 _POLL_WAIT_SECONDS = 10.0
@@ -148,7 +154,7 @@ class TableFollower:
             with self._lock_changes():
                 self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
                 if isinstance(error, AuthenticationError | AuthorizationError | SignatureError):
-                    self._state.set_word(REFUSED_MS, get_time_ms())
+                    self._state.set_word(REFUSED_MS, max(get_time_ms(), self._state.get_word(LAST_CONTACT_MS) + 1))
                 if type(error) is not type(self.last_error):
                     _logger.warning("table sync failed", extra={"error": str(error)})
                 self.last_error = error
