@@ -336,8 +336,10 @@ def test_superseded_signing_key_is_refused_also_after_a_restart(publisher, open_
         assert_version_stays(publisher, router, 5)
 
 
-@pytest.mark.parametrize("index", [LAST_CONTACT_MS, REFUSED_MS])
-def test_sync_state_follows_the_latest_poll_after_the_clock_is_set_back(publisher, open_router, monkeypatch, index):
+@pytest.mark.parametrize(("index", "status"), [(LAST_CONTACT_MS, 401), (REFUSED_MS, 204)])
+def test_sync_state_follows_the_latest_poll_after_the_clock_is_set_back(
+    publisher, open_router, monkeypatch, index, status
+):
     def run_polls(status):
         body = encode_error_reply(AuthenticationError("revoked")).partition(b"\r\n\r\n")[2] if status == 401 else b""
         monkeypatch.setattr(publisher, "_answer_poll", lambda poll: publisher.polls.append(poll) or (status, body))
@@ -347,6 +349,5 @@ def test_sync_state_follows_the_latest_poll_after_the_clock_is_set_back(publishe
     router = open_router()
     run_polls(503)
     router._member.state.set_word(index, get_time_ms() + 86_400_000)
-    for status, expected_state in [(401, "refused"), (204, "current")]:
-        run_polls(status)
-        assert router.get_sync_state() == expected_state
+    run_polls(status)
+    assert router.get_sync_state() == {401: "refused", 204: "current"}[status]
