@@ -331,14 +331,20 @@ def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstand
 
 
 @pytest.mark.parametrize(
-    "seed", [2, pytest.param(0, marks=pytest.mark.xfail(strict=True, reason="the discounts widen the tolerance"))]
+    ("seed", "deviation"),
+    [
+        (2, 0.1),
+        (4, 0.1),
+        pytest.param(0, 0.1, marks=pytest.mark.xfail(strict=True, reason="a firm's factor absorbs its discounts")),
+        pytest.param(0, 0.15, marks=pytest.mark.xfail(strict=True, reason="half the price is within the tolerance")),
+    ],
 )
-def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed):
-    """Each firm tried 4 models, whose costs vary by 10% among firms. Three firms in five pay half for even models."""
+def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, deviation):
+    """Each firm tried 4 models, whose log costs vary by `deviation`. Three firms in five pay half for even models."""
     summaries, rng = create_pool_summaries(40, 0, firm_count=40), np.random.default_rng(seed)
     for index, summary in enumerate(summaries):
         untried_models = rng.permutation(10)[4:]
-        summary.cost_sums[:] *= rng.lognormal(0, 0.1, 10) * np.tile([0.5 if index % 5 < 3 else 1, 1], 5)
+        summary.cost_sums[:] *= rng.lognormal(0, deviation, 10) * np.tile([0.5 if index % 5 < 3 else 1, 1], 5)
         for values in (summary.counts, summary.quality_sums, summary.cost_sums):
             values[:, untried_models] = 0
     estimates = build_with_flags(summaries, POOL)[0].estimate_models(None)
@@ -402,3 +408,23 @@ def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_exc
     summaries[4:6] = [change_model(entry, np.tile([0.12, -0.33], 30), model=5) for entry in summaries[4:6]]
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
     assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.08, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("source_count", "topic_count", "shift"),
+    [
+        (4, 4, 0.3),
+        (4, 12, 0.3),
+        pytest.param(5, 4, 0.3, marks=pytest.mark.xfail(strict=True, reason="three true sources are excluded")),
+        pytest.param(6, 12, 0.15, marks=pytest.mark.xfail(strict=True, reason="three true sources are excluded")),
+    ],
+)
+def test_two_sources_with_errors_by_topic_attract_no_traffic(source_count, topic_count, shift):
+    """They are too high by `shift` on even topics, and too low on odd ones, which the true sources have tried."""
+    shifts = np.tile([shift, -shift], topic_count // 2)
+    summaries = create_pool_summaries(source_count, 2, topic_count, firm_count=100, quality_shift=shifts)
+    for summary in summaries[2:source_count]:
+        for values in (summary.counts, summary.quality_sums, summary.cost_sums):
+            values[::2, 5] = 0
+    table, _ = build_with_flags(summaries, POOL)
+    assert "model-5" not in table.route_batch(create_cooperative(topic_count).centers).models

@@ -27,6 +27,14 @@ def test_regret_of_absent_firms_rises_by_at_most_0_8_percent(tmp_path, monkeypat
     assert regret <= 1.008 * context.score_table(table, absent_indices).mean_regret
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the region has the slopes of its group")
+def test_better_model_gets_94_percent_of_a_small_region_where_firms_differ(tmp_path, monkeypatch):
+    monkeypatch.setitem(cases.SIZES, "tiny", (36, 0.02))
+    monkeypatch.setattr(thin_regions, "TRIAL_COUNT", 12)
+    context = Context(cases.Case("heterogeneous", "tiny", 305), tmp_path, None)
+    assert thin_regions.compute_traffic_shares(context, is_better=True).mean() >= 0.94
+
+
 def test_tuning_and_reported_seeds_are_disjoint():
     for module in (cases, routerbench_protocol):
         assert not set(module.TUNING_SEEDS) & set(module.REPORTED_SEEDS)

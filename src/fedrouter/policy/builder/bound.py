@@ -141,7 +141,10 @@ def compute_bounds(
     is_extrapolated |= compute_evidence_strengths(design.sample_counts[-1], design.firm_counts[-1]) < threshold
     bounds[is_extrapolated], lower[is_extrapolated], upper[is_extrapolated] = 0, 0, 1
     # The suspects can state a false price together with a quality that is plausible for it.
-    bounds[:, (design.firm_counts[-1] <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
+    # Against as few excluded sources, screening cannot tell which side the suspects are on.
+    included_counts = np.count_nonzero(precisions, axis=0)
+    side_counts = np.maximum(included_counts, design.firm_counts[-1] - included_counts)
+    bounds[:, (side_counts <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
     is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
     return Bounds(qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited)
 

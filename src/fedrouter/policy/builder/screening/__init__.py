@@ -31,6 +31,8 @@ _STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
 _MIN_SHARED_FRACTION, _MIN_SHARED_COUNT = 0.25, 20
 # In log cost: midway between the full price and half of it.
 _MAX_NEAR_DEVIATION = 0.35
+# Fewer sources of a model are often all that near to its price by chance.
+_MIN_UNANIMOUS_COUNT = 10
 # This many firms may upload anything about a model. So may this share of its sources, if that is more.
 SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
 # Negative log probabilities: of each source that contradicts a level, and of any erring to the model's disadvantage.
@@ -195,15 +197,25 @@ def _find_cost_errors(cost: FittedLevels, source_variance: float, priors: list[L
         votes = np.ma.vstack([deviations.T, np.zeros((1, len(values)))])
         factors = _select_ranked(votes, (votes.count(axis=0) - 1) // 2)
         firms = np.minimum(max_factors, np.maximum(factors, 0))[:, None]
-        # Widespread discounts inflate the fitted variance, but not that of the sources near the price.
-        distances = np.abs(np.ma.compressed(deviations - firms))
-        near_deviations = distances[distances < _MAX_NEAR_DEVIATION]
-        variance = min(source_variance, near_deviations @ near_deviations / max(len(near_deviations), 1))
+        variance = min(source_variance, _estimate_full_price_variance(deviations - firms))
         savings = SourceMeans(firms - sources.means, sources.precisions / (1 + sources.precisions * variance))
         levels, errors = _find_errors(savings, cost.is_excluded, priors, _COST_LOSSES, weights)
         prices, has_discount = -levels, errors > 0
         weights[has_discount.sum(axis=1, keepdims=True) > has_discount] = _DISCOUNTED_FIRM_WEIGHT
     return firms, -errors
+
+
+def _estimate_full_price_variance(deviations: np.ma.MaskedArray) -> float:
+    """Return the variance of log costs among the sources whose `deviations` [firm_count, M] from the price are small.
+
+    Widespread discounts inflate the fitted variance. They also inflate this one if a price lies midway between the full
+    price and half of it, so it is at most that of the models which have no distant source.
+    """
+    squares, counts = deviations.filled(np.inf) ** 2, deviations.count(axis=0)
+    is_near = squares < _MAX_NEAR_DEVIATION**2
+    variance = squares[is_near].sum() / max(is_near.sum(), 1)
+    is_unanimous = (is_near.sum(axis=0) == counts) & (counts >= _MIN_UNANIMOUS_COUNT)
+    return float(min(variance, squares[is_near & is_unanimous].mean()) if is_unanimous.any() else variance)
 
 
 def estimate_common_discounts(screening: Screening, sources: SourceMeans) -> Floats:
