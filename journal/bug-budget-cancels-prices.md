@@ -7,10 +7,12 @@
 **Cause.** The recommendation scaled all predicted costs by the ratio of the logged costs to the table's. That included rows at an earlier price, and of models with own prices, so the ratio undid
 the new price. Rows from before a detected change in cost or quality did the same.
 
-**Fix.** Rows from before a detected change, and the costs of models with own prices, no longer count. An undated row counts at the one of its model's prices, or a mix of them, that best agrees with the
+**Fix.** Rows from before a detected change no longer count. With own prices, a row's cost is computed from its token counts. An undated row counts at the one of its model's prices, or a mix of them, that best agrees with the
 other rows. Leaving undated rows out was rejected: once every model has had a new price, a firm with longer requests would get no correction at all.
 
-**Cost.** If no row is dated and every logged model has had a new price, a difference from the table that such a price explains is not corrected. Old rows of an ordinary firm and new rows of
-a firm with another level of costs are then the same log.
+**Failed attempt.** The first version dropped all rows of models with own prices. A second tester (a model) showed that nothing then measured the firm's answer lengths, and a firm with long answers spent 2.5 times its budget.
+
+**Cost.** If no row is dated and every logged model has had a new price, old rows of an ordinary firm and new rows of a firm with another level of costs are the same log.
+After a price cut the logged costs then count, so the weight can be higher than needed.
 
 **Tests.** `test_undated_rows_do_not_cancel_a_price_change`, `test_logged_costs_do_not_cancel_own_prices` and `test_earlier_rows_do_not_cancel_a_detected_change`.

@@ -141,8 +141,8 @@ def run_evaluation(
         data = hold_out_rows(source, table)
         blend = _create_blend(source, table, prices) if has_target else None
     if blend:
-        blended_table, priced_models = apply_blend(table, blend), [model.name for model in blend.header.prices]
-        recommendation = recommend_cost_weight(blended_table, data.rows, budget, min_quality, names, priced_models)
+        blended_table, own_prices = apply_blend(table, blend), blend.header.prices
+        recommendation = recommend_cost_weight(blended_table, data.rows, budget, min_quality, names, own_prices)
         cost_weight = recommendation.cost_weight
     report = compare_routers(data, DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight, names)
     if plot:

@@ -2,12 +2,14 @@
 
 import bisect
 from collections.abc import Callable, Collection
+from dataclasses import replace
 
 import msgspec
 import numpy as np
 
 from fedrouter.client.evaluation.sampling import Rows
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.reference import choose_models
@@ -33,11 +35,11 @@ def recommend_cost_weight(
     budget: float | None,
     min_quality: float | None,
     allowed_models: Collection[str] | None = None,
-    priced_models: Collection[str] = (),
+    prices: Collection[ModelSpec] = (),
 ) -> Recommendation:
     """Return the best quality within `budget` (USD per query), or else the lowest cost that keeps `min_quality`.
 
-    `table` has the firm's own prices for `priced_models`, so their logged costs do not count.
+    `prices` are the firm's own, which `table` already has. They replace the cost of each row with both token counts.
     """
     rows = rows.select(slice(_MAX_ROW_COUNT))
     estimates, indices = rows.compute_estimates(table), np.arange(len(rows))
@@ -46,8 +48,12 @@ def recommend_cost_weight(
         raise NoEligibleModelError("the table has no evidence on any model of the log")
     errors = (rows.quality - estimates.quality[logged])[is_known & _find_current_rows(table, "quality", rows)]
     quality_offset = float(errors.sum() / max(len(errors), 1))
-    has_own_price = np.array([model.name in priced_models for model in table.header.models])
-    is_used = is_known & _find_current_rows(table, "cost", rows) & ~has_own_price[rows.model_indices]
+    for model in prices:
+        is_priced = rows.model_indices == [entry.name for entry in table.header.models].index(model.name)
+        is_priced &= (rows.input_tokens > 0) & (rows.output_tokens > 0)
+        costs = (rows.input_tokens * (model.input_price or 0) + rows.output_tokens * (model.output_price or 0)) / 1e6
+        rows = replace(rows, cost=np.where(is_priced, costs, rows.cost))
+    is_used = is_known & _find_current_rows(table, "cost", rows)
     cost_factor = _estimate_cost_factor(table, rows.select(is_used), estimates.cost[logged][is_used])
 
     def predict_outcome(index: int) -> Recommendation:
@@ -91,6 +97,7 @@ def _estimate_cost_factor(table: TableData, rows: Rows, predicted_costs: Array) 
     """Return the ratio of the firm's costs to the table's.
 
     An undated row may have been paid at any of its model's prices. Within that range, such rows follow the others.
+    Without others, none counts below its logged cost, so that the budget holds.
     """
     pool = table.header.models
     is_ambiguous = (rows.timestamps_ms < 0) & np.array([bool(model.price_changes) for model in pool])[
@@ -101,5 +108,6 @@ def _estimate_cost_factor(table: TableData, rows: Rows, predicted_costs: Array) 
     for index, model in enumerate(pool):
         is_selected = is_ambiguous & (rows.model_indices == index)
         sums = rows.cost[is_selected].sum() * model.price_factor / np.array(model.list_paid_factors())
-        total += np.clip(factor * predicted_costs[is_selected].sum(), sums.min(), sums.max())
+        min_sum = sums.min() if predicted_total else sums[-1]
+        total += np.clip(factor * predicted_costs[is_selected].sum(), min_sum, sums.max())
     return float(total / predicted_costs.sum()) if predicted_costs.any() else 1.0

@@ -28,6 +28,7 @@ class Rows:
     cost: NDArray[np.float64]  # USD at the latest price.
     timestamps_ms: NDArray[np.int64]
     input_tokens: NDArray[np.int64]  # 0 if unknown.
+    output_tokens: NDArray[np.int64]  # 0 if unknown.
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -74,8 +75,9 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 change_times = [change.effective_time_ms for change in model.price_changes]
                 factors = np.array(model.list_paid_factors())[np.searchsorted(change_times, times[is_dated], "right")]
                 cost[is_dated] *= model.price_factor / factors
-        lengths = np.zeros_like(times) if batch.input_tokens is None else np.maximum(batch.input_tokens, 0)
-        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, times, lengths)
+        columns = batch.input_tokens, batch.output_tokens
+        lengths = (np.zeros_like(times) if column is None else np.maximum(column, 0) for column in columns)
+        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, times, *lengths)
         if (is_priced := (cost > 0) | ~has_ended_free_period[batch.model_indices]).any():
             yield rows if is_priced.all() else rows.select(is_priced)
 
