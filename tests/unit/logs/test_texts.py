@@ -1,15 +1,20 @@
 """The text that is embedded for a cell of the column `query`."""
 
 import json
+import re
 
 import numpy as np
 import pyarrow as pa
 import pytest
 
+from fedrouter import summarize_log
+from fedrouter.client.logs import open_log
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.texts import extract_texts
 from fedrouter.embedders import EmbedderSettings, create_embedder
-from tests.support.logs import serve_embeddings
+from fedrouter.errors import InvalidLogError
+from tests.support.embedder import get_test_spec
+from tests.support.logs import create_text_frame, serve_embeddings
 
 QUESTION = """Is the "tenant's" notice\nvalid?"""
 MESSAGES = [{"role": "system", "content": "Be brief.", "name": None}, {"content": QUESTION, "role": "user"}]
@@ -39,3 +44,18 @@ def test_unreadable_messages_are_skipped_and_not_embedded_whole(cell):
 @pytest.mark.parametrize("cell", ["[1] What is a lease?", "{'rent': 5} is this enough?", f"Explain {MESSAGES}"])
 def test_other_text_is_embedded_whole(cell):
     assert extract_text(cell) == cell
+
+
+@pytest.mark.xfail(strict=True, raises=InvalidLogError, reason="known issue: the rows get another vector")
+def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_path, monkeypatch):
+    def count_evaluations(row_count):
+        frame[:row_count].to_csv(tmp_path / "log.csv")
+        (log := open_log(tmp_path / "log.csv")).set_default_embedder(get_test_spec())
+        return summarize_log(log, firm_id="f", models=["small"], state_directory=tmp_path / "state").counts.sum()
+
+    frame = create_text_frame(201).assign(query_id=range(201))
+    frame["query"] = [[MESSAGES[0], {"role": "user", "content": text}] for text in frame["query"]]
+    with monkeypatch.context() as patch:
+        patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
+        evaluation_count = count_evaluations(200)
+    assert count_evaluations(201) >= evaluation_count
