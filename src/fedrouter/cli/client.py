@@ -260,11 +260,11 @@ def erase_queries(
         erase_copies,
         find_erased_decisions,
         list_blend_paths,
+        list_other_attempts,
     )
     from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, hash_identifiers
     from fedrouter.client.erasure.pending_erasures import add_pending_decisions, delete_pending_decisions
     from fedrouter.formats.files import BLEND_FILE_NAME
-    from fedrouter.router.audit.attempts import find_other_attempts
     from fedrouter.router.erasure import delete_partial_files
 
     try:
@@ -272,7 +272,7 @@ def erase_queries(
     except UnicodeError as error:
         raise InvalidInputError(f"query_id_file={str(query_id_file)!r} is not UTF-8 text") from error
     query_ids = [*(query_id or ()), *filter(str.strip, lines)]
-    query_ids += [value for directory in data_directory or () for value in find_other_attempts(directory, query_ids)]
+    query_ids += [value for directory in data_directory or () for value in list_other_attempts(directory, query_ids)]
     identifiers: Identifiers = {"query_id": query_ids, "client": client or (), "matter": matter or ()}
     if not any(identifiers.values()):
         raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")

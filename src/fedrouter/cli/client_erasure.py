@@ -1,5 +1,7 @@
 """The part of `fedrouter client erase` that joins the ledger with the files of routing nodes and gateways."""
 
+import contextlib
+import functools
 import sys
 from collections.abc import Callable, Sequence, Set
 from dataclasses import replace
@@ -16,8 +18,9 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.files import BLEND_FILE_NAME
 from fedrouter.formats.identifiers import hash_label_entries
-from fedrouter.integrations.usage.store import erase_usage
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, erase_usage, find_usage_record
 from fedrouter.router import erasure
+from fedrouter.router.audit.attempts import find_other_attempts
 from fedrouter.router.audit.label_lists import find_label_lists
 
 
@@ -47,6 +50,21 @@ def check_data_directories(data_directories: Sequence[Path]) -> None:
     for directory in data_directories:
         if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
             raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
+
+
+def list_other_attempts(data_directory: Path, query_ids: Sequence[str]) -> list[str]:
+    """A gateway's or plug-in's reply names only one decision of its request."""
+    read_graded_ids = functools.cache(erasure.read_feedback_ids)
+
+    @functools.cache
+    def has_answer(decision_id: str) -> bool:
+        with contextlib.suppress(NotFoundError):
+            records = (find_usage_record(data_directory, decision_id + suffix) for suffix in ("", "-all"))
+            if any(record and not record.model.endswith(OVERHEAD_SUFFIX) for record in records):
+                return True
+        return decision_id in read_graded_ids(data_directory)
+
+    return find_other_attempts(data_directory, query_ids, has_answer)
 
 
 def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[Path]) -> dict[Path, set[int]]:

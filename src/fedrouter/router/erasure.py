@@ -106,6 +106,10 @@ def read_feedback_labels(data_directory: Path) -> set[tuple[str | None, str | No
     return {(row.client, row.matter) for path in list_feedback_files(data_directory) for row, _, _ in _read_rows(path)}
 
 
+def read_feedback_ids(data_directory: Path) -> set[str]:
+    return {row.query_id for path in list_feedback_files(data_directory) for row, _, _ in _read_rows(path)}
+
+
 def read_erased_embeddings(data_directory: Path, hashes: Collection[int]) -> Iterator[NDArray[np.float32]]:
     """Yield the embeddings of the records that name one of `hashes`."""
     erased_hashes = np.array(list(hashes), np.uint64)

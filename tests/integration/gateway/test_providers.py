@@ -1,5 +1,6 @@
 """Providers that fail, hang or refuse, and what all workers learn from it."""
 
+import asyncio
 import contextlib
 import json
 import os
@@ -252,3 +253,22 @@ def test_gateway_answers_while_its_standard_error_blocks(start_gateway, upstream
             assert create_completion(gateway, timeout=30).choices
         finally:
             pipe.read()
+
+
+def test_erasure_of_a_decision_keeps_the_answers_of_simultaneous_equal_requests(start_gateway, upstream, services):
+    async def reply_together(request, fields):
+        is_answered = len(upstream.requests) == 4
+        while len(upstream.requests) < 4:
+            await asyncio.sleep(0.01)
+        return await (reply_with_answer() if is_answered else reply_with_error(503))(request, fields)
+
+    upstream.handlers[services.models[0]] = reply_together
+    with (
+        start_gateway({model: {"base_url": upstream.url} for model in services.models}, "--workers=1") as gateway,
+        ThreadPoolExecutor(4) as executor,
+    ):
+        replies = list(executor.map(lambda _: create_completion(gateway, routing={"client": "Acme"}), range(4)))
+        decision_ids = [reply.fedrouter["decision_id"] for reply in replies if reply.fedrouter["failed_models"]]
+        command = "client", "erase", "--data-directory", gateway.data_directory, "--json", "--query-id"
+        reports = [json.loads(run_command(*command, value).stdout) for value in decision_ids]
+    assert [(report["audit_record_count"], report["usage_record_count"]) for report in reports] == [(2, 1)] * 3

@@ -1,40 +1,62 @@
 """Finds the decisions that belong to one request of a gateway or plug-in, whose reply names only one of them."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+import itertools
+from collections.abc import Callable, Iterable, Iterator
 from io import FileIO
 from pathlib import Path
+from typing import NamedTuple
 
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.policy.table.kernels import NO_MODEL
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
 from fedrouter.router.audit.segments import has_header, list_segments, read_header
 from fedrouter.router.options import DecisionReason
 
 _CHUNK_ROW_COUNT = 4096
+_MAX_OVERLAP_COUNT = 1024
 
 
-def find_other_attempts(data_directory: Path, query_ids: Iterable[str]) -> list[str]:
-    """Return the short IDs of the other attempts of each request that has a decision among `query_ids`.
+class _Attempt(NamedTuple):
+    decision_id: str
+    key: object  # The client, the matter and the query.
+    model_index: int
+    is_fallback: bool
 
-    A request's attempts have one stream, query, client and matter, and all but the first have the reason `fallback`.
-    """
+
+def find_other_attempts(data_directory: Path, query_ids: Iterable[str], has_answer: Callable[[str], bool]) -> list[str]:
+    """Return the short IDs of the other attempts of each request that has a decision among `query_ids`."""
     short_ids, found_ids = {get_short_decision_id(value.strip()) for value in query_ids}, set[str]()
     stream_ids = {segment.stream_id for segment in list_segments(data_directory)}
     for stream_id in stream_ids & {value.partition("-")[0] for value in short_ids}:
-        entries = _read_attempts(data_directory, stream_id)
-        requests_by_key: dict[object, list[list[str]]] = {key: [[]] for value, key, _ in entries if value in short_ids}
-        for decision_id, key, is_fallback in _read_attempts(data_directory, stream_id):
-            if requests := requests_by_key.get(key):
-                if not is_fallback:
-                    requests.append([])
-                requests[-1].append(decision_id)
-        for requests in requests_by_key.values():
-            found_ids.update(*(attempts for attempts in requests if not short_ids.isdisjoint(attempts)))
+        requests_by_key: dict[object, list[dict[int, str]]] = {
+            attempt.key: [] for attempt in _read_attempts(data_directory, stream_id) if attempt.decision_id in short_ids
+        }
+        for attempt in _read_attempts(data_directory, stream_id):
+            if attempt.key in requests_by_key:
+                _add_attempt(requests_by_key[attempt.key], attempt, has_answer)
+        for request in itertools.chain(*requests_by_key.values()):
+            if not short_ids.isdisjoint(request.values()):
+                found_ids.update(request.values())
     return sorted(found_ids - short_ids)
 
 
-def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[tuple[str, object, bool]]:
-    """Yield the ID, the query with the labels, and whether it is a fallback, for each record that has either."""
+def _add_attempt(requests: list[dict[int, str]], attempt: _Attempt, has_answer: Callable[[str], bool]) -> None:
+    """Equal requests can overlap. Each has at most one attempt for a model, and one answer."""
+    recent_requests = reversed(requests[-_MAX_OVERLAP_COUNT:]) if attempt.is_fallback else ()
+    candidates = [request for request in recent_requests if attempt.model_index not in request]
+    request = next((request for request in candidates if not any(map(has_answer, request.values()))), None)
+    if request is None and candidates and not has_answer(attempt.decision_id):
+        request = candidates[0]  # A hedge that lost.
+    if request is None and requests and requests[-1].keys() == {NO_MODEL} and attempt.model_index != NO_MODEL:
+        request = requests[-1]  # None of its preferred models was eligible.
+    if request is None:
+        requests.append(request := {})
+    request[attempt.model_index] = attempt.decision_id
+
+
+def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[_Attempt]:
+    """Yield each record that has a query or a label."""
     for segment in list_segments(data_directory, stream_id):
         with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(data_directory)) as file:
             if not has_header(file):
@@ -42,8 +64,9 @@ def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[tuple[str, 
             header, index = read_header(file), 0
             while len(records := read_records(file, header, index, _CHUNK_ROW_COUNT)[0]):
                 queries, contexts = get_queries(records, header.dimension), get_contexts(records).tolist()
-                for query, (client, matter, reasons) in zip(queries, contexts, strict=True):
+                models = (records["decision"]["ranking"] & NO_MODEL).tolist()
+                for query, (client, matter, reasons), model in zip(queries, contexts, models, strict=True):
                     if client or matter or query.any():
                         key, is_fallback = (client, matter, query.tobytes()), bool(reasons & DecisionReason.FALLBACK)
-                        yield f"{stream_id}-{header.first_sequence + index}", key, is_fallback
+                        yield _Attempt(f"{stream_id}-{header.first_sequence + index}", key, model, is_fallback)
                     index += 1
