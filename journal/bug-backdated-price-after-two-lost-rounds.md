@@ -12,7 +12,7 @@ Another tester (a model) showed that a price entered before `recover` bypassed t
 on the tables that have returned by then
 (`test_price_that_followed_a_lost_round_applies_if_entered_before_recovery`).
 
-**Open.** After one further round, the last stored table again stands in for the lost one. No fix was built. `test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds` is a strict `xfail`.
+After one further round, the last stored table again stood in for the lost one. That was [fixed later](bug-backdated-prices-depend-on-order.md).
 
 **Cost.** Such a price is also refused where it would have applied correctly. The error gives the steps.
 

@@ -9,9 +9,8 @@
 **Fix.** A model with a backdated price is never an exact reference. If only such models are left, their factors bound the drift of the requests, as they do after detected changes.
 
 **Cost.** Another tester (a model) showed the opposite case: if the requests grew, and all prices changed after the last logged row, the growth is taken for the price. Without token
-counts, both give the same tables. The fix stays, because that case needs two coincidences. Using `typical_input_tokens` where it exists was not built.
+counts, both give the same tables. The fix stays, because that case needs two coincidences.
 
-**Open.** That is `test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests`. If only some models change, the first price still takes the others for references
-(`test_backdated_prices_of_two_of_three_models_apply_once`); no fix was built. Both are strict `xfail` tests.
+**Later.** With token counts that case is [now fixed](bug-backdated-prices-depend-on-order.md), as is a change of only some models.
 
 **Test.** `test_backdated_prices_of_all_models_apply_once` in `tests/unit/coordinator/test_common_price_change.py`.

@@ -1,5 +1,6 @@
 """How a new price enters a model's price history, free of I/O."""
 
+import math
 from collections.abc import Sequence
 from typing import Any
 
@@ -64,16 +65,24 @@ def _create_change(
     return PriceChange(time_ms, min(max(factor, _MIN_FACTOR), _MAX_FACTOR), input_price, output_price)
 
 
-def list_price_corrections(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> list[tuple[int, float]]:
-    """Return each time before `end_time_ms` at which the factors of `new` and `old` differ, with their ratio.
+def list_price_corrections(
+    old: ModelSpec, new: ModelSpec, end_time_ms: int, has_token_counts: bool = True
+) -> list[tuple[int, float]]:
+    """Return each time before `end_time_ms` at which a price of `new` and `old` differs, with the ratio.
 
     No ratio relates a registered price of 0 to its replacement; see `raise_free_costs`.
     """
     if has_replaced_free_price(old, new):
         return []
     times = sorted({change.effective_time_ms for change in (*old.price_changes, *new.price_changes)})
-    ratios = {time_ms: _get_factor(new, time_ms) / _get_factor(old, time_ms) for time_ms in times}
-    return [(time_ms, ratio) for time_ms, ratio in ratios.items() if ratio != 1 and time_ms < end_time_ms]
+    return [
+        (time_ms, new_price / old_price)
+        for time_ms in times
+        for old_price, new_price in zip(
+            _get_prices(old, time_ms, has_token_counts), _get_prices(new, time_ms, has_token_counts), strict=True
+        )
+        if time_ms < end_time_ms and old_price and new_price and not math.isclose(old_price, new_price)
+    ]
 
 
 def describe_price_command(name: str, request: NewPrice | None, now_ms: int) -> dict[str, dict[str, Any]]:
@@ -123,9 +132,10 @@ def _find_change(model: ModelSpec, time_ms: int) -> PriceChange | None:
     return next((change for change in reversed(model.price_changes) if change.effective_time_ms <= time_ms), None)
 
 
-def _get_factor(model: ModelSpec, time_ms: int) -> float:
+def _get_prices(model: ModelSpec, time_ms: int, has_token_counts: bool) -> tuple[float | None, ...]:
+    """Return what clients divide by: the factor for a typical request, and with token counts the list prices."""
     change = _find_change(model, time_ms)
-    return 1.0 if change is None else change.factor
+    return 1.0 if change is None else change.factor, *(model.get_list_prices(change) if has_token_counts else ())
 
 
 def _compute_typical_price(input_price: float | None, output_price: float | None) -> float:

@@ -2,6 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import replace
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -20,6 +21,14 @@ from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT, complete_input
 
 # The lengths of a prompt, and of an answer relative to it, if no model's costs show them.
 _DEFAULT_INPUT_TOKENS, _DEFAULT_OUTPUT_RATIO = 2000.0, 1 / 3
+
+
+class PriceCorrection(NamedTuple):
+    """From `time_ms` on, uploaded costs were paid at `min_ratio` to `max_ratio` times the price that clients knew."""
+
+    time_ms: int
+    min_ratio: float
+    max_ratio: float
 
 
 def select_models(source: TableData, models: Sequence[ModelSpec]) -> TableArrays:
@@ -128,34 +137,58 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
     return has_split * input_price / TOKENS_PER_PRICE_UNIT, np.minimum(costs, MAX_MAGNITUDE, dtype=np.float64)
 
 
-def restate_costs(
-    source: TableData, name: str, factors_by_name: Mapping[str, Sequence[float]], earlier: TableData | None
-) -> TableData | None:
-    """Return `source` with costs of the model `name` that a price change, entered after the uploads, may be applied to.
+def estimate_cost_scale(
+    source: TableData,
+    earlier: TableData,
+    name: str,
+    corrections: Mapping[str, PriceCorrection],
+    applied_corrections: Mapping[str, PriceCorrection],
+) -> float:
+    """Return the scale that removes a late price from the costs of the model `name`, so that it can be applied to them.
 
-    Some of the uploaded costs are already at the new price: `factors_by_name` times the assumed one. Their
-    share is unknown. So the model's level comes from `earlier`, a table from before the change, as far as those factors
-    can explain the difference. Return None if `earlier` has no such level.
+    An unknown share of the uploaded costs is at the new price. So the model's level comes from `earlier`, a table from
+    before the change, as far as the price can explain the difference. Both tables must have a level for it.
+    `source` was already scaled for `applied_corrections`, without knowledge of `corrections`.
     """
     levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
-    if name not in levels:
-        return source
-    if earlier is None or name not in old_levels:
-        return None
-    # The other models show how the requests have changed since, unless only some of them have a detected cost change.
-    others, version = levels.keys() & old_levels.keys() - {name}, earlier.header.version
+    # That scaling may have been too large or too small.
+    applied = {
+        model: entry._replace(min_ratio=entry.min_ratio / entry.max_ratio, max_ratio=entry.max_ratio / entry.min_ratio)
+        for model, entry in applied_corrections.items()
+    }
+    bounds = {**applied, **corrections}
+    ratio = levels[name] / old_levels[name] if name in corrections else _estimate_growth(source, earlier, applied)
+    learned_ratio = ratio / _estimate_growth(source, earlier, bounds)
+    return 1 / min(max(learned_ratio, bounds[name].min_ratio), bounds[name].max_ratio)
+
+
+def _estimate_growth(source: TableData, earlier: TableData, corrections: Mapping[str, PriceCorrection]) -> float:
+    """Return the factor by which longer or shorter requests have changed all costs since `earlier`.
+
+    Each model confines it to an interval, which is one value unless the model has a correction. Any value between the
+    two middle bounds is nearest to all intervals, and the length of the prompts selects one.
+    """
+    levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
+    names, version = levels.keys() & old_levels.keys(), earlier.header.version
     changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
-    others = others - {entry.model for entry in changes if entry.metric == "cost"} or others
-    ratios = {other: levels[other] / old_levels[other] for other in others}
-    if references := others - factors_by_name.keys():
-        drift = float(np.median([ratios[other] for other in references]))
-    else:
-        # Every model has such a price, so the requests count as changed only as far as a factor leaves unexplained.
-        min_drifts = [ratios[other] / max(1, *factors_by_name[other]) for other in others]
-        max_drifts = [ratios[other] / min(1, *factors_by_name[other]) for other in others]
-        drift = min([max([1.0, *min_drifts]), *max_drifts])
-    level, factors = old_levels[name] * drift, factors_by_name[name]
-    return scale_costs(source, name, np.clip(level / levels[name], 1 / max(1, *factors), 1 / min(1, *factors)))
+    changed_names = {entry.model for entry in changes if entry.metric == "cost"}
+    # A change that only some of the other models have is theirs, such as a price that nobody has entered yet.
+    if names - corrections.keys() - changed_names:
+        names -= changed_names - corrections.keys()
+    bounds = [
+        levels[name] / old_levels[name] / ratio
+        for name in names
+        for ratio in ((corrections[name].min_ratio, corrections[name].max_ratio) if name in corrections else (1, 1))
+    ]
+    interval, arrays = np.sort(bounds)[len(names) - 1 : len(names) + 1], earlier.arrays
+    growth = 1.0
+    if all(entry.has_measured_lengths() and entry.typical_input_tokens[-1] for entry in (source.arrays, arrays)):
+        # Answers have either kept their length or followed the prompts. A bound means that all rows have one price.
+        prompt_growth = source.arrays.typical_input_tokens[-1] / arrays.typical_input_tokens[-1]
+        answer_share = arrays.costs[-1].sum() / arrays.compute_typical_costs()[-1].sum()
+        candidates = answer_share + (1 - answer_share) * prompt_growth, prompt_growth
+        growth = min(candidates, key=lambda candidate: np.abs(np.log(interval / candidate)).min())
+    return float(np.clip(growth, *interval))
 
 
 def scale_costs(source: TableData, name: str, scale: float) -> TableData:

@@ -42,7 +42,6 @@ def test_price_that_followed_a_lost_round_applies_if_entered_before_recovery(
     assert read_cost(restored) == pytest.approx(expected_cost, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
 def test_backdated_prices_of_two_of_three_models_apply_once(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms
@@ -53,7 +52,6 @@ def test_backdated_prices_of_two_of_three_models_apply_once(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
 def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver, open_driver, tmp_path):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")
@@ -68,7 +66,6 @@ def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver,
     assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a wrong reference")
 def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms
@@ -77,3 +74,60 @@ def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(drive
     for name in "abc":
         driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
     assert read_cost(driver, 2000) == pytest.approx(0.04, rel=1e-3)
+
+
+def test_backdated_prices_of_all_models_apply_once_if_only_the_prompts_grew(driver):
+    publish_costs(driver, 0.01, costs=[0.005, 0.001, 0.001])
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.02, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
+    for name in "abc":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    assert read_cost(driver, 2000) == pytest.approx(0.03, rel=1e-3)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of unchanged requests")
+def test_backdated_prices_of_all_models_keep_the_growth_of_requests_without_token_counts(driver):
+    publish_costs(driver, 0.01, has_assumed_split=1)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000, has_assumed_split=1)
+    for name in "abc":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    arrays = driver.read_table(driver.list_tables()[0].version)[0].arrays
+    assert read_cost(driver, arrays.typical_input_tokens[-1]) == pytest.approx(0.04, rel=1e-3)
+
+
+def test_backdated_prices_apply_once_if_a_round_publishes_between_their_entries(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    round_id = driver.seal_full_round()
+    driver.run(tables.set_price, api.NewPrice("a", 2, since_ms))
+    publish_costs(driver, 0.02, round_id, costs=[0.01, 0.005, 0.005])
+    for name in "bc":
+        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
+def test_backdated_price_that_is_reverted_restores_the_cost_of_the_round(driver):
+    publish_costs(driver, 0.01)
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.005)
+    for factor in (3, 1):
+        driver.run(tables.set_price, api.NewPrice("a", factor, since_ms))
+    assert read_cost(driver) == pytest.approx(0.005, rel=1e-3)
+
+
+def test_returned_table_of_a_lost_round_is_the_reference_for_a_later_price(driver, open_driver, tmp_path):
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    for digest in ("first", "second"):
+        publish_costs(driver, 0.005, manifest_digest=digest)
+    restored = restore_with_latest_table(driver, open_driver, tmp_path)
+    new_price = api.NewPrice("a", 2, restored.now_ms)
+    restored.now_ms += HOUR_MS
+    publish_costs(restored, 0.01, manifest_digest="third")
+    restored.run(tables.set_price, new_price)
+    assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)

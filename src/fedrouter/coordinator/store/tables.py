@@ -2,6 +2,7 @@
 
 import math
 from contextlib import suppress
+from itertools import compress, starmap
 
 import msgspec
 from sqlalchemy import ColumnElement, func, insert, select
@@ -15,8 +16,14 @@ from fedrouter.coordinator.prices import (
 )
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import list_removed_firms
-from fedrouter.coordinator.store.rounds import find_round, get_model_names, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
+from fedrouter.coordinator.store.rounds import (
+    RoundRow,
+    find_round,
+    get_model_names,
+    refuse_unfinished_round,
+    require_round,
+)
+from fedrouter.coordinator.store.schema import changes, participants, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
@@ -32,7 +39,15 @@ from fedrouter.formats.admin_messages import (
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.derivation import derive_table_data, get_cost_levels, raise_free_costs, restate_costs, scale_costs
+from fedrouter.policy.derivation import (
+    PriceCorrection,
+    derive_table_data,
+    estimate_cost_scale,
+    get_cost_levels,
+    raise_free_costs,
+    scale_costs,
+)
+from fedrouter.policy.table.pricing import renew_assumed_split
 
 # Earlier releases ignore the unknown fields of a setting.
 RECOVERY_KEY = "setting recovery"
@@ -151,41 +166,53 @@ def _restate_backdated_costs(
 ) -> TableData:
     """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change.
 
+    Each such price restates the round's own table, so the order of the entries and any corrected entry have no effect.
     If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
-    be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by round ID.
+    be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by version.
     """
-    row, is_dated = find_round(transaction, round_id), True
+    row = find_round(transaction, round_id)
     if cause != "round" and (adopted := find_lost_round_table(transaction, source, round_id)):
-        built_version, sealed_ms = adopted.version, min(adopted.version, adopted.published_ms)
-        # A table with a stored parent is the lost round's own. Any other hides the times of all lost rounds.
-        parent = _SELECT_RECORDS.filter_by(digest=read_table_data(transaction, adopted.version).header.parent_digest)
-        is_dated = transaction.execute(parent).first() is not None
+        built_version, sealed_ms, replaced_prices = adopted.version, _get_latest_seal_ms(adopted), []
     elif row is not None:
         built_version, sealed_ms = row.table_version, row.sealed_ms or row.opened_ms
+        replaced_prices = _read_replaced_prices(transaction, row)
     else:
         return source
-    if row and cause == "round":
-        known_prices = _read_replaced_prices(transaction, round_id, row.opened_ms)
-        source = raise_free_costs(source, [model for model, _ in known_prices])
+    round_corrections, built = _list_corrections(transaction, source, sealed_ms, replaced_prices), source
+    if cause == "round":
+        built = raise_free_costs(source, [model for model, _ in replaced_prices])
+        corrections, new_names, applied_corrections = round_corrections, set(round_corrections), {}
+    elif new_names := set(_list_corrections(transaction, source, sealed_ms)):
+        if built_version not in (None, source.header.version):
+            built = read_table_data(transaction, built_version)
+            built = _drop_evidence(built, _list_evaluated_models(built) - _list_evaluated_models(source))
+        corrections, applied_corrections = _list_corrections(transaction, built, sealed_ms), round_corrections
     else:
-        known_prices = [(model, transaction.now_ms) for model in source.header.models]
-    corrections = _list_corrections(transaction, known_prices, sealed_ms)
-    factors = {name: ratios for name, (_, ratios) in corrections.items()}
-    for name, (time_ms, _) in corrections.items():
-        restated = restate_costs(source, name, factors, _read_table_before(transaction, time_ms, cache))
-        is_ambiguous = restated is None or not is_dated
-        if is_ambiguous and cause.startswith("set-price "):
+        return source
+    restated = built
+    for name, correction in (applied_corrections | corrections).items():
+        if name not in get_cost_levels(built):
+            continue
+        earlier, has_lost_successor = _read_table_before(transaction, correction.time_ms, cache)
+        earlier = earlier if name in get_cost_levels(earlier) else None
+        if name in new_names and (earlier is None or has_lost_successor) and cause.startswith("set-price "):
             raise _create_ambiguity_error(
                 name,
                 "the table in force",
                 "retire the model, repeat this command and add the model again; the next round then learns its cost",
             )
-        if restated is None and cause.startswith("republish "):
+        if earlier is None and cause.startswith("republish "):
             raise _create_ambiguity_error(name, "this table", "republish a later table, or run another round")
-        source = restated or _drop_evidence(source, name)
-    if corrections and cause.startswith("set-price ") and built_version not in (None, source.header.version):
-        return _restate_common_change(transaction, source, built_version, sealed_ms, cache)
-    return source
+        if earlier is None:
+            restated = _drop_evidence(restated, {name})
+        else:
+            scale = estimate_cost_scale(built, earlier, name, corrections, applied_corrections)
+            restated = scale_costs(restated, name, scale)
+    if not new_names:
+        return restated
+    pool, version = transaction.state.models, source.header.version
+    restated = derive_table_data(restated, pool, version=version, parent_digest="")
+    return renew_assumed_split(restated) if corrections else restated
 
 
 def find_lost_round_table(transaction: Transaction, source: TableData, round_id: int) -> TableRecord | None:
@@ -202,37 +229,29 @@ def find_lost_round_table(transaction: Transaction, source: TableData, round_id:
     return None
 
 
-def _restate_common_change(
-    transaction: Transaction, source: TableData, built_version: int, sealed_ms: int, cache: dict[int, TableData]
-) -> TableData:
-    """Once every model has a backdated price, restate all anew: the first entries took it for longer requests."""
-    built, levels = read_table_data(transaction, built_version), get_cost_levels(source)
-    known_prices = [(model, transaction.now_ms) for model in built.header.models]
-    corrections = _list_corrections(transaction, known_prices, sealed_ms)
-    if not levels.keys() <= corrections.keys() & get_cost_levels(built).keys():
-        return source
-    factors = {name: ratios for name, (_, ratios) in corrections.items()}
-    for name, level in levels.items():
-        earlier = _read_table_before(transaction, corrections[name][0], cache)
-        if restated := restate_costs(built, name, factors, earlier):
-            source = scale_costs(source, name, get_cost_levels(restated)[name] / level)
-    return source
+def _get_latest_seal_ms(adopted: TableRecord) -> int:
+    """Return an upper bound on the time at which the lost round of the table `adopted` was sealed."""
+    return min(adopted.version, adopted.published_ms)
 
 
 def _list_corrections(
-    transaction: Transaction, known_prices: list[tuple[ModelSpec, int]], sealed_ms: int
-) -> dict[str, tuple[int, list[float]]]:
-    """Return, by model, the first time and the ratios at which its price differs from those that the round knew."""
+    transaction: Transaction, table: TableData, sealed_ms: int, known_prices: list[tuple[ModelSpec, int]] | None = None
+) -> dict[str, PriceCorrection]:
+    """Return, by model, how its price before `sealed_ms` differs from `known_prices`, or else from that in `table`."""
+    if known_prices is None:
+        known_prices = [(model, transaction.now_ms) for model in table.header.models]
+    has_token_counts = table.arrays.has_measured_lengths()
     corrections = {}
     for model in transaction.state.models:
         entries = [
             entry
             for old_model, replaced_ms in known_prices
             if old_model.name == model.name
-            for entry in list_price_corrections(old_model, model, min(replaced_ms, sealed_ms))
+            for entry in list_price_corrections(old_model, model, min(replaced_ms, sealed_ms), has_token_counts)
         ]
         if entries:
-            corrections[model.name] = min(entries)[0], [ratio for _, ratio in entries]
+            times_ms, ratios = zip(*entries, strict=True)
+            corrections[model.name] = PriceCorrection(min(times_ms), min(1, *ratios), max(1, *ratios))
     return corrections
 
 
@@ -244,29 +263,52 @@ def _create_ambiguity_error(name: str, subject: str, advice: str) -> ConflictErr
     )
 
 
-def _drop_evidence(source: TableData, name: str) -> TableData:
+def _list_evaluated_models(table: TableData) -> set[str]:
+    return {model.name for model in compress(table.header.models, table.arrays.sample_counts.sum(axis=0))}
+
+
+def _drop_evidence(source: TableData, names: set[str]) -> TableData:
     header = source.header
-    if others := [model for model in header.models if model.name != name]:
+    if names and (others := [model for model in header.models if model.name not in names]):
         return derive_table_data(source, others, version=header.version, parent_digest=header.parent_digest)
     return source
 
 
-def _read_table_before(transaction: Transaction, time_ms: int, cache: dict[int, TableData]) -> TableData | None:
-    """Return the table of the last round that was sealed by `time_ms`, restated for the current price histories."""
-    query = select(rounds).where(rounds.c.sealed_ms <= time_ms, rounds.c.table_version.is_not(None))
-    if (row := transaction.execute(query.order_by(rounds.c.round_id.desc()).limit(1)).first()) is None:
-        return None
-    if row.round_id not in cache:
-        data = read_table_data(transaction, row.table_version)
-        cache[row.round_id] = _restate_backdated_costs(transaction, data, row.round_id, "", cache)
-    return cache[row.round_id]
+def _read_table_before(
+    transaction: Transaction, time_ms: int, cache: dict[int, TableData]
+) -> tuple[TableData | None, bool]:
+    """Return the table of the last round that was sealed by `time_ms`, restated for the current price histories.
+
+    Also return whether a restore may have lost a later round that was sealed by then.
+    """
+    query = _SELECT_RECORDS.where(routing_tables.c.cause.in_(["round", "adopted"]))
+    has_lost_successor = False
+    for record in starmap(TableRecord, transaction.execute(query.order_by(routing_tables.c.version.desc())).all()):
+        if record.cause == "round":
+            if require_round(transaction, record.round_id).sealed_ms > time_ms:
+                has_lost_successor = False
+                continue
+        elif record.version not in cache:
+            data = read_table_data(transaction, record.version)
+            if find_lost_round_table(transaction, data, record.round_id) != record:
+                continue
+            if _get_latest_seal_ms(record) > time_ms:
+                # A table with a stored parent is the lost round's own. Any other hides the times of all lost rounds.
+                parent = _SELECT_RECORDS.filter_by(digest=data.header.parent_digest)
+                has_lost_successor = transaction.execute(parent).first() is None
+                continue
+        if record.version not in cache:
+            data = read_table_data(transaction, record.version)
+            cache[record.version] = _restate_backdated_costs(transaction, data, record.round_id, "", cache)
+        return cache[record.version], has_lost_successor
+    return None, has_lost_successor
 
 
-def _read_replaced_prices(transaction: Transaction, round_id: int, opened_ms: int) -> list[tuple[ModelSpec, int]]:
-    """Return each price history that was replaced after the opening of `round_id`, with the time of its replacement.
+def _read_replaced_prices(transaction: Transaction, round_row: RoundRow) -> list[tuple[ModelSpec, int]]:
+    """Return each price history that was replaced while the round was unfinished, with the time of its replacement.
 
     That is the time of the table that the change published. Without one, `_check_unfinished_round` has refused any
-    change that is backdated, so `opened_ms` serves as well.
+    change that is backdated, so the round's `opened_ms` serves as well.
     """
     next_table = select(routing_tables.c.published_ms).where(routing_tables.c.version > changes.c.version)
     published_ms = next_table.order_by(routing_tables.c.version).limit(1).scalar_subquery()
@@ -275,9 +317,9 @@ def _read_replaced_prices(transaction: Transaction, round_id: int, opened_ms: in
     replaced_prices = []
     for row in transaction.execute(query.order_by(changes.c.version)):
         model = decode_price_entry(row.key, row.value)
-        if row.version > round_id:
+        if round_row.round_id < row.version < (round_row.table_version or math.inf):
             old_model = models.get(model.name) or get_initial_prices(model)
-            replaced_prices.append((old_model, row.published_ms or opened_ms))
+            replaced_prices.append((old_model, row.published_ms or round_row.opened_ms))
         models[model.name] = model
     return replaced_prices
 
@@ -427,7 +469,10 @@ def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, mode
     if row is None or not is_unfinished(row.state) or model.name not in get_model_names(row):
         return
     corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
-    if corrections and model.name not in get_cost_levels(_read_table_before(transaction, min(corrections)[0], {})):
+    if not corrections:
+        return
+    earlier, has_lost_successor = _read_table_before(transaction, min(corrections)[0], {})
+    if has_lost_successor or model.name not in get_cost_levels(earlier):
         raise _create_ambiguity_error(
             model.name, f"the uploads of round_id={row.round_id}", "run `round cancel` and repeat this command"
         )

@@ -63,6 +63,16 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     )
 
 
+def renew_assumed_split(table: TableData) -> TableData:
+    """Derive assumed prompt lengths from the typical costs again, after some of those costs were scaled."""
+    arrays = table.arrays
+    if not arrays.has_assumed_split.any() or arrays.has_measured_lengths():
+        return table
+    zeros = {name: np.zeros_like(getattr(arrays, name)) for name in ("input_token_costs", "typical_input_tokens")}
+    arrays = replace(arrays, costs=arrays.compute_typical_costs(), **zeros)
+    return TableData(table.header, complete_input_costs(arrays, table.header.models))
+
+
 def _get_outdated_price_ratio(model: ModelSpec) -> float | None:
     """Return the registered output price over the input price, if the two have since changed by different factors."""
     if not (model.input_price and model.output_price):
