@@ -32,4 +32,16 @@ to end the carry-over of just that region. Naming none would end it for all of t
 its regions too. With `--retained-rounds` below 3, or after refused rounds, a ledger reset or a revocation can end the carry-over of unrelated regions, and an erased topic that of its nearest one. Clients up to 0.3.1 state
 nothing, so the inference and its faults remain for them, and for builds by a coordinator of 0.3.1. An erasure from an upload that such a client sent is located by the firm's losses.
 
+**Why no coordinator can fix this for earlier clients.** An erasure and a failed upload each use one sequence number. For both, the coordinator gets at most the same request, with
+that number and an opaque digest of the ledger.
+
+| The next upload has | History without an erasure: carry the regions | History with one: do not |
+|---|---|---|
+| A skipped number, and fewer samples | The oldest rows were rotated out, and an upload failed | Those rows were erased |
+| A skipped number, and no fewer samples | An upload failed, and waiting rows joined the sums | A cell was erased, and more waiting rows joined the sums |
+| A skipped number, and no retained predecessor | An upload failed | Rows were erased |
+
+Treating every skipped number as an erasure would end the leak, but any failed upload would then take the firm's regions from the absent firms. Waiting brings no further information.
+Refusing such clients would break the upgrade in any order, and can put a round below its coverage. A coordinator of 0.3.1 runs released code, which no change reaches.
+
 **Tests.** `tests/integration/test_withdrawals.py`, and those on erasure in `tests/unit/policy/test_carry_over.py`.

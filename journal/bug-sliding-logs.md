@@ -32,6 +32,10 @@ was 1.07 on average, from 0.97 to 1.22, and above 1 in 23 of 24 rounds. The uplo
 
 The last attempt ran with 30 firms in four worlds. Its regret in rounds 3 to 6 was 1.04, 1.01, 0.99 and 1.00 times that without it. So the number of rows alone does not explain the gap.
 
+**Why those rows cannot return.** Let a released cell hold 5 rows, of which 3 leave the log. If the other 2 join a new sum with 3 new rows, the two sums differ by 3 old and 3 new rows, and
+an evaluation is in two cells, which the ledger exists to prevent. Alone they are below the floor. The only other way to count them is to repeat the old sum, with its deleted rows. A new
+ledger has no such limit, because it gives up that guarantee. The builder is not the cause: a build without the previous table was as bad.
+
 **Cost.** More cells of such a firm are pooled.
 
 **Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%. Expected to fail:

@@ -1,5 +1,7 @@
 """A small federation whose tables route every row after the first logs. It shares no code with the simulator."""
 
+from dataclasses import replace
+
 import numpy as np
 
 from fedrouter import ModelSpec
@@ -7,6 +9,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -47,12 +50,18 @@ class ClosedLoop:
             rows = rows.replace_columns(model=decisions.models, table_version=self.table.version)
             self.logs[firm] += self._grade_rows(firm, rows)
 
-    def publish_table(self, has_previous=True):
+    def publish_table(self, has_previous=True, erased_topics=()):
+        """Firm 0 states an erasure from its last upload's centroids of `erased_topics`."""
         options = {"models": self.pool, "table": self.table, "embedding_space": EmbeddingSpace(dimension=DIMENSION)}
         summaries = [
             summarize_with_ledger(self.ledgers[firm], log, firm_id=f"firm-{firm}", settings=self._settings, **options)
             for firm, log in enumerate(self.logs)
         ]
+        if erased_topics:
+            topics = (self._summaries[0].centroids @ get_topic_centers(TOPIC_COUNT, DIMENSION).T).argmax(axis=1)
+            indices = tuple(np.flatnonzero(np.isin(topics, erased_topics)).tolist())
+            upload = WithdrawnCentroids(0, self._summaries[0].ledger_sequence, indices)
+            summaries[0] = replace(summaries[0], withdrawals=Withdrawals((upload,)))
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
         previous, pairs = (previous, map(SummaryPair, self._summaries, summaries)) if has_previous else (None, ())
         result = build_table_data(summaries, self.pool, previous, version=version, summary_pairs=pairs)
@@ -67,6 +76,11 @@ class ClosedLoop:
         rows = self._test_rows
         quality, models = self._compute_quality(rows), self.table.route_batch(rows.embedding).models
         return (quality.max(axis=1) - quality[np.arange(len(rows)), list(map(MODELS.index, models))]).mean()
+
+    def list_centroids(self, firm, model):
+        """Return the centroids of the firm's last upload that have a sum of `model`."""
+        entries = self._summaries[firm].list_entries()
+        return self._summaries[firm].centroids[np.unique(entries["centroid"][entries["model"] == MODELS.index(model)])]
 
     def list_changes(self):
         return [(change.model, change.metric) for change in self.table.header.model_changes]

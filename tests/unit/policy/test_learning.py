@@ -318,8 +318,11 @@ def test_topic_without_centroids_expires_from_a_sequential_table():
     assert loop.table.header.is_sequential and loop.measure_share("unused") < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequential estimate does not separate its firms")
-def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
+UNSTATED_ERASURE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no upload locates the erased sums")
+
+
+@pytest.mark.parametrize("is_stated", [True, pytest.param(False, marks=UNSTATED_ERASURE)])
+def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop, is_stated):
     drop_first_logs(loop, has_fresh_ledgers=True)
     qualities = []
     for score in (0.0, 1.0):
@@ -329,10 +332,24 @@ def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
             quality=np.where(branch.logs[0][-600:].model == "first", score, 0.65)
         )
         branch.publish_table()
+        queries = [None, *branch.list_centroids(0, "first")]
         branch.logs[0], branch.ledgers[0] = loop.logs[0], Ledger()
-        branch.publish_table()
-        qualities.append(branch.table.estimate_models(None)["first"].quality)
-    assert qualities[0] == pytest.approx(qualities[1], abs=1e-4)
+        branch.publish_table(erased_topics=loop.topics if is_stated else ())
+        qualities.append([branch.table.estimate_models(query)["first"].quality for query in queries])
+    assert qualities[0][0] == pytest.approx(qualities[1][0], abs=1e-4)
+    # One rounding step of a score is 1.2e-4 in quality.
+    assert qualities[0] == pytest.approx(qualities[1], abs=2e-4)
+    assert branch.table.header.is_sequential and branch.measure_regret() < MAX_REGRET
+
+
+def test_erasure_keeps_the_other_topics_of_a_sequential_table(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    control = copy.deepcopy(loop)
+    control.publish_table()
+    loop.publish_table(erased_topics=[0])
+    arrays = loop.table.data.arrays
+    is_changed = (arrays.quality_scores != control.table.data.arrays.quality_scores)[:-1].any(axis=1)
+    assert set((arrays.region_centers[is_changed] @ get_topic_centers(TOPIC_COUNT, DIMENSION).T).argmax(axis=1)) == {0}
 
 
 def test_sequential_table_follows_a_cost_rise_of_15_percent(loop):

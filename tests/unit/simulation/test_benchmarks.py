@@ -17,10 +17,13 @@ def test_shared_table_beats_local_routers_and_the_cache_gives_the_same_result(tm
     assert measure_firm_gains(Context(case, tmp_path, None)) == row
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="carried slopes are projected onto new features")
-def test_regret_of_absent_firms_rises_by_at_most_0_8_percent(tmp_path, monkeypatch):
+KNOWN_RISE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the regret rises by 1.3%")
+
+
+@pytest.mark.parametrize("seed", [314, pytest.param(323, marks=KNOWN_RISE)])
+def test_regret_of_absent_firms_rises_by_at_most_0_8_percent(tmp_path, monkeypatch, seed):
     monkeypatch.setitem(cases.SIZES, "tiny", (36, 0.005))
-    context = Context(cases.Case("default", "tiny", 314), tmp_path, None)
+    context = Context(cases.Case("default", "tiny", seed), tmp_path, None)
     absent_indices, table = robustness.select_absent_firms(context.world)["Largest"].tolist(), context.first_round.table
     summaries = [summary for index, summary in enumerate(context.summaries) if index not in absent_indices]
     regret = context.score_table(context.build_table(summaries, table).table, absent_indices).mean_regret

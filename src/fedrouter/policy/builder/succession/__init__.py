@@ -19,7 +19,7 @@ from fedrouter.policy.builder.succession.changes import ChangeAnalysis
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
-from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
+from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_evidence
 from fedrouter.policy.derivation import derive_table_data
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
@@ -44,6 +44,7 @@ class Succession:
     ) -> None:
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
+        self.has_new_period = self._latest_period > self._previous_period
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         self.changes: tuple[ModelChange, ...] = ()
@@ -87,9 +88,10 @@ class Succession:
             first_period = int(periods.searchsorted(self._previous_period, "right"))
             arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
             arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
-            max_ages = np.where(find_erased_regions(previous, summary_pairs), 0, settings.max_region_age)
-            is_kept = arrays.region_ages <= max_ages
-            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
+            erased = find_erased_evidence(previous, summary_pairs)
+            is_kept = arrays.region_ages <= np.where(erased.regions, 0, settings.max_region_age)
+            updated = TableData(header, arrays)
+            arrays = add_new_estimates(updated, is_kept, fitted.arrays, self._is_adopted, erased.cells, metric)
             provisional_models = tuple(
                 model.name
                 for model, is_new in zip(header.models, self._is_adopted, strict=True)

@@ -48,6 +48,7 @@ def carry_over_regions(
     metric: Metric,
     regressions: tuple[Regression, Regression],
     has_new_change: NDArray[np.bool_],
+    has_new_period: bool,
     is_erased: NDArray[np.bool_],
     settings: PolicySettings,
     executor: Executor,
@@ -91,8 +92,15 @@ def carry_over_regions(
     is_renewed = (has_gained & is_retained) | (has_changed & is_observed)
     current = keep_token_costs(current, selected, models, ~has_changed & ~has_gained)
     previous = split_costs(_shift_changed_models(selected, current, has_changed, is_observed, metric), current)
-    previous = replace(project_features(previous, current.feature_vectors), region_ages=previous.region_ages + 1)
-    joined = join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric)
+    # Without new rows, this round's fit has only a part of the carried evidence, and must not alter it.
+    is_subset = not has_new_period and previous.sample_counts[:-1][is_carried].sum() > current.sample_counts[-1].sum()
+    if is_subset and not is_erased.any():
+        current = project_features(current, previous.feature_vectors)
+    else:
+        previous = project_features(previous, current.feature_vectors)
+    previous = replace(previous, region_ages=previous.region_ages + 1)
+    max_counts = sample_counts if is_subset else np.inf
+    joined = join_tables(current, previous, ~is_replaced, is_carried, is_covered, is_renewed, metric, max_counts)
     # The cooperative-wide row covers all regions, and so any erased evidence.
     is_absent = (current.sample_counts[-1] == 0) & joined.sample_counts.any(axis=0) & ~is_erased.any()
     copy_cooperative_rows(previous, joined, is_absent)
@@ -198,11 +206,12 @@ def join_tables(
     is_covered: NDArray[np.bool_],
     is_outdated: NDArray[np.bool_],
     metric: Metric,
+    max_counts: NDArray[Any] | float = np.inf,
 ) -> TableArrays:
     """Return the kept regions of `current` and the carried ones of `previous`, which has the same features.
 
     Where a carried region `is_covered` [K, 1] by `current`, that replaces each estimate that is missing or
-    `is_outdated` [K, M].
+    `is_outdated` [K, M]. At most `max_counts` [K, M] samples of a current region count for a carried one.
     """
     old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
     cosines = metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
@@ -213,6 +222,7 @@ def join_tables(
     is_renewed = (is_covered & (is_outdated | is_missing))[carried]
     # Unless two regions are nearest to each other, the samples of the current one belong to another topic.
     new_counts = renewed["sample_counts"][carried] * (cosines.argmax(axis=0)[nearest[carried]] == carried)[:, None]
+    new_counts = np.minimum(new_counts, np.broadcast_to(max_counts, is_missing.shape)[carried])
     is_renewed |= (previous.sample_counts[carried] == 0) & (new_counts >= _MIN_RENEWAL_COUNT)
 
     def join_rows(values: NDArray[Any], carried_values: NDArray[Any]) -> NDArray[Any]:
