@@ -27,7 +27,8 @@ between the truth and the cost after a punctual entry. These are seeds 1000 to 1
 | All | Unchanged | 27 | 4, 1.75 | 3, 1.75 |
 | All | Changed | 35 | 11, 2.14 | 8, 1.59 |
 
-Most remaining errors have no token counts and a change of only one of the two list prices. In 12 further histories in which all prices changed, the next round was within 1%.
+The error fell by over 5% in 58 histories, and rose by over 5% in 10. Most remaining errors have no token counts.
+In 12 further histories in which all prices changed, the next round was within 1%.
 
 **Why no rule is exact.** Without token counts, let all costs double in a round, and all prices double at a time within its period. In one history every row is after that time. In
 another every row is before it, and the requests are twice as long. The uploads and the commands are the same, and the right costs differ by a factor of 2. Refusing the last entry leaves
