@@ -163,3 +163,10 @@ def test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic(seed, sc
         summaries.append(cooperative.create_summary(index, counts))
         summaries[-1].quality_sums[0, 0] = score * sample_count
     assert "cheap" not in build_table(summaries, MODELS).route_batch(cooperative.centers[:2]).models
+
+
+def test_cheap_model_that_is_almost_as_good_on_thin_evidence_in_all_of_few_topics_wins():
+    cooperative = create_cooperative(topic_count=8)
+    cooperative.quality[:] = [0.68, 0.55, 0.72]
+    summaries = [cooperative.create_summary(index, [50 * (index == 0), 100, 100]) for index in range(8)]
+    assert build_table(summaries, MODELS).route_batch(cooperative.centers).models == ["cheap"] * 8

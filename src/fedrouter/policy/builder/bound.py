@@ -32,6 +32,8 @@ _MIN_MARGIN_STRENGTH = 30
 # Over this range of a region's share of the traffic, the rules for a busy region take effect. In all regions, they
 # would cost several percent of regret.
 _BUSY_SHARE_RANGE = (0.02, 0.05)
+# They need this share of the model's samples to be trusted. Otherwise, too little remains to predict the region.
+_TRUSTED_SHARE_RANGE = (0.5, 0.9)
 # Thin evidence alone raises a model at most this many standard deviations above what its cost predicts. That limit
 # reaches the usual one at this many samples in regions with sufficient evidence.
 _THIN_PRIOR_DEVIATIONS, _MIN_TRUSTED_SAMPLE_COUNT = 1.0, 100
@@ -125,7 +127,8 @@ def compute_bounds(
     min_margins = np.sqrt(variances) * np.maximum(1 - strengths / _MIN_MARGIN_STRENGTH, 0) ** 2
     # In a busy region, a weaker model's bound on thin evidence is at most the bound that it has without that evidence.
     busy_margins = (scores - without_thin + np.sqrt(trusted_variances)) * ((strengths < threshold) & (deficits > 0))
-    busy_margins *= threshold_factor * traffic_factors
+    model_trusted_shares = trusted_counts / np.maximum(design.sample_counts[-1], 1)
+    busy_margins *= threshold_factor * traffic_factors * np.interp(model_trusted_shares, _TRUSTED_SHARE_RANGE, (0, 1))
     margins += (1 - feedback) * np.max([variance_margins, min_margins, busy_margins], axis=0)
 
     level_variances = 1 / (precisions.sum(axis=0) + 1 / ROOT_VARIANCE)
