@@ -27,7 +27,8 @@ between the truth and the cost after a punctual entry. These are seeds 1000 to 1
 | All | Unchanged | 27 | 4, 1.75 | 3, 1.75 |
 | All | Changed | 35 | 11, 2.14 | 8, 1.59 |
 
-The error fell by over 5% in 58 histories, and rose by over 5% in 10. Most remaining errors have no token counts.
+The error fell by over 5% in 58 histories, and rose by over 5% in 10. Nine of those have a sequential table and no token counts, and eight also changed lengths. There the
+assumed prompt length had let the cooperative-wide row, which the generator reads, follow a part of that change; it now lags like the regions. The punctual runs are those of 0.3.2.
 In 12 further histories in which all prices changed, the next round was within 1%.
 
 **Why no rule is exact.** Without token counts, let all costs double in a round, and all prices double at a time within its period. In one history every row is after that time. In
