@@ -6,6 +6,7 @@ import signal
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import psutil
 import psycopg
@@ -300,3 +301,15 @@ def test_connections_of_a_burst_are_closed_once_they_are_idle(server, url, datab
         with monkeypatch.context() as patch:
             patch.setattr("fedrouter.coordinator.store.postgres.MAX_IDLE_SECONDS", 0.2, raising=False)
             wait_until(lambda: count_sessions() == 1, 10)
+
+
+def test_lost_protocol_synchronization_is_an_outage(database, monkeypatch):
+    run_statement(database, "SELECT 1")
+    with monkeypatch.context() as patch:
+        patch.setattr(
+            psycopg.Cursor, "execute", Mock(side_effect=psycopg.DatabaseError("lost synchronization with server"))
+        )
+        with pytest.raises(StoreUnavailableError, match="lost synchronization"):
+            run_statement(database, "SELECT 1")
+    with pytest.raises(sqlalchemy.exc.DataError):
+        run_statement(database, "SELECT 1 / 0")

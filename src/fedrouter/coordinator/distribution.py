@@ -57,6 +57,8 @@ CHECKED_PROOF_COUNT = 256
 TABLE_REQUEST_INTERVAL_SECONDS = 1.0
 # After a start. Without this limit, a leaked signing key alone could keep the alarm set, and so prevent `rotate-key`.
 UNKNOWN_TOKEN_PROOF_SECONDS = 60.0
+# These alarms precede the return of the lost changes, which may revoke a caller.
+_INCOMPLETE_LOG_ALARMS = recovery.UNKNOWN_TOKEN_EVIDENCE, recovery.LONG_ADOPTION_EVIDENCE
 
 logger = logging.getLogger(__name__)
 
@@ -168,8 +170,7 @@ class TableDistributor:
 
     async def download_table(self, caller: Caller, version: int) -> bytes:
         snapshot = await self._follower.confirm_caller(caller)
-        if caller.role != "admin" and snapshot.state.restore_alarm == recovery.UNKNOWN_TOKEN_EVIDENCE:
-            # That node cannot return its changes, which may revoke the caller.
+        if caller.role != "admin" and snapshot.state.restore_alarm in _INCOMPLETE_LOG_ALARMS:
             snapshot.state.check_alarm()
         latest = snapshot.latest_table
         if latest is not None and latest.version == version:

@@ -5,6 +5,7 @@ import os
 import shutil
 import time
 from dataclasses import replace
+from unittest import mock
 
 import msgspec
 import pytest
@@ -623,3 +624,16 @@ def test_timeout_of_an_adoption_grows_with_the_lost_changes(driver, restore_stor
         assert len(restored.run(recover_store, api.Request()).adopted) == 100 > len(statements)
     finally:
         sqlalchemy.event.remove(sqlalchemy.Engine, "before_cursor_execute", delay_statement)
+
+
+def test_alarm_of_a_long_adoption_is_committed_before_it(driver, restore_store):
+    for centroid_size in range(1000, 1051):
+        driver.run(federation.change_settings, api.SettingsChange(min_centroid_size=centroid_size))
+    restored = restore_store()
+    restored.run(procedure("exclusive")(lambda transaction: transaction.update_state(restore_alarm=None)))
+    with (
+        mock.patch(f"{run_adoption.__module__}.invalidate_callers", side_effect=RuntimeError),
+        pytest.raises(RuntimeError),
+    ):
+        run_adoption(restored.store, read_snapshot(driver).change_log.changes)
+    assert read_snapshot(restored).state.restore_alarm is not None

@@ -174,8 +174,11 @@ class PostgresDatabase:
                     raise
                 finally:
                     self._release_connection(connection, deadline)
-        except _OUTAGE_ERRORS as error:
+        except (DBAPIError, psycopg.Error) as error:
             cause = error.orig if isinstance(error, DBAPIError) else error
+            # The base class has no SQLSTATE. libpq raises it when a pooler appends an error to a truncated message.
+            if not isinstance(error, _OUTAGE_ERRORS) and type(cause) is not psycopg.DatabaseError:
+                raise
             if not isinstance(cause, psycopg.errors.LockNotAvailable):
                 self._abandon_server()
             # Only the first line: a DETAIL line can quote a row.

@@ -58,6 +58,8 @@ from fedrouter.formats.table import TableData
 
 Proof = Receipt | TableProof
 UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest change or table"
+_MAX_SHORT_ADOPTION_SIZE = 50
+LONG_ADOPTION_EVIDENCE = f"it has lost over {_MAX_SHORT_ADOPTION_SIZE} changes"
 _MAX_LISTED_NODE_COUNT = 20
 # A change takes about 5 round trips to the database.
 _TIMEOUT_SECONDS_PER_CHANGE = 0.25
@@ -182,20 +184,15 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
 
     The admin may make any change, so its copy counts whichever key has signed it.
     """
-    log = {(change.version, change.key): change for change in _read_changes(transaction)}
-    offered = {(change.version, change.key): change for change in offered_changes}
-    lost = {
-        change
-        for key, change in offered.items()
-        if key not in log and (is_admin or _has_trusted_signer(transaction, change))
-    }
+    log = _read_changes(transaction)
+    lost = _find_lost_changes(transaction, log, offered_changes, is_admin)
     if not lost:
         return 0
     version, old_models = max(lost).version, transaction.state.models
     _record_loss(transaction, version, f"it does not know change version={version}")
     transaction.insert_changes(lost, adopted_ms=transaction.now_ms)
     histories = defaultdict(list)
-    for change in sorted([*log.values(), *lost]):
+    for change in sorted([*log, *lost]):
         histories[change.key].append(change)
     member_keys = {change.key for change in lost if change.key.startswith(MEMBER_KEY_PREFIX)}
     for change in sorted(lost):
@@ -218,8 +215,35 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     return len(lost)
 
 
+def _find_lost_changes(
+    transaction: Transaction, log: Sequence[Change], offered_changes: Sequence[Change], is_admin: bool
+) -> set[Change]:
+    stored_keys = {(change.version, change.key) for change in log}
+    offered = {(change.version, change.key): change for change in offered_changes}
+    return {
+        change
+        for key, change in offered.items()
+        if key not in stored_keys and (is_admin or _has_trusted_signer(transaction, change))
+    }
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _set_alarm_before_long_adoption(
+    transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool
+) -> None:
+    """The wait for the nodes could end before the adoption commits its own alarm."""
+    state, lost = (
+        transaction.state,
+        _find_lost_changes(transaction, _read_changes(transaction), offered_changes, is_admin),
+    )
+    if len(lost) > _MAX_SHORT_ADOPTION_SIZE and max(lost).version > state.recovered_identifier:
+        transaction.update_state(restore_alarm=state.restore_alarm or LONG_ADOPTION_EVIDENCE)
+
+
 def run_adoption(store: Store, offered_changes: Sequence[Change], is_admin: bool = False) -> int:
     """Run `adopt_changes` with a timeout that grows with its input. A part of the log could revive a revoked token."""
+    if len(offered_changes) > _MAX_SHORT_ADOPTION_SIZE:
+        store.run(_set_alarm_before_long_adoption, offered_changes, is_admin)
     timeout_seconds = adopt_changes.timeout_seconds + _TIMEOUT_SECONDS_PER_CHANGE * len(offered_changes)
     return store.run(replace(adopt_changes, timeout_seconds=timeout_seconds), offered_changes, is_admin)
 
