@@ -8,11 +8,14 @@ With a full data disk, it did so after a reboot, although the coordinator was ru
 **Cause.** The node had raised its first floor and failed on the second, so its table was below its own floor. After a reboot, it may serve
 only the coordinator's latest table, which the data disk refused.
 
-**Fix.** Both floors are written under another name before either is renamed. A starting node whose data disk is full keeps the table and its
-floor in the floor directory alone, and adds the data directory's once there is space. Its version cannot fall, because without the second
-floor a node waits for a coordinator. Both cases of the tester's script now pass.
+**Fix** of the first case. Both floors are written under another name before either is renamed. The tester's node now resumes.
 
 **Cost.** A node whose first floor release 0.3.2 or earlier has raised in this way still needs space in its floor directory, and logs that.
 
-**Test.** `test_node_resumes_after_a_full_disk_has_refused_a_table` and
-`test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor_directory`.
+**Test.** `test_node_resumes_after_a_full_disk_has_refused_a_table`.
+
+**Failed attempt** for the reboot, which stays open. A starting node kept the table and its floor in the floor directory alone, and added the data
+directory's once there was space. The tester's script passed, but another independent tester (a model) found two wrong answers. A process with
+the same data directory and another floor directory then served the older version, with a retired model. And `router block` refused a model that only the
+new table had. The change was undone. Such a process can learn of a served version only from the data directory, so 503 is the safe
+answer while that cannot be written. `test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor_directory` is a strict `xfail`.

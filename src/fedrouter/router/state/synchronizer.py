@@ -34,7 +34,7 @@ from fedrouter.router.state.shared_state import (
     SharedState,
 )
 from fedrouter.router.state.table_store import SignedTable, TableStore, save_changed_file
-from fedrouter.router.state.version_floor import get_table_copy_path, open_floors, open_volatile_floor, raise_floors
+from fedrouter.router.state.version_floor import open_floors, open_volatile_floor, raise_floors
 from fedrouter.router.state.version_rules import TrustedVersion, derive_trusted_version
 
 # Covers a coordinator's wait for its members after a start, and the TLS handshakes of thousands of nodes.
@@ -64,7 +64,7 @@ class Synchronizer:
         self.block_list = BlockList(settings)
         self.connection = CoordinatorConnection(settings.credentials, retry_seconds=0)
         self._floors = open_floors(settings)
-        self._table_copy_path = get_table_copy_path(settings)
+        self._table_copy_path = self._floors[1].path.with_suffix(".table")
         # It depends on no file, so that it is the same on an old or an empty disk.
         self._derived_id = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))[:12]
         self._node_id = self._derived_id
@@ -217,13 +217,8 @@ class Synchronizer:
 
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
-        # A node without another table to serve needs only the floor directory while its data disk is full.
-        ignored_errors = (OSError,) if self._state.get_word(ACTIVE_VERSION) in (0, version) else ()
         # Persist first: otherwise a restart could load a version below one already served.
-        try:
-            self.store.save_table(version, table.table.to_bytes())
-        except ignored_errors:
-            save_changed_file(self._table_copy_path, table.table.to_bytes())
+        self.store.save_table(version, table.table.to_bytes())
         if table is not self._table or not self._trusted.is_confirmed:
             self._prepare_table(table.table)
             register_external_file(self._table_copy_path, self._settings.data_directory)
@@ -231,10 +226,7 @@ class Synchronizer:
         # It stands in for a lost or damaged table file during an outage, and is not needed otherwise.
         with suppress(OSError):
             save_changed_file(self._table_copy_path, table.table.to_bytes())
-        try:
-            raise_floors(self._floors, table.proof)
-        except ignored_errors:
-            raise_floors(self._floors[1:], table.proof)
+        raise_floors(self._floors, table.proof)
         if (floor := self._volatile_floor) is not None:
             with suppress(OSError):
                 if not floor.path.exists():

@@ -25,7 +25,6 @@ from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.table_store import TableStore, get_table_path
-from fedrouter.router.state.version_floor import get_table_copy_path
 
 _logger = logging.getLogger(__name__)
 
@@ -79,7 +78,7 @@ class TableLoader:
         if self._prepared_path not in ("", self._get_prepared_path(version)):
             self._read_blend()
             self._store_blend()  # Without the copy, the blend's decisions could never be replayed.
-            self.prepare_table(self._load_signed_table(version))
+            self.prepare_table(self._store.load_table(version)[0])
 
     def store_blend_copy(self, digest: str) -> None:
         """Raise OSError if a blend is in force without the copy that a replay needs, and the disk is still full."""
@@ -96,7 +95,7 @@ class TableLoader:
     def load_table(self, version: int) -> RoutingTable:
         path = self._get_prepared_path(version)
         table = _read_prepared_table(path, version)
-        table = table or _blend_table(self._load_signed_table(version), self._read_blend())
+        table = table or _blend_table(self._store.load_table(version)[0], self._read_blend())
         self._loaded_path, self._loaded_table = path, table
         return table
 
@@ -112,15 +111,6 @@ class TableLoader:
         with contextlib.suppress(FedRouterError):
             return self._load_served_table(version, blend_digest) if self._store.get_path(version).exists() else None
         return None
-
-    def _load_signed_table(self, version: int) -> RoutingTable:
-        """A node that has started on a full disk may have the table only in its floor directory."""
-        if not self._store.get_path(version).exists():
-            with contextlib.suppress(OSError):
-                table = self._store.verify_table(get_table_copy_path(self._settings).read_bytes()).table
-                if table.version == version:
-                    return table
-        return self._store.load_table(version).table
 
     def _get_prepared_path(self, version: int) -> str:
         return f"{self._prepared_directory}/{get_file_signature(self._blend_path) or 'shared'}-{version}"

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from pathlib import Path
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.files import create_private_directory, create_volatile_directory, sync_directory
@@ -30,10 +29,6 @@ def open_volatile_floor(settings: NodeSettings, node_id: str) -> VersionFloor | 
             path = create_volatile_directory() / f"{open_floors(settings)[1].path.stem}-{node_id}.floor"
             return VersionFloor(path, settings.credentials.public_key)
     return None
-
-
-def get_table_copy_path(settings: NodeSettings) -> Path:
-    return open_floors(settings)[1].path.with_suffix(".table")
 
 
 def raise_floors(floors: Sequence[VersionFloor], proof: TableProof) -> None:
