@@ -12,3 +12,6 @@
 
 **Tests.** `test_group_that_is_no_fallback_does_not_enable_a_cooldown`. `test_cooldown_applies_if_another_group_has_the_same_model` had configured no fallback, and so
 expected this bug's 503. It now configures one, and expects both requests to be answered by the backup.
+
+**Found in the fix,** by a second tester (a model). It missed fallbacks that are keyed by an alias (`test_fallback_of_an_alias_enables_a_cooldown`), and counted those of a request with
+`disable_fallbacks` (`test_request_without_fallbacks_starts_no_cooldown`).

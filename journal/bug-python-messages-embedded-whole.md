@@ -8,6 +8,7 @@ All 160 requests of a calibration held the system prompt, and 80 an earlier answ
 **Cause.** A cell that was no JSON counted as plain text. So did JSON that a spreadsheet had cut short.
 
 **Fix.** A cell that starts like an object or a list of objects, and has a `role` of a chat message, is never plain text. It is read as a Python literal, or else skipped and counted.
+The first version missed tuples, and objects such as `Message(role='user')`.
 
 **Cost.** A question that starts with pasted chat messages is skipped too.
 

@@ -147,9 +147,10 @@ class PendingAttempt:
             return False
         settings = router.settings()
         groups, deployments = [self.model_group], list[Any]()
+        chains = [entry for entry in self.fallbacks if fallback_target_name(entry) is None]
         for group in groups:
             deployments += router.registry().deployments(group) or ()  # An alias lists a deployment again.
-            names = map(fallback_target_name, [*self.fallbacks, *(fallback_chain(self.fallbacks, group)[0] or ())])
+            names = map(fallback_target_name, [*self.fallbacks, *(fallback_chain(chains, group)[0] or ())])
             groups += [name for name in names if name and name not in groups]
         models = list({entry["model_info"]["id"]: entry["litellm_params"]["model"] for entry in deployments}.values())
         is_default = not settings.allowed_fails_policy and settings.cooldown_time == DEFAULT_COOLDOWN_TIME_SECONDS

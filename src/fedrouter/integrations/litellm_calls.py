@@ -16,6 +16,7 @@ from typing import Any
 
 import litellm
 import msgspec
+from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
@@ -201,7 +202,10 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         arguments = tuple(map(_convert_messages, arguments))
         keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
         _refuse_default_options(router.settings())
-        call = RouterCall(api, router, keywords.get("fallbacks") or router.settings().fallbacks or [])
+        fallbacks = keywords.get("fallbacks") or router.settings().fallbacks or []
+        # The hooks get the group behind an alias, but the alias can have fallbacks of its own.
+        own_fallbacks = fallback_chain(fallbacks, str(arguments[0] if arguments else keywords.get("model")))[0]
+        call = RouterCall(api, router, [] if fallbacks_disabled(keywords) else [*(own_fallbacks or ()), *fallbacks])
         retry_count = keywords.get("num_retries")
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:

@@ -82,3 +82,24 @@ def test_404_of_every_deployment_is_sent_once_to_each(create_router, runner, ups
     with pytest.raises(litellm.NotFoundError):
         runner.run(router.acompletion("auto", MESSAGES))
     assert upstream.requested_models == list(services.models) * 2
+
+
+def test_fallback_of_an_alias_enables_a_cooldown(create_router, runner, upstream, services):
+    router = litellm.Router(
+        model_list=create_backup_list(services, upstream, 429), plugins=[create_router()[1]], num_retries=0,
+        model_group_alias={"alias": "auto"}, fallbacks=[{"alias": ["backup"]}],
+    )  # fmt: skip
+    for _ in range(2):
+        runner.run(router.acompletion("alias", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))
+    assert len(upstream.requests) == 3
+
+
+def test_request_without_fallbacks_starts_no_cooldown(create_router, runner, upstream, services):
+    router = litellm.Router(
+        model_list=create_backup_list(services, upstream, 429), plugins=[create_router()[1]], num_retries=0,
+        fallbacks=[{"auto": ["backup"]}],
+    )  # fmt: skip
+    routing = {"allowed_models": services.models[:1]}
+    for _ in range(2):
+        with pytest.raises(litellm.RateLimitError):
+            runner.run(router.acompletion("auto", MESSAGES, fedrouter=routing, disable_fallbacks=True))

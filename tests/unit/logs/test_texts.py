@@ -27,7 +27,7 @@ def extract_text(cell):
     return extract_texts(pa.array([cell]), np.arange(1), embedder, problems).get(0, problems[0])
 
 
-@pytest.mark.parametrize("value", [MESSAGES, {"model": "m", "stream": True, "messages": MESSAGES}])
+@pytest.mark.parametrize("value", [MESSAGES, tuple(MESSAGES), {"model": "m", "stream": True, "messages": MESSAGES}])
 @pytest.mark.parametrize("encode", [json.dumps, repr])
 def test_messages_are_read_as_json_and_as_python_writes_them(value, encode):
     assert extract_text(encode(value)) == QUESTION
@@ -35,7 +35,13 @@ def test_messages_are_read_as_json_and_as_python_writes_them(value, encode):
 
 @pytest.mark.parametrize(
     "cell",
-    [json.dumps(MESSAGES)[:-30], repr(MESSAGES)[:-30], str(np.array(MESSAGES)), repr([*MESSAGES, range(1)])],
+    [
+        json.dumps(MESSAGES)[:-30],
+        repr(MESSAGES)[:-30],
+        str(np.array(MESSAGES)),
+        repr([*MESSAGES, range(1)]),
+        "[Message(role='user', content='Hello')]",
+    ],
 )
 def test_unreadable_messages_are_skipped_and_not_embedded_whole(cell):
     assert extract_text(cell) == Problem.MISSING_TEXT

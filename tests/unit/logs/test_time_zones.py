@@ -12,6 +12,8 @@ from fedrouter.client.logs.scalars import INVALID_TIMESTAMP, parse_timestamps
         "Tue Jan 05 2027 10:00:00 GMT-0500", "2027-01-05 10:00:00 UTC-05:00", "Jan 5, 2027, 10:00:00 AM GMT-5",
         "Jan 5, 2027, 8:30 PM GMT+5:30", "2027-01-05 10:00:00 EST", "Tue Jan 5 16:00:00 CET 2027",
         "2027-01-05 09:00:00 -0600 CST", "5 Jan 2027 15:00 GMT", "2027-01-05 15:00:00 UTC", "5 Jan 2027 15:00",
+        "2027-01-05 10:00:00 UTC -05:00", "2027-01-05 10:00:00 EST-0500", "Jan 5, 2027 3:00 P.M.",
+        "5 Jan 2027 15:00 UT", "05-JAN-2027 15:00", "15:00 05-JAN-2027", "Jan 5, 2027 4:00 PM +01:00",
     ],
 )  # fmt: skip
 def test_zone_is_applied(cell):

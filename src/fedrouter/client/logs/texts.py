@@ -12,8 +12,11 @@ from fedrouter.client.logs.columns import decode_json_cell, list_values
 from fedrouter.client.logs.report import Problem
 from fedrouter.embedders import Embedder
 
+# It starts with a dictionary or with an object such as `Message(role=`, alone or in a list or tuple.
 _MESSAGES_PATTERN = re.compile(
-    r"""\s*+\[?\s*+\{\s*+(?=(["'])).*?\1role\1\s*+:\s*+\1(system|developer|user|assistant|tool)\1""", re.DOTALL
+    r"""\s*+[\[(]?\s*+(?:\{\s*+(?=(["']))|\w++\((?=\w++=))"""
+    r""".*?\brole(?:\1\s*+:\s*+|=)["'](?:system|developer|user|assistant|tool)["']""",
+    re.DOTALL,
 )
 
 
