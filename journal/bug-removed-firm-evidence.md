@@ -19,7 +19,7 @@
 
 **After a restore.** An independent tester (a model) republished a barred table after a restore had lost the removal and the next round. The check looked for a later table among the rounds, and a table that a node returns has none. Such a table now counts too, as `test_table_from_before_a_lost_removal_stays_barred_once_a_later_one_returns` shows. A second tester (a model) found that a returned pool change then barred valid tables, so a table counts by its origin (`test_returned_pool_change_after_a_removal_bars_no_table`).
 
-**A returned table** was itself barred, because it counted for the last known round. If it has a new manifest and its parent was never lost, it can only be the lost round's own table, so its version now dates it. An adopted parent does not suffice (`test_lost_republish_from_after_a_removal_stays_barred`).
+**A returned table** was itself barred, because it counted for the last known round. If it has a new manifest and its parent was never lost, it can only be the lost round's own table, so its version now dates it. An adopted parent does not suffice (`test_lost_republish_from_after_a_removal_stays_barred`). An independent tester (a model) showed that the first version took an earlier stored round's manifest for new; it is now compared with all (`test_lost_republish_of_an_earlier_stored_round_stays_barred`).
 
 **Open.** If another lost publication precedes the returned table, it stays barred. The histories "removal, round, pool change" and "round, removal, pool change" can leave the same change log and a table with the same version, an unknown parent and an unknown manifest. The second must be refused (`test_returned_table_of_a_round_before_the_removal_stays_barred`), so the first is too; it is the strict `xfail` case of `test_returned_table_from_after_a_removal_can_be_republished`. The round's ID in the table would decide it. That was not built: it needs a new format, and nodes of earlier releases drop unknown fields, so they would download every pool change in full.
 

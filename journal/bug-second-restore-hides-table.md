@@ -10,4 +10,6 @@
 
 **A lost parent.** After two publications on the first restored store, the table looks like one from `table republish`, which must outrank the round that the operator has rejected. A recovery therefore logs the version of its source as `setting recovery`, and a later republish logs that it no longer applies. A node returns its change log before its table, so the store can follow that entry where the parent is missing. Only an entry that was itself lost counts, so a single restore ranks tables as before. Earlier releases ignore the entry's field, and their recoveries write none. It costs one entry for each recovery, and for each republish after one.
 
+**Review.** An independent tester (a model) restored a backup as a test, and the admin's copy carried the new entry to production, which raised the alarm. That copy no longer holds it (`test_recovery_of_a_tested_backup_raises_no_alarm_in_production`).
+
 **Tests.** `test_table_of_an_earlier_recovery_does_not_outrank_a_later_round` and the two after it, in `tests/unit/coordinator/test_lost_history.py`.

@@ -9,7 +9,7 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.errors import ConflictError, FedRouterError, InvalidInputError, RetryLaterError
+from fedrouter.errors import AuthenticationError, ConflictError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import Enrolment, MemberRole
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import create_private_directory, lock_directory, sync_directory, write_file_atomically
@@ -106,7 +106,10 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
             if key_chain != entry.key_chain and key_chain.startswith(entry.key_chain)
         }
         _save_credentials(updated_files)
-        yield list((issued | updated_files).values())
+        try:
+            yield list((issued | updated_files).values())
+        except AuthenticationError as error:  # An earlier attempt of the request may have taken effect.
+            raise RetryLaterError(f"the admin token was replaced during this command: {error}") from error
     except RetryLaterError as error:
         raise RetryLaterError(f"{error}; repeat the command with the same output to finish", error.code) from error
     except FedRouterError:

@@ -339,3 +339,20 @@ def test_admin_credential_with_a_forked_key_chain_issues_no_credential(run_admin
     settings.rotate_admin_token(coordinator.directory)
     run_admin("node add edge --output edge.json")
     assert load_credentials(tmp_path / "edge.json").key_chain == credentials.key_chain
+
+
+def test_credentials_stay_if_the_admin_token_is_rotated_before_a_retry(run_admin, coordinator, monkeypatch, tmp_path):
+    fetch_json = CoordinatorConnection.fetch_json
+
+    def repeat_enrolment_after_rotation(connection, method, path, *arguments):
+        if "members/add" in path:
+            fetch_json(connection, method, path, *arguments)
+            settings.rotate_admin_token(coordinator.directory)
+        return fetch_json(connection, method, path, *arguments)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(CoordinatorConnection, "fetch_json", repeat_enrolment_after_rotation)
+        run_admin("firm add x --sample-weight 5 --output x.json", 75)
+    token = load_credentials(tmp_path / "x.json").token
+    run_admin("firm add x --sample-weight 5 --output x.json")
+    assert load_credentials(tmp_path / "x.json").token == token

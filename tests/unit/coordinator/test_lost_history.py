@@ -22,6 +22,7 @@ from fedrouter.coordinator.store.recovery import (
     recover_store,
     run_adoption,
 )
+from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError
@@ -637,3 +638,41 @@ def test_alarm_of_a_long_adoption_is_committed_before_it(driver, restore_store):
     ):
         run_adoption(restored.store, read_snapshot(driver).change_log.changes)
     assert read_snapshot(restored).state.restore_alarm is not None
+
+
+def test_recovery_of_a_tested_backup_raises_no_alarm_in_production(driver, restore_store):
+    restored = restore_store()
+    restored.run(recover_store, api.Request())
+    return_copy(restored, driver, "admin")
+    assert read_snapshot(driver).state.restore_alarm is None
+
+
+def test_lost_republish_of_an_earlier_stored_round_stays_barred(driver, open_driver, tmp_path):
+    driver.add_firms(x=100, y=100)
+    manifest = driver.run(get_manifest, api.RoundSelector(round_id := driver.seal_full_round()))
+    data = change_table(create_table_data(), manifest_digest=manifest.manifest_digest)
+    old_version = driver.run(builds.publish_round, round_id, data, {}).version
+    driver.publish_round()
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    version = driver.run(tables.republish_table, api.TableSelector(old_version)).version
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    return_table(driver, restored, version)
+    restored.run(recover_store, api.Request())
+    restored.publish_round()
+    with pytest.raises(ConflictError, match="removed firm"):
+        restored.run(tables.republish_table, api.TableSelector(version))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next signature stores the chain of the saved key")
+def test_interrupted_rotation_is_reported_only_if_the_old_key_is_no_longer_trusted(driver):
+    driver.add_firms(x=100)
+    with (
+        mock.patch("fedrouter.coordinator.settings.retry_while_unavailable", side_effect=RuntimeError),
+        pytest.raises(RuntimeError),
+    ):
+        rotate_signing_key(driver.directory)
+    driver.store.reload_private_key()
+    driver.open_round()
+    state = read_snapshot(driver).state
+    assert state.key_chain == state.get_trusted_key_chain()

@@ -168,7 +168,8 @@ def read_admin_change_log(transaction: Transaction) -> ChangeLog:
             change.key,
             get_enrolled_digest(change) if change.key.startswith(MEMBER_KEY_PREFIX) else change.version,
         ): change
-        for change in _read_changes(transaction)
+        # The recovery of a backup that the operator only tests must not raise the alarm in production.
+        for change in _read_changes(transaction, changes.c.key != RECOVERY_KEY)
     }
     return ChangeLog(tuple(sorted(latest_changes.values())))
 

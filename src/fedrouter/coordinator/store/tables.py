@@ -19,11 +19,12 @@ from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     find_round,
+    get_manifest,
     get_model_names,
     refuse_unfinished_round,
     require_round,
 )
-from fedrouter.coordinator.store.schema import changes, participants, routing_tables
+from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
@@ -33,6 +34,7 @@ from fedrouter.formats.admin_messages import (
     NewPrice,
     Page,
     PoolChange,
+    RoundSelector,
     TableRecord,
     TableSelector,
 )
@@ -362,6 +364,16 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     return publish_table(transaction, data, source.round_id, f"republish {source.version}")
 
 
+def _has_new_manifest(transaction: Transaction, version: int) -> bool:
+    """Return False if the table `version` repeats the estimates of a stored round or of an earlier adopted table."""
+    round_ids = transaction.execute(select(rounds.c.round_id).filter_by(state="published")).scalars().all()
+    digests = {get_manifest(transaction, RoundSelector(round_id)).manifest_digest for round_id in round_ids}
+    query = select(routing_tables.c.version).filter_by(cause="adopted").where(routing_tables.c.version < version)
+    for earlier_version in transaction.execute(query).scalars().all():
+        digests.add(read_table_data(transaction, earlier_version).header.manifest_digest)
+    return read_table_data(transaction, version).header.manifest_digest not in digests
+
+
 def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
     row = find_round(transaction, source.round_id)
@@ -370,7 +382,7 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
         # If its parent was never lost, it is the lost round's own table. Any other may repeat an earlier lost table.
         parent_digest = read_table_data(transaction, adopted.version).header.parent_digest
         parent = transaction.execute(_SELECT_RECORDS.filter_by(digest=parent_digest)).first()
-        if parent is not None and parent.cause != "adopted":
+        if parent is not None and parent.cause != "adopted" and _has_new_manifest(transaction, adopted.version):
             built_version = adopted.version
     # The round of an adopted table may be lost.
     is_built = routing_tables.c.cause.in_(["round", "adopted"])
