@@ -17,8 +17,12 @@ In the tester's script, both kinds of node now keep serving, and the server rest
 The tester also found that a node did not start on a full ext4 disk if a power loss had emptied `state`. The same fix covers that
 (`test_node_starts_on_a_full_disk_with_a_state_file_that_a_power_loss_has_emptied`).
 
-**Cost.** One system call per store. A node does not start while its data directory is read-only, or while `--floor-directory` is on a full
+**Cost.** Two system calls per store. A node does not start while its data directory is read-only, or while `--floor-directory` is on a full
 copy-on-write disk; it exits with that error. A writeback between the system call and the store could still raise the signal, which was not observed.
 
 **Test.** `test_node_stores_nothing_into_a_mapping_that_its_disk_refuses`, `test_node_restarts_on_a_disk_that_refuses_overwrites` and
 `test_version_in_a_state_file_that_cannot_be_cleared_confirms_no_table`.
+
+**Found in the fix,** by another independent tester (a model). On a frozen file system, the read waited with the process's memory-map lock, and a gateway's
+stream stopped for 20 s. The `pwrite` of release 0.3.2, which waits without that lock, now precedes it
+(`test_store_waits_for_a_frozen_disk_before_it_takes_a_page_fault`).

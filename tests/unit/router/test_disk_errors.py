@@ -4,6 +4,8 @@ import errno
 import os
 import shutil
 import tempfile
+from concurrent.futures import ThreadPoolExecutor, wait
+from contextlib import closing
 from functools import partial
 from pathlib import Path
 from unittest import mock
@@ -22,9 +24,9 @@ from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure import ErasureRequest, erase_node_records
 from fedrouter.router.feedback.keys import load_keys
-from fedrouter.router.state import block_list, synchronizer
+from fedrouter.router.state import block_list, shared_state, synchronizer
 from tests.support.cluster import wait_until
-from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows
+from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows, stall_function
 
 EMBEDDINGS = create_embeddings(3)
 RECORD_SIZE = get_record_dtype(256).itemsize
@@ -222,3 +224,13 @@ def test_idle_node_stores_the_key_that_a_full_disk_refused(open_router, director
     if is_closed:
         router.close()
     assert wait_until(lambda: load_keys(directory), timeout_seconds=10)
+
+
+def test_store_waits_for_a_frozen_disk_before_it_takes_a_page_fault(tmp_path):
+    """A page fault that waits keeps the process's other threads from allocating memory."""
+    with closing(shared_state._WordFile(tmp_path / "state")) as file, ThreadPoolExecutor(1) as executor:
+        with stall_function(os, "pwrite"):
+            future = executor.submit(file.try_set_word, shared_state.LAST_CONTACT_MS, 7)
+            assert not wait([future], timeout=0.3).done
+        future.result()
+        assert file.words[shared_state.LAST_CONTACT_MS] == 7

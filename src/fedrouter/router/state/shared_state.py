@@ -58,10 +58,13 @@ class _WordFile:
     def prepare_store(self) -> None:
         """Raise OSError if a store to `words` would raise SIGBUS, as on a read-only or full copy-on-write disk.
 
-        The kernel takes the page fault for a read into the mapping, which also waits without the interpreter lock.
+        The kernel takes the page fault for a read into the mapping. On a frozen disk that fault would hold the
+        process's memory-map lock, so a write of the unchanged word waits first.
         """
         if self._is_mapped:
             with self.words[_INODE : _INODE + 1] as buffer:
+                with suppress(OSError):
+                    os.pwrite(self._file.fileno(), buffer.tobytes(), 8 * _INODE)
                 try:
                     os.preadv(self._file.fileno(), [buffer], 8 * _INODE)
                 except OSError as error:
