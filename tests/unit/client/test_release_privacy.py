@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import tempfile
+import threading
 from contextlib import suppress
 from unittest import mock
 
@@ -123,9 +124,10 @@ class History:
 
     def crash_during_release(self, size, rng):
         call_counter, sync_file = itertools.count(), os.fsync
+        other_threads = set(threading.enumerate()) - {threading.current_thread()}  # Earlier tests left these.
 
         def sync_or_crash(descriptor):
-            if next(call_counter) == size % 3:
+            if threading.current_thread() not in other_threads and next(call_counter) == size % 3:
                 raise SimulatedCrashError
             sync_file(descriptor)
 
