@@ -151,6 +151,7 @@ def _fit_table(
         cost,
         input_costs.token_costs,
         succession.has_new_change,
+        succession.list_recent_faults(),
     )
     fitted = TableData(header, complete_input_costs(arrays, pool))
     return BuildResult(succession.complete_table(fitted, regions.metric, summary_pairs, settings), flags)

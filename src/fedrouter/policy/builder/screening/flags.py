@@ -25,8 +25,9 @@ def describe_flags(
     cost: CostRegression,
     token_costs: Floats,
     has_new_change: NDArray[np.bool_],
+    recent_faults: Sequence[tuple[int, str]],
 ) -> dict[str, str]:
-    """Return the reason for each flagged firm, by firm ID."""
+    """Return the reason for each flagged firm, by firm ID. `recent_faults` are further reasons, by firm index."""
     if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
         return {}
     is_paid, firm_errors = cost.sources.precisions > 0, screening.firm_cost_errors
@@ -57,6 +58,8 @@ def describe_flags(
             models = ", ".join(model.name for model in compress(pool, is_flagged[firm]))
             ratio = cost_ratios[firm, np.abs(cost_errors[firm]).argmax()]
             reasons.setdefault(firm_ids[firm], []).append(reason.format(models=models, ratio=ratio))
+    for firm, reason in recent_faults:
+        reasons.setdefault(firm_ids[firm], []).append(reason)
     return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}
 
 

@@ -13,9 +13,11 @@ from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
 from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.builder.screening.recent import describe_recent_faults
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.succession.carry_over import fill_missing_models
 from fedrouter.policy.builder.succession.changes import ChangeAnalysis
+from fedrouter.policy.builder.succession.contrasts import COST, QUALITY
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
@@ -75,6 +77,14 @@ class Succession:
         changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
+
+    def list_recent_faults(self) -> list[tuple[int, str]]:
+        """Return the index of each firm whose latest period contradicts its first, with a reason."""
+        if self._analysis is None:
+            return []
+        topics = self._residuals.topics.region_topics
+        quality, costs = (self._residuals.list_observations(metric, topics) for metric in (QUALITY, COST))
+        return describe_recent_faults(quality, costs, len(self.evidence.firm_ids))
 
     def complete_table(
         self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings

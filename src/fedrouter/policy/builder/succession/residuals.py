@@ -62,17 +62,23 @@ class TableResiduals:
 
     def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
         """Return the comparison whose topics are the `region_labels`."""
-        evidence, is_used = self.evidence, self._is_predicted
+        rows = self.list_observations(metric, region_labels)
+        if metric is not QUALITY:
+            is_paid = rows.observed * _MAX_COST_RATIO > rows.predicted
+            rows = rows.select_rows(is_paid & (rows.observed < _MAX_COST_RATIO * rows.predicted))
+        return PeriodComparison(rows, metric, len(self.evidence.firm_ids), int(region_labels.max()) + 1)
+
+    def list_observations(self, metric: Metric, region_labels: Array) -> Observations:
+        """Return the cells that the table can predict, with the `region_labels` as topics."""
+        evidence = self.evidence
         observed, predicted = evidence.cell_quality, self._quality
         if metric is not QUALITY:
             observed, predicted = evidence.cell_costs, self._costs
-            is_used = is_used & (observed * _MAX_COST_RATIO > predicted) & (observed < _MAX_COST_RATIO * predicted)
         firms, topics = evidence.firms[evidence.cell_centroids], region_labels[self.cell_regions]
         observations = Observations(
             evidence.cell_models, firms, topics, self.cell_periods, evidence.cell_counts, observed, predicted
         )
-        shape = len(evidence.firm_ids), int(region_labels.max()) + 1
-        return PeriodComparison(observations.select_rows(is_used), metric, *shape)
+        return observations.select_rows(self._is_predicted)
 
 
 def find_regions(arrays: TableArrays, points: Array) -> Array:

@@ -1,0 +1,52 @@
+"""Screening of faults that start after a firm's first upload."""
+
+import copy
+
+import numpy as np
+import pytest
+
+from tests.support.closed_loop import ClosedLoop
+
+
+@pytest.fixture(scope="module")
+def initial_loop():
+    return ClosedLoop()
+
+
+@pytest.fixture
+def loop(initial_loop):
+    return copy.deepcopy(initial_loop)
+
+
+def replace_routed_values(loop, firm, column, values):
+    log = loop.logs[firm]
+    loop.logs[firm] = log.replace_columns(**{column: np.where(log.table_version > 0, values, getattr(log, column))})
+
+
+@pytest.mark.parametrize("firm_count", [3, 12])
+@pytest.mark.parametrize("factor", [0.001, 10, 100])
+def test_new_cost_unit_and_newly_inverted_scores_are_flagged_in_their_first_round(loop, firm_count, factor):
+    del loop.logs[firm_count:]
+    loop.route_period(1200)
+    replace_routed_values(loop, 1, "cost", factor * loop.logs[1].cost)
+    replace_routed_values(loop, 2, "quality", 1 - loop.logs[2].quality)
+    flags = loop.publish_table()
+    assert list(flags) == ["firm-1", "firm-2"]
+    assert "wrong unit" in flags["firm-1"] and "inverted scale" in flags["firm-2"]
+
+
+def test_change_that_all_firms_report_flags_no_firm(loop):
+    loop.quality[:] = 1 - loop.quality
+    loop.cost_factors[:] = 15
+    loop.route_period()
+    assert loop.publish_table() == {}
+
+
+@pytest.mark.xfail(strict=True, reason="change detection takes a new discount of most firms for a price cut")
+def test_new_discount_of_most_firms_does_not_lower_the_shared_cost(loop):
+    loop.route_period(2400)
+    for firm, log in enumerate(loop.logs[:9]):
+        replace_routed_values(loop, firm, "cost", log.cost * np.where(log.model == "first", 0.5, 1))
+    loop.publish_table()
+    assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.002, rel=0.05)
+    assert loop.list_changes() == []
