@@ -1,0 +1,96 @@
+"""Placeholders and inverted scores are no preference among models, even where the queries are about equally hard."""
+
+from dataclasses import replace
+
+import numpy as np
+import pandas as pd
+import pytest
+from numpy.testing import assert_allclose
+from scipy.special import logit
+
+from fedrouter import RoutingTable, create_blend
+from fedrouter.policy.table.blend import Blend, apply_blend
+from fedrouter.policy.table.reference import compute_estimates
+from tests.support.samples import change_table, create_table_data
+
+QUALITY = np.array([0.55, 0.65, 0.74, 0.83])
+TABLE = change_table(
+    create_table_data(models=tuple("abcd"), dimension=16),
+    quality_scores=logit(QUALITY) + np.random.default_rng(0).normal(0, 0.05, (33, 4)),
+    quality_slopes=0,
+    quality_deviations=0,
+    firm_covariance=0.02**2 * np.eye(4),
+)
+
+
+def create_rows(row_count, seed=0, is_binary=False):
+    rng = np.random.default_rng(seed)
+    embeddings, models = rng.normal(size=(row_count, 16)).astype(np.float32), np.arange(row_count) % 4
+    means = compute_estimates(TABLE, embeddings).quality[np.arange(row_count), models]
+    quality = 1.0 * (rng.random(row_count) < means) if is_binary else rng.normal(means, 0.1).clip(0, 1)
+    columns = {"embedding": list(embeddings), "model": np.take(list("abcd"), models), "quality": quality}
+    return pd.DataFrame(columns | {"cost": 0.001})
+
+
+@pytest.fixture
+def blend_rows(tmp_path):
+    def blend_rows(*parts):
+        pd.concat(parts).to_parquet(tmp_path / "log.parquet", index=False)
+        blend = create_blend(tmp_path / "log.parquet", RoutingTable(TABLE))
+        assert len(blend.quality) == sum(map(len, parts))
+        return Blend.from_bytes(blend.to_bytes())
+
+    return blend_rows
+
+
+def compute_shifts(blend):
+    return (apply_blend(TABLE, blend).arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_small_inverted_log_causes_no_preference(blend_rows, seed):
+    rows = create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality")
+    assert_allclose(compute_shifts(blend_rows(rows)), 0, atol=0.05)
+
+
+@pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
+@pytest.mark.parametrize(("grade_count", "table_version"), [(1, 0), (1, 7), (400, 7)])
+def test_placeholder_beside_real_grades_causes_no_preference(blend_rows, placeholder, grade_count, table_version):
+    grades = create_rows(grade_count, seed=1).assign(table_version=table_version)
+    assert_allclose(compute_shifts(blend_rows(create_rows(4000).assign(quality=placeholder), grades)), 0, atol=0.05)
+
+
+@pytest.mark.parametrize("expression", ["0.9", "1 - quality"])
+def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression):
+    feedback = create_rows(4000, seed=1).assign(table_version=7).eval(f"quality = {expression}")
+    assert_allclose(compute_shifts(blend_rows(create_rows(2000), feedback)), 0, atol=0.05)
+
+
+def test_grader_at_its_ceiling_causes_no_preference(blend_rows):
+    rows = create_rows(8000)
+    assert_allclose(compute_shifts(blend_rows(rows.assign(quality=(rows.quality + 0.4).clip(0, 1)))), 0, atol=0.05)
+
+
+def test_firm_with_the_opposite_order_of_models_is_followed(blend_rows):
+    quality = np.random.default_rng(1).random(4000) < np.tile(QUALITY[::-1], 1000)
+    blend = blend_rows(create_rows(4000).assign(quality=1.0 * quality))
+    assert (np.diff(logit(QUALITY) + compute_shifts(blend)) < 0).all()
+
+
+def test_failing_model_with_few_rows_is_noticed_among_perfect_scores(blend_rows):
+    rows = create_rows(4000).query("model != 'd' or index < 120")
+    shifts = compute_shifts(blend_rows(rows.assign(quality=1.0 * (rows.model != "d"))))
+    assert shifts[3] < shifts[:3].min() - 2
+
+
+@pytest.mark.parametrize("expression", ["quality", "0.9"])
+def test_blend_that_needs_no_screening_stays_readable_by_older_nodes(blend_rows, expression):
+    blend = blend_rows(create_rows(1000, is_binary=True).eval(f"quality = {expression}"))
+    assert blend.format_version == 3
+    assert compute_shifts(blend).tolist() == compute_shifts(replace(blend, format_version=4)).tolist()
+
+
+@pytest.mark.xfail(strict=True, reason="real binary grades are often 1 too")
+def test_placeholder_of_1_among_many_grades_causes_no_preference(blend_rows):
+    placeholders = create_rows(4000).query("model < 'c'").assign(quality=1.0)
+    assert_allclose(compute_shifts(blend_rows(placeholders, create_rows(1000, seed=1, is_binary=True))), 0, atol=0.05)
