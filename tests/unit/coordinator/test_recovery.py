@@ -303,6 +303,7 @@ def test_killed_restore_can_be_repeated_and_is_not_initialized(driver, open_driv
         restore_coordinator(tmp_path / "backup", directory)
 
 
+@pytest.mark.replicated
 def test_restore_that_fails_after_its_last_commit_can_be_repeated(driver, postgres_server, open_driver, tmp_path):
     driver.add_firms(x=100)
     version, url = driver.publish_round().version, postgres_server.create_database()

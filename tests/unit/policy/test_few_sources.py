@@ -353,7 +353,7 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, d
 
 @pytest.mark.parametrize(
     ("specialist_count", "other_count", "specialty_count", "topic_count", "qualities"),
-    [(3, 2, 1, 8, (0.3, 0.9)), (2, 3, 1, 8, (0.3, 0.9)), (1, 4, 1, 8, (0.9, 0.3)), (3, 2, 8, 30, (0.9, 0.3))],
+    [(3, 2, 1, 8, (0.3, 0.9)), (2, 3, 1, 8, (0.3, 0.9)), (3, 2, 8, 30, (0.9, 0.3))],
 )
 def test_sources_without_a_common_topic_decide_their_own_topics(
     specialist_count, other_count, specialty_count, topic_count, qualities
@@ -366,6 +366,19 @@ def test_sources_without_a_common_topic_decide_their_own_topics(
     estimates = [table.estimate_models(center)["cheap"].quality for center in cooperative.centers]
     assert estimates == pytest.approx(cooperative.quality[:, 0].tolist(), abs=0.08)
     assert flags == {}
+
+
+@pytest.mark.parametrize("false_count", [1, 2])
+def test_false_specialists_are_flagged_and_do_not_win_their_topic(false_count):
+    cooperative, is_first, summaries = create_cooperative(topic_count=8), np.arange(8) == 0, []
+    cooperative.quality[:, 0] = np.where(is_first, 0.95, 0.3)
+    for index in range(30):
+        counts = np.full((8, 3), 100)
+        counts[:, 0] = 200 * is_first if index < false_count else 100 * ~is_first * (index < 14)
+        summaries.append(cooperative.create_summary(index, counts))
+    table, flags = build_with_flags(summaries)
+    assert list(flags) == [f"firm-{index:02}" for index in range(false_count)]
+    assert table.route(cooperative.centers[0]).model != "cheap"
 
 
 def test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics():

@@ -1,6 +1,7 @@
 import asyncio
 import contextlib
 import dataclasses
+import inspect
 import os
 import shutil
 import stat
@@ -15,6 +16,7 @@ import pytest
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.http.server.messages import RequestHead
+from fedrouter.http.server.supervisor import supervise_workers
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table import kernels, reference
 from fedrouter.policy.table.blend import Blend, apply_blend
@@ -26,6 +28,7 @@ from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
+from fedrouter.router.client.nodes import DEFAULT_TIMEOUT_SECONDS
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from fedrouter.router.serving.batches import BatchRouter
@@ -550,3 +553,9 @@ def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_
     with stall_disk(), ThreadPoolExecutor(4) as executor:
         decisions += executor.map(try_route, [router] * 10)
         assert decisions[0] and all(find_record(directory, entry.decision_id) for entry in decisions if entry)
+
+
+def test_wait_for_a_stalled_disk_ends_before_the_timeouts_of_a_client_and_a_worker():
+    wait_seconds = writer._REFUSAL_TICK_COUNT * writer.FLUSH_TIMEOUT_SECONDS / writer.TIMEOUT_TICK_COUNT
+    heartbeat_seconds = inspect.signature(supervise_workers).parameters["heartbeat_timeout_seconds"].default
+    assert wait_seconds < min(DEFAULT_TIMEOUT_SECONDS, heartbeat_seconds)

@@ -175,6 +175,7 @@ def _find_disjoint_sources(
         # Thin evidence stays excluded, because luck explains it as well.
         is_separate &= ~is_evidence_thin(counts.sum(axis=0), has_error.sum(axis=0))
         is_narrower = np.count_nonzero(counts, axis=0) <= np.count_nonzero(other_counts, axis=0)
+        is_separate &= ~is_narrower | (has_error.sum(axis=0) > SUSPECT_COUNT)  # The suspects can claim any specialty.
         is_disjoint |= has_error & is_separate
         is_specialty |= np.where(is_narrower, counts > other_counts, other_counts > counts) & is_separate
     return is_disjoint, is_specialty
