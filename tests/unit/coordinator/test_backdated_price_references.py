@@ -131,3 +131,16 @@ def test_returned_table_of_a_lost_round_is_the_reference_for_a_later_price(drive
     publish_costs(restored, 0.01, manifest_digest="third")
     restored.run(tables.set_price, new_price)
     assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)
+
+
+def test_backdated_price_keeps_another_model_that_was_repriced_during_the_first_round(driver):
+    round_id = driver.open_round()
+    driver.now_ms += 1000
+    driver.run(tables.set_price, api.NewPrice("a", 2))
+    driver.now_ms += 1000
+    driver.upload("x", round_id)
+    driver.seal_round()
+    publish_costs(driver, 0.01, round_id)
+    driver.run(tables.add_model, api.NewModel("new"))
+    driver.run(tables.set_price, api.NewPrice("new", 2, driver.now_ms - 2 * HOUR_MS))
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)

@@ -313,6 +313,8 @@ def _read_replaced_prices(transaction: Transaction, round_row: RoundRow) -> list
     change that is backdated, so the round's `opened_ms` serves as well.
     """
     next_table = select(routing_tables.c.published_ms).where(routing_tables.c.version > changes.c.version)
+    if round_row.table_version is not None:
+        next_table = next_table.where(routing_tables.c.version < round_row.table_version)
     published_ms = next_table.order_by(routing_tables.c.version).limit(1).scalar_subquery()
     query = select(changes, published_ms.label("published_ms")).where(changes.c.key.like("model % price"))
     models: dict[str, ModelSpec] = {}
