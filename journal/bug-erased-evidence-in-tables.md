@@ -21,9 +21,9 @@ every round. Acting on either would end the protection of absent firms.
 **Not built.** Building from the absent firms' last uploads would count an upload in a second round, outside that round's manifest. Discarding the previous table
 after each erasure would end the protection of absent firms, because among 400 firms one may erase in every round.
 
-**Shared regions.**
+**Still open.**
 
-- In a sequential region that other queries still support, erased scores stayed in the estimate and faded. A Kalman update cannot give back one firm's part. The only
+- In a sequential region that other queries still support, erased scores stay in the estimate and fade. A Kalman update cannot give back one firm's part. The only
   other estimate is a new fit to routed rows alone, whose regret was 2.4 to 3.4 times as high ([expiring logs](expiring-logs.md)).
 
 **Attempt.** We replaced each sequential region that held an erased centroid with the new fit's. One random firm of 24 erased from 10 centroids in each round, which
@@ -31,13 +31,9 @@ replaced about 8 of 106 regions (`benchmarks.year --size tiny --seeds 311 312 31
 from 18.5, 15.1 and 15.1 to 22.6, 19.3 and 23.5, for all firms, and 400 firms erase more often. The scores also stayed in the slopes that regions share and in the
 cooperative-wide estimate. We did not keep it.
 
-**Fix for stated erasures.** Only the estimates of the models that had a sum in a withdrawn centroid now restart, in that centroid's region and in the cooperative-wide row. Those
-are mostly the chosen models, for which routed rows suffice; the others keep what the first logs showed. In the same experiment, the mean regret of rounds 7 to 14 went from 17.7, 15.2 and
-14.5 without erasures to 17.9, 15.3 and 16.0, a rise of 1%, 1% and 10%. Restarting after a ledger reset or an inferred erasure too raised the regret of a test in which every firm
-resets to 0.022, against a limit of 0.015, so neither restarts anything.
-
-**What stays** is the scores' part in the shared slopes, their indirect effect on regions without a sum of that firm (0.002 in the test), and any erasure that no upload states: by a client up to 0.3.1, before a reset, or of sums that had left the uploads 3 rounds earlier.
-The coordinator has deleted those uploads, so it could only discard the whole table, which routed rows cannot rebuild.
+**Second attempt.** After a stated erasure, we restarted only the estimates of the models that had a sum in a withdrawn centroid, in its region and in the cooperative-wide row. In the same
+experiment, regret rose by 1%, 1% and 10%. But an erasure of unrouted rows [ruined the table](bug-erasure-restarts-sequential-estimates.md), so we reverted it. Restarting after a ledger
+reset or an inferred erasure too raised the regret of a test in which every firm resets to 0.022, against a limit of 0.015.
 
 **Why only discarding removes them.** Let a region's mean be 0.5 from two firms with equal counts, whose sums have expired. In one history they scored 0.3 and 0.7, and in
 another 0.7 and 0.3. After the first firm's erasure, the coordinator has the same table and the same uploads in both, and needs 0.7 in one and 0.3 in the other. Either
@@ -48,5 +44,5 @@ With logs of 2 rounds and `--expired-rounds 0` (seed 1, 60 firms, no blend), the
 from 22.3 to 23.4 in `rare-topics`. Tables of rounds without an erasure are otherwise unchanged.
 
 **Tests.** `test_erased_topic_leaves_the_next_table` (real processes), `test_erased_topic_leaves_a_sequential_table`,
-`test_topic_without_centroids_expires_from_a_sequential_table`, and those on erasure in `tests/unit/policy/test_carry_over.py`.
-`test_erased_scores_leave_a_sequential_region_that_other_firms_share` passes for a stated erasure, and is expected to fail for an unstated one.
+`test_topic_without_centroids_expires_from_a_sequential_table`, and those on erasure in `tests/unit/policy/test_carry_over.py`. Expected to fail:
+`test_erased_scores_leave_a_sequential_region_that_other_firms_share`.

@@ -31,7 +31,7 @@ from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.formats.table import TableData
-from fedrouter.policy.builder.succession.withdrawals import find_erased_evidence
+from fedrouter.policy.builder.succession.withdrawals import find_erased_regions
 from tests.support.coordinator import get_caller
 from tests.support.samples import change_table, create_summary, create_table_data
 
@@ -536,7 +536,7 @@ def test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table(driver, res
     build_input = restored.run(builds.read_build_input, restored.seal_full_round())
     summary = replace(create_summary("x"), withdrawals=Withdrawals((WithdrawnCentroids(round_id, 2, (0,)),)))
     pairs = build_worker._read_summary_pairs(restored.store, build_input, [summary])
-    assert set(find_erased_evidence(build_input.previous, pairs).regions) == {is_table_returned}
+    assert set(find_erased_regions(build_input.previous, pairs)) == {is_table_returned}
 
 
 def test_restored_store_reports_the_later_key_before_the_recovery(driver, restore_store):

@@ -34,7 +34,7 @@ from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.succession import Succession
 from fedrouter.policy.builder.succession.carry_over import carry_over_regions, find_carried_provisional_models
-from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_evidence
+from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -135,7 +135,7 @@ def _fit_table(
             (quality, cost),
             succession.has_new_change,
             succession.has_new_period,
-            find_erased_evidence(previous, summary_pairs).regions,
+            find_erased_regions(previous, summary_pairs),
             settings,
             executor,
         )

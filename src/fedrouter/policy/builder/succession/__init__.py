@@ -21,7 +21,7 @@ from fedrouter.policy.builder.succession.contrasts import COST, QUALITY
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
-from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_evidence
+from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.derivation import derive_table_data
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
@@ -98,10 +98,9 @@ class Succession:
             first_period = int(periods.searchsorted(self._previous_period, "right"))
             arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
             arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
-            erased = find_erased_evidence(previous, summary_pairs)
-            is_kept = arrays.region_ages <= np.where(erased.regions, 0, settings.max_region_age)
-            updated = TableData(header, arrays)
-            arrays = add_new_estimates(updated, is_kept, fitted.arrays, self._is_adopted, erased.cells, metric)
+            max_ages = np.where(find_erased_regions(previous, summary_pairs), 0, settings.max_region_age)
+            is_kept = arrays.region_ages <= max_ages
+            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
             provisional_models = tuple(
                 model.name
                 for model, is_new in zip(header.models, self._is_adopted, strict=True)

@@ -61,22 +61,17 @@ def compute_region_ages(table: TableData, centroids: Array) -> Array:
 
 
 def add_new_estimates(
-    table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, is_erased: Array, metric: Metric
+    table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
 ) -> TableArrays:
-    """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`.
-
-    An update cannot be reverted for one firm, so each estimate that `is_erased` [K, M] restarts from `fitted` too.
-    """
+    """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
     fitted = keep_token_costs(fitted, table.arrays, table.header.models, ~is_adopted)
     arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
     is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]
     is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
-    joined = join_tables(
-        fitted, arrays, is_added, is_kept, arrays.region_ages[:, None] == 0, is_adopted | is_erased, metric
-    )
-    copy_cooperative_rows(arrays, joined, ~is_adopted & ~is_erased.any(axis=0))
+    joined = join_tables(fitted, arrays, is_added, is_kept, arrays.region_ages[:, None] == 0, is_adopted, metric)
+    copy_cooperative_rows(arrays, joined, ~is_adopted)
     if not fitted.has_measured_lengths():
         # An assumed length follows the costs of `fitted`, so it would alter the copied ones.
         joined.typical_input_tokens[-1] = arrays.typical_input_tokens[-1]

@@ -9,7 +9,6 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
@@ -36,50 +35,22 @@ class SummaryPair(NamedTuple):
 SummaryPairs = Iterable[SummaryPair]
 
 
-class ErasedEvidence(NamedTuple):
-    """The `regions` [K] that may hold withdrawn evidence, and the `cells` [K, M] that may hold erased scores.
-
-    Only a stated erasure marks cells. A revocation, a ledger reset or a failed upload must not discard estimates.
-    """
-
-    regions: NDArray[np.bool_]
-    cells: NDArray[np.bool_]
-
-
-def find_erased_evidence(previous: TableData, summary_pairs: SummaryPairs) -> ErasedEvidence:
-    """Locate the withdrawn parts of the earlier summaries in `previous`."""
+def find_erased_regions(previous: TableData, summary_pairs: SummaryPairs) -> NDArray[np.bool_]:
+    """Return the regions [K] that may hold a withdrawn part of an earlier summary."""
     arrays = previous.arrays
-    is_erased, is_cell_erased = np.zeros(len(arrays.region_ages), bool), np.zeros(arrays.costs[:-1].shape, bool)
+    is_erased = np.zeros(len(arrays.region_ages), bool)
     # Each region's index in the table of that age. A region keeps its center for as long as it keeps its estimates.
     origins_by_age: dict[int, Array] = {0: np.arange(len(is_erased))}
     for earlier, current, age, table, round_ids in summary_pairs:
         is_inherited = arrays.region_ages >= age
-        uploads = current.withdrawals.uploads if current and current.withdrawals else ()
-        is_stated = any(
-            upload.round_id == earlier.round_id if earlier else upload.round_id in round_ids for upload in uploads
-        )
         if earlier is None:
-            is_withdrawn = is_inherited & _find_stated_regions(arrays, current, round_ids)
-            is_erased |= is_withdrawn
-            is_cell_erased[is_withdrawn] |= is_stated
+            is_erased |= is_inherited & _find_stated_regions(arrays, current, round_ids)
         elif earlier.embedding_space == previous.header.embedding_space:
-            table = table or arrays
             if age not in origins_by_age:
-                origins_by_age[age] = _find_nearest_rows(arrays.region_centers, table.region_centers)
-            regions = find_regions(table, earlier.centroids)
-            is_member = (origins_by_age[age][:, None] == regions) & _find_withdrawn_centroids(table, earlier, current)
-            is_member &= (is_inherited | previous.header.is_sequential)[:, None]
-            is_erased |= is_member.any(axis=1)
-            if is_stated:
-                is_cell_erased |= is_member @ _find_evaluated_models(earlier, previous.header.models)
-    return ErasedEvidence(is_erased, is_cell_erased)
-
-
-def _find_evaluated_models(summary: Summary, models: Sequence[ModelSpec]) -> Array:
-    """Return which centroids of `summary` have a sum of which of `models`, as [k, len(models)]."""
-    entries, has_sum = summary.list_entries(), np.zeros(summary.counts.shape, bool)
-    has_sum[entries["centroid"], entries["model"]] = True
-    return np.asarray(has_sum @ np.equal.outer(summary.models, [model.name for model in models]))
+                origins_by_age[age] = _find_nearest_rows(arrays.region_centers, (table or arrays).region_centers)
+            is_withdrawn = np.isin(origins_by_age[age], _locate_withdrawals(table or arrays, earlier, current))
+            is_erased |= is_withdrawn & (is_inherited | previous.header.is_sequential)
+    return is_erased
 
 
 def _find_stated_regions(arrays: TableArrays, current: Summary | None, round_ids: range) -> Array | bool:
@@ -97,22 +68,22 @@ def _find_nearest_rows(points: Array, rows: Array) -> Array:
     return np.asarray((2 * points.astype(np.float32) @ rows.T - (rows**2).sum(axis=1)).argmax(axis=1))
 
 
-def _find_withdrawn_centroids(table: TableArrays, earlier: Summary, current: Summary | None) -> Array | bool:
-    """Return the centroids [k] of `earlier` of which the firm may have withdrawn a sum, or one value for all."""
+def _locate_withdrawals(table: TableArrays, earlier: Summary, current: Summary | None) -> Array:
+    """Return the indices of the regions in which the firm has withdrawn a part of `earlier`."""
+    regions = find_regions(table, earlier.centroids)
     if current is None or (current.withdrawals and earlier.round_id < current.withdrawals.reset_round_id):
-        return True
-    if current.withdrawals:
-        indices_by_sequence = {upload.ledger_sequence: upload.indices for upload in current.withdrawals.uploads}
-        if (indices := indices_by_sequence.get(earlier.ledger_sequence, ())) is not None:
-            return np.isin(np.arange(len(earlier.centroids)), indices)
-    elif current.ledger_sequence == earlier.ledger_sequence + 1:
+        return regions
+    if current.withdrawals is None:
         # A client up to release 0.3.1 states nothing. An erasure uses a sequence number, and a rotation does not.
-        return False
-    losses = _count_losses(table, earlier, current)
-    # A failed upload also uses one. Its firm's centroids can move to other regions, but no total decreases.
-    if current.withdrawals is None and not (losses.sum(axis=0) > 0).any():
-        return False
-    return np.isin(find_regions(table, earlier.centroids), np.nonzero(losses > 0)[0])
+        if current.ledger_sequence == earlier.ledger_sequence + 1:
+            return regions[:0]
+        # A failed upload also uses one. Its firm's centroids can move to other regions, but no total decreases.
+        losses = _count_losses(table, earlier, current)
+        return np.nonzero(losses > 0)[0] if (losses.sum(axis=0) > 0).any() else regions[:0]
+    indices_by_sequence = {upload.ledger_sequence: upload.indices for upload in current.withdrawals.uploads}
+    if (indices := indices_by_sequence.get(earlier.ledger_sequence, ())) is None:
+        return np.nonzero(_count_losses(table, earlier, current) > 0)[0]
+    return np.asarray(regions[np.isin(np.arange(len(regions)), indices)])
 
 
 def _count_losses(table: TableArrays, earlier: Summary, current: Summary) -> Array:
