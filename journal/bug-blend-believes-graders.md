@@ -1,4 +1,4 @@
-# The blend believed a small inverted log, and placeholders after one real grade
+# The blend believed a small inverted log, and placeholders after one real grade (open)
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -8,12 +8,12 @@ and one real grade, the best model's share fell to at most 13%. A grader at its 
 **Cause.** The test for inversion used only the variation within each model, so the reversed order of the models passed for a
 preference. Placeholders were ignored only if every score was equal.
 
-**Fix.** Blend format version 4 screens routed rows and the others separately (`blend/graders.py`). It omits placeholders, and then
+**Failed attempt.** A new blend format screens routed rows and the others separately. It omits placeholders, and then
 fits the slope of the scores against the table, with the firms' covariance as the prior of the preferences. The order of the models
-thus counts only where firms are alike. On seeds 1 and 2, all eleven of the tester's graders now have a regret of at most 0.0007.
+thus counts only where firms are alike. On seeds 1 and 2, all eleven of the tester's graders then had a regret of at most 0.0007.
 
 In rounds 1 and 3 of six worlds of 60 firms, screening changed none of the 720 blends. The first world was for choosing, and no
-constant changed after it. The table has 1,000 times the first round's regret, for 20 firms per world, before and after the fix.
+constant changed after it. The table has 1,000 times the first round's regret, for 20 firms per world, before and with the attempt.
 
 | Family and seed | Own grades, true or inverted | Placeholders and one grade |
 |---|---|---|
@@ -24,12 +24,15 @@ constant changed after it. The table has 1,000 times the first round's regret, f
 | `graders`, 401 | 21.1, 21.1 | 48.8, 20.9 |
 | `discrete`, 401 | 18.6, 18.6 | 34.4, 18.2 |
 
-**Cost.** An older node cannot read version 4, and serves the shared table, without the firm's prices. The client therefore writes
-version 3 unless screening changes a score, for which it predicts its sample once. Where the other firms are alike and queries are
-equally hard, a firm whose true quality is 1 minus the table's is taken for inverted.
+**Why it was undone.** A second tester (a model) showed that it harmed firms with correct grades, which is worse than the bug:
 
-**Open.** A placeholder of 0 or 1 among many real grades of the same part still counts, as does any placeholder in under half of a
-part. Real graders give such scores too, and omitting them would truncate the sample.
+| Correct grades | What screening did | Regret without and with it |
+|---|---|---|
+| The routed model always fails for this firm | Ignored all feedback as a placeholder of 0 | 0.000, 0.72 |
+| About 90% of answers get 4 of 5 points | Dropped that score, and believed the truncated rest | 0.0004, 0.024 |
+| The cheapest model is this firm's best, and most marks are top marks | Ignored all scores as saturated | 0.002, 0.11 |
 
-**Tests.** `tests/unit/evaluation/test_blend_graders.py`, with the strict `xfail`
-`test_placeholder_of_1_among_many_grades_causes_no_preference`, and the fixture `blend-v4.blend`.
+Each has a narrower rule, but a released format's arithmetic can never change, and none of them had been tested independently. All three came from the rule for placeholders.
+The test for inversion was not tried alone. Older nodes could not read the new format either.
+
+**Tests.** `tests/unit/evaluation/test_blend_graders.py` has the bug as five strict `xfail` tests, and those three cases as passing ones.

@@ -53,8 +53,8 @@ VARIANTS = {
     "outliers count in full": (quality, "_EXCESS_SHARE", 1),
     "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
     "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
-    "more risk aversion": (risk, "RISK_SETTINGS", dict.fromkeys((3, 4), risk.RiskSettings(200.0, 40.0, 0.4))),
-    "less risk aversion": (risk, "RISK_SETTINGS", dict.fromkeys((3, 4), risk.RiskSettings(10.0, 2.0, 0.4))),
+    "more risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(200.0, 40.0, 0.4)}),
+    "less risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(10.0, 2.0, 0.4)}),
 }
 
 

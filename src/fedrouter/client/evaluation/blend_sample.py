@@ -12,7 +12,7 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails, minimize_format_version
+from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
 from fedrouter.policy.table.routing_table import RoutingTable
 
 BLEND_ROW_COUNT = 32768
@@ -45,7 +45,7 @@ def create_blend(
         if sum(len(part[0]) for part in parts) > 4 * max_row_count:
             parts = [_select_rows(parts, max_row_count)]
     _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)
-    return minimize_format_version(table.data, Blend(header, queries, models, quality, costs, RowDetails(*details)))
+    return Blend(header, queries, models, quality, costs, RowDetails(*details))
 
 
 def _parse_prices(prices: Iterable[ModelSpec], pool: Sequence[ModelSpec]) -> tuple[ModelSpec, ...]:

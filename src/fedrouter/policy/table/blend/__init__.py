@@ -16,13 +16,13 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
 from fedrouter.policy.table.blend.predictions import predict_rows
-from fedrouter.policy.table.blend.quality import correct_quality, screen_quality
+from fedrouter.policy.table.blend.quality import correct_quality
 from fedrouter.policy.table.blend.risk import RISK_SETTINGS, add_preference_errors
-from fedrouter.policy.table.blend.rows import SCREENED_FORMAT_VERSION, Blend, BlendHeader, RowDetails, load_blend
+from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.version_1 import correct_arrays
 from fedrouter.policy.table.exploration import select_firm_bonuses
 
-__all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend", "minimize_format_version"]
+__all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
 
 
 def apply_blend(table: TableData, blend: Blend) -> TableData:
@@ -41,24 +41,9 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     header = msgspec.structs.replace(header, format_version=max(header.format_version, EXTENDED_FORMAT_VERSION))
     table = TableData(header, replace(table.arrays, monitoring_bonuses=bonuses))
     details = blend.details.select_rows(predictions.blend_rows)
-    settings = RISK_SETTINGS[blend.format_version]
-    if blend.format_version >= SCREENED_FORMAT_VERSION:
-        predictions = predictions._replace(observed_quality=screen_quality(table, predictions, details, settings))
-    table, errors = correct_quality(table, predictions, details, settings)
+    table, errors = correct_quality(table, predictions, details, RISK_SETTINGS[blend.format_version])
     table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
     return add_preference_errors(table, blend, errors, _count_period_rows(blend.details))
-
-
-def minimize_format_version(table: TableData, blend: Blend) -> Blend:
-    """Return a new `blend` in format version 3, which older nodes read, if version 4 changes no score for `table`."""
-    assert blend.details is not None
-    with threadpool_limits(1):
-        rows = predict_rows(table, blend)
-    details = blend.details.select_rows(rows.blend_rows)
-    scores = screen_quality(table, rows, details, RISK_SETTINGS[blend.format_version])
-    # Version 3 also ignores scores that are all equal.
-    is_ignored = np.isnan(scores).all() and len(np.unique(rows.observed_quality)) == 1
-    return replace(blend, format_version=3) if is_ignored or np.array_equal(scores, rows.observed_quality) else blend
 
 
 def _count_period_rows(details: RowDetails) -> int:

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
-from fedrouter.policy.table.blend.graders import INVERSION_Z_SCORE, MIN_SLOPE, center_by_model, screen_scores
 from fedrouter.policy.table.blend.predictions import Predictions, estimate_topic_effects, find_current_rows
 from fedrouter.policy.table.blend.regression import Posterior, fit_effects
 from fedrouter.policy.table.blend.risk import PreferenceErrors, RiskSettings
@@ -30,16 +29,10 @@ _MAX_REGION_VARIANCE = 0.2
 # and this many of them halve that part.
 _TRUSTED_MARGIN_DEVIATIONS, _TRUSTED_ROW_COUNT = 0.3, 30
 _NEWTON_STEP_COUNT = 4
+# Limits the weight of a row whose predicted quality is near 0 or 1.
+_MIN_SLOPE = 0.03
 _MAX_STEP = 4.0
-
-
-def screen_quality(table: TableData, predictions: Predictions, details: RowDetails, settings: RiskSettings) -> Floats:
-    """Return `predictions.observed_quality` after `screen_scores`, which sees only the current rows."""
-    scores, is_current = predictions.observed_quality.copy(), find_current_rows(table, "quality", predictions, details)
-    prior = _compute_prior_covariance(table, settings.independent_variance_share)
-    is_routed = details.table_versions[is_current] > 0
-    scores[is_current] = screen_scores(predictions.select_rows(is_current), is_routed, prior)
-    return scores
+_INVERSION_Z_SCORE = 3
 
 
 def correct_quality(
@@ -48,7 +41,6 @@ def correct_quality(
     arrays, is_current = table.arrays, find_current_rows(table, "quality", predictions, details)
     # Scores that are all equal, such as a placeholder, say nothing about the models.
     is_current &= len(np.unique(predictions.observed_quality)) > 1
-    is_current &= ~np.isnan(predictions.observed_quality)
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
     prior = _compute_prior_covariance(table, settings.independent_variance_share)
     posterior, residuals, slopes = _fit_preferences(prior, rows, details.table_versions[is_current] > 0)
@@ -68,7 +60,7 @@ def _discount_outliers(prior_covariance: Floats, preferences: Floats) -> Floats:
 def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats, slopes: Floats) -> Floats:
     """Return [K + 1, M]: the effects of groups of regions, plus those of single regions on what remains."""
     quality = apply_quality_link(arrays.quality_scores)
-    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), MIN_SLOPE))
+    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_SLOPE))
     levels = (
         (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
         (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
@@ -100,14 +92,13 @@ def _fit_preferences(
     prior_covariance: Floats, rows: Predictions, is_routed: NDArray[np.bool_]
 ) -> tuple[Posterior, Floats, Floats]:
     """Fit a logistic regression by iteratively reweighted least squares. Also return the rows' residuals and slopes."""
-    coefficients = np.zeros(len(_GRADER_VARIANCES))
-    posterior = Posterior(np.zeros(len(prior_covariance)), coefficients, prior_covariance, _GRADER_VARIANCES)
+    posterior = Posterior(np.zeros(len(prior_covariance)), np.zeros(len(_GRADER_VARIANCES)), prior_covariance)
     for step in range(_NEWTON_STEP_COUNT + 1):
         leniency, routed_offset, offset, factor = posterior.coefficients
         shifts = np.clip(posterior.effects[rows.models] + leniency + routed_offset * is_routed, -_MAX_STEP, _MAX_STEP)
         odds = rows.predicted_quality * apply_cost_link(shifts.astype(np.float32))
         quality = odds / (odds + (1 - rows.predicted_quality))
-        slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), rows.observed_quality - quality
+        slopes, errors = np.maximum(quality * (1 - quality), _MIN_SLOPE), rows.observed_quality - quality
         residuals = errors - offset - factor * (quality - 0.5)
         if step < _NEWTON_STEP_COUNT:
             covariates = np.array([np.ones_like(slopes), is_routed, 1 / slopes, (quality - 0.5) / slopes])
@@ -136,8 +127,12 @@ def _compute_prior_covariance(table: TableData, independent_variance_share: floa
 
 def _reverse_inverted_scores(rows: Predictions) -> Predictions:
     """Reverse scores that fall, within each model, where the table's rise. The builder does the same."""
-    predicted, observed = center_by_model(rows)
+    counts = np.maximum(np.bincount(rows.models), 1)
+    predicted, observed = (
+        values - (np.bincount(rows.models, values) / counts)[rows.models]
+        for values in (rows.predicted_quality, rows.observed_quality)
+    )
     products = predicted * observed
-    if sum_in_order(products) >= -INVERSION_Z_SCORE * np.sqrt(sum_in_order(products * products) + 1e-6):
+    if sum_in_order(products) >= -_INVERSION_Z_SCORE * np.sqrt(sum_in_order(products * products) + 1e-6):
         return rows
     return rows._replace(observed_quality=1 - rows.observed_quality)

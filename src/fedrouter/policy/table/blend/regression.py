@@ -19,7 +19,6 @@ class Posterior(NamedTuple):
     effects: Floats  # [M]
     coefficients: Floats  # [C]
     covariance: Floats  # [M, M]; of `effects`.
-    coefficient_variances: Floats  # [C]
 
 
 def fit_effects(
@@ -53,5 +52,4 @@ def fit_effects(
         if next_scale == scale:
             break
         scale = next_scale
-    variances = covariance.diagonal()[model_count:]
-    return Posterior(means[effects], means[model_count:], covariance[effects, effects], variances)
+    return Posterior(means[effects], means[model_count:], covariance[effects, effects])

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
-from fedrouter.policy.table.blend.rows import SCREENED_FORMAT_VERSION, Blend
+from fedrouter.policy.table.blend.rows import Blend
 from fedrouter.policy.table.reference import apply_quality_link, compute_estimates
 
 # With this many graded rows per period, the risk aversion is halfway between its limits.
@@ -43,7 +43,6 @@ class RiskSettings(NamedTuple):
 
 # By the format version of the blend.
 RISK_SETTINGS = {2: RiskSettings(40.0, 0.0, 0.0), 3: RiskSettings(29.0, 8.0, 0.4)}
-RISK_SETTINGS[SCREENED_FORMAT_VERSION] = RISK_SETTINGS[3]
 
 
 class PreferenceErrors(NamedTuple):

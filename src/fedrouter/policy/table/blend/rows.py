@@ -37,10 +37,9 @@ class RowDetails(NamedTuple):
         return RowDetails(*(column[selection] for column in self))
 
 
-# Version 3 has the layout of version 2, and more cautious margins. Version 4 also screens the scores.
-SCREENED_FORMAT_VERSION = 4
-_FORMAT = ContainerFormat("blend", b"FRBLEND\0", SCREENED_FORMAT_VERSION, BlendHeader, InvalidInputError)
-_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
+# Version 3 has the layout of version 2, and more cautious margins.
+_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 3, BlendHeader, InvalidInputError)
+_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2)}
 _COLUMN_DTYPES: dict[str, Any] = {
     "queries": np.int8,
     "model_indices": np.uint8,
