@@ -172,7 +172,13 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
         download_table(leaked, version, retry_seconds=120)
 
 
-def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(create_cluster, tmp_path):
+_UNKNOWN_TOKEN_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its log is not adopted")
+
+
+@pytest.mark.parametrize("has_admin_copy", [True, pytest.param(False, marks=_UNKNOWN_TOKEN_MARK)])
+def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(
+    create_cluster, tmp_path, monkeypatch, has_admin_copy
+):
     federation = Federation(create_cluster(router_count=0, dimension=DIMENSION))
     version, leaked = federation.publish_round(), federation.firms[0]
     federation.control.copy_disk("coordinator-0")
@@ -189,6 +195,8 @@ def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(c
         wait_until(is_restore_reported)
         with pytest.raises(RetryLaterError, match="admin recover"):
             download_table(leaked, version, retry_seconds=CATCH_UP_SECONDS + 1)
+        if not has_admin_copy:
+            monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-account"))
         federation.admin.recover()
         with pytest.raises(AuthenticationError):
             download_table(leaked, version, retry_seconds=60)
