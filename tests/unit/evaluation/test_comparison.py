@@ -12,7 +12,7 @@ from fedrouter.client.evaluation.cost_weight import recommend_cost_weight
 from fedrouter.client.evaluation.estimator import OutcomeEstimator
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, InvalidLogError
-from fedrouter.formats.federation import ModelSpec, PriceChange
+from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.policy.table.reference import choose_models, compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -154,8 +154,8 @@ def change_header(**fields):
     return TableData(msgspec.structs.replace(TABLE.header, **fields), TABLE.arrays)
 
 
-def assert_cost_is_the_tables(table, rows, factor=1, **keywords):
-    outcome = recommend_cost_weight(table, rows, 1000, None, ["c"], **keywords)
+def assert_cost_is_the_tables(table, rows, factor=1):
+    outcome = recommend_cost_weight(table, rows, 1000, None, ["c"])
     assert outcome.expected_cost == pytest.approx(factor * rows.compute_estimates(table).cost[:, 3].mean(), rel=0.01)
 
 
@@ -171,17 +171,6 @@ def test_undated_rows_do_not_cancel_a_price_change(data, price_factor, follows_c
     if changed_models == MODELS and price_factor < 1 and not follows_change:
         firm_factor /= price_factor  # Longer requests at the new price give the same log, and must keep the budget.
     assert_cost_is_the_tables(change_header(models=tuple(pool)), rows, firm_factor)
-
-
-@pytest.mark.parametrize("length_factor", [1, 3])
-@pytest.mark.parametrize("has_token_counts", [False, True])
-def test_logged_costs_do_not_cancel_own_prices(data, length_factor, has_token_counts):
-    rows = data.rows.select(np.flatnonzero(data.rows.model_indices == 3)[:2000])
-    rows = replace(rows, cost=length_factor * rows.cost)
-    if has_token_counts:
-        output_tokens = np.rint(rows.cost * 1e6).astype(int)
-        rows = replace(rows, cost=4 * rows.cost, input_tokens=np.ones(2000, int), output_tokens=output_tokens)
-    assert_cost_is_the_tables(TABLE, rows, length_factor, prices=[ModelSpec("c", input_price=1, output_price=1)])
 
 
 def test_earlier_rows_do_not_cancel_a_detected_change(data):

@@ -19,6 +19,7 @@ _MAX_ROW_COUNT = 20_000
 _COST_WEIGHTS = [0.0, *(float(f"{digits}e{exponent}") for exponent in range(-3, 7) for digits in range(10, 100))]
 # Once the cost is this near its minimum, a larger weight only gives up quality, and ignores it in later tables.
 _MAX_COST_RATIO = 1.01
+_LIST_PRICE_TOLERANCE = 0.05
 
 
 class Recommendation(msgspec.Struct, frozen=True):
@@ -39,7 +40,7 @@ def recommend_cost_weight(
 ) -> Recommendation:
     """Return the best quality within `budget` (USD per query), or else the lowest cost that keeps `min_quality`.
 
-    `prices` are the firm's own, which `table` already has. They replace the cost of each row with both token counts.
+    `prices` are the firm's own, which `table` already has.
     """
     rows = rows.select(slice(_MAX_ROW_COUNT))
     estimates, indices = rows.compute_estimates(table), np.arange(len(rows))
@@ -48,11 +49,8 @@ def recommend_cost_weight(
         raise NoEligibleModelError("the table has no evidence on any model of the log")
     errors = (rows.quality - estimates.quality[logged])[is_known & _find_current_rows(table, "quality", rows)]
     quality_offset = float(errors.sum() / max(len(errors), 1))
-    for model in prices:
-        is_priced = rows.model_indices == [entry.name for entry in table.header.models].index(model.name)
-        is_priced &= (rows.input_tokens > 0) & (rows.output_tokens > 0)
-        costs = (rows.input_tokens * (model.input_price or 0) + rows.output_tokens * (model.output_price or 0)) / 1e6
-        rows = replace(rows, cost=np.where(is_priced, costs, rows.cost))
+    for own_prices in prices:
+        rows = _apply_own_prices(table, rows, own_prices)
     is_used = is_known & _find_current_rows(table, "cost", rows)
     cost_factor = _estimate_cost_factor(table, rows.select(is_used), estimates.cost[logged][is_used])
 
@@ -82,6 +80,19 @@ def recommend_cost_weight(
             "unreachable_target",
         )
     return outcome
+
+
+def _apply_own_prices(table: TableData, rows: Rows, own_prices: ModelSpec) -> Rows:
+    """Replace each cost of that model that equals its tokens at a list price. Any other is what the firm has paid."""
+
+    def compute_costs(input_price: float | None, output_price: float | None) -> Array:
+        return np.asarray((rows.input_tokens * (input_price or 0) + rows.output_tokens * (output_price or 0)) / 1e6)
+
+    model = table.header.models[index := [entry.name for entry in table.header.models].index(own_prices.name)]
+    listed_costs = [compute_costs(*model.get_list_prices(change)) for change in (None, *model.price_changes)]
+    is_listed = np.isclose(listed_costs, rows.logged_cost, rtol=_LIST_PRICE_TOLERANCE, atol=0).any(axis=0)
+    costs = np.where(is_listed, compute_costs(*own_prices.get_list_prices()), rows.logged_cost)
+    return replace(rows, cost=np.where(rows.model_indices == index, costs, rows.cost))
 
 
 def _find_current_rows(table: TableData, metric: str, rows: Rows) -> Array:

@@ -26,6 +26,7 @@ class Rows:
     model_indices: NDArray[np.int32]
     quality: NDArray[np.float64]
     cost: NDArray[np.float64]  # USD at the latest price.
+    logged_cost: NDArray[np.float64]
     timestamps_ms: NDArray[np.int64]
     input_tokens: NDArray[np.int64]  # 0 if unknown.
     output_tokens: NDArray[np.int64]  # 0 if unknown.
@@ -77,7 +78,7 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 cost[is_dated] *= model.price_factor / factors
         columns = batch.input_tokens, batch.output_tokens
         lengths = (np.zeros_like(times) if column is None else np.maximum(column, 0) for column in columns)
-        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, times, *lengths)
+        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, batch.cost, times, *lengths)
         if (is_priced := (cost > 0) | ~has_ended_free_period[batch.model_indices]).any():
             yield rows if is_priced.all() else rows.select(is_priced)
 
