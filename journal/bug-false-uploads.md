@@ -63,7 +63,7 @@ with rows of other firms, and no change of cost was reported.
 **A fix that was undone.** If two of five sources move an outstanding model onto the line, the counterpart needs three false firms. So we forbade two sources to lower the quality that three
 others report, and that scenario's worst case on seed 305 fell to +10%. But an independent tester (a model) showed that three truthful firms with one easy topic then displace two with
 all other topics, and a model of quality 0.3 passed `min_quality=0.5`. That is worse than the bug. A constructed case of the kind also fails in release 0.3.1, because screening compares
-sources that share no region. Comparing them only in shared regions might fix both, and is not tried.
+sources that share no region. That case is [now fixed](bug-specialists-displace-other-sources.md).
 
 **On seed 305,** which prompted no fix for false uploads, 9 of 540 cases exceed 25%.
 
@@ -86,4 +86,33 @@ those of a cheaper model upload. Their other discounts make one world likelier, 
 | Two firms' routed rows: a margin of 0.026 in the node's table | 0 (release 0.3.0) | 0.019 |
 
 **Tests.** `test_half_prices_of_most_firms_do_not_pass_for_differences_in_length`, `test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_suit_it`,
-and on real processes `test_node_quotes_the_full_price_although_every_source_pays_half`. Seven cases in `test_few_sources.py` are expected to fail.
+and on real processes `test_node_quotes_the_full_price_although_every_source_pays_half`.
+
+## After release 0.3.2
+
+**Errors by topic.** Two false sources that are too low where the true ones have samples get those excluded as too favorable. The excluded sources then counted as the two suspects,
+so the false ones had no margin left. From 100 firms on, a model with at most two included and two excluded sources now waits for exploration. That is what the absence of either side
+gives. Of 40 constructed cases, the model attracted traffic in 9 instead of 17. On real processes, it went from two of four topics to none. With true uploads from three or four sources,
+the rule applied in 0 of 80 builds.
+
+**Half prices.** Screening could choose a price midway between the full price and half of it. The sources' distances from it then widened the tolerance, which kept that price. The
+variance is now at most that of the models whose sources are all near their price. This is the mean error of the prices on seeds 300 to 317, which chose nothing:
+
+| Costs vary among firms by | 10% | 15% | 10% to 45%, without discounts |
+|---|---|---|---|
+| Release 0.3.2 | 3.7%; 2 worlds over 15%, at worst 41% | 16.1% | 2.1% to 10.1% |
+| Now | 2.9%; 1 world, by 18% | 12.7% | 2.1% to 10.1% |
+
+It stays open. On real processes, one price of a failing world was 30% too low, instead of five by 19% to 40%.
+
+| Failed attempt, on seed 1 or constructed worlds | Gain | Why it was not kept |
+|---|---|---|
+| Two sources cannot lower the quality that three report, now that both sides must share regions | 4 of 40 cases with two false sources exceed 25%, instead of 6 | If three of five overrate a model, 5 of 20 exceed it instead of 1, by up to 265% |
+| A model waits whenever only two sources are included | None in 80 cases of the benchmark | Two cases of an outstanding model went from +52% and +67% to +74% and +86% |
+| Three or more excluded sources do not count as the suspects | 4 of the 40 constructed cases instead of 9 | The same two cases, and no gain in the benchmark |
+| Limit the deviation of costs among sources to 0.1 | 8 of 18 worlds fail at 15%, instead of 17 | Without discounts and at 45%, the mean error rose from 11% to 30% |
+| The same in the first pass only | 1 of 18 at 10%, instead of 3 | That error rose to 13% |
+
+Tripled costs, a low price from two of three sources and discounts that overprice a model got no new attempt. Each has the same uploads as a world that needs the opposite answer.
+
+**Tests.** `test_two_sources_with_errors_by_topic_attract_no_traffic` and `test_half_prices_of_most_firms_do_not_pass_for_differences_in_length`. Each has two cases that are expected to fail.

@@ -52,7 +52,5 @@ be the same bytes, and a small federation has one source for many of its models,
 `test_samples_of_unrelated_rare_topics_do_not_confirm_a_lucky_model` in `tests/unit/policy/test_thin_evidence.py`. The second regression has
 `test_weak_model_wins_the_topics_in_which_it_is_far_better_on_evidence_that_is_not_thin`.
 
-**Open: few topics.** An independent tester (a model) gave 15 samples from 2 firms a mean of 0.85 or 0.95 at a true 0.35, among 8 topics. In 2 of 18 worlds the model won that topic or an
-untried one, also with release 0.3.1. The margin for thin evidence applies only where the model has samples, so an untried region keeps the gain. The first case is not traced, and no fix
-was tried for either. Expected to fail: `test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic`. A model that leads in all its tried topics can also win an untried one in which
+With few topics, lucky samples [still won](bug-lucky-samples-among-few-topics.md) in release 0.3.2. A model that leads in all its tried topics can also win an untried one in which
 it is poor, in one of the tester's three worlds. No upload distinguishes that world from one in which it is as good there.

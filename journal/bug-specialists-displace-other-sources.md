@@ -1,0 +1,38 @@
+# Sources in one topic displaced those in all others
+
+**Found by** an independent tester (a model). **Fixed.**
+
+**How it showed.** Three firms tried a model only on one topic, with a quality of 0.9, and two on all others, with 0.3. The two were flagged and excluded, and the table gave 0.9 everywhere.
+Likewise, one or two specialists were flagged against three other sources. Every upload was true.
+
+**Cause.** Without a common region, a difference between topics is confounded with one between firms. The prior on topics is narrow if the other models vary little, and that on firms has heavy
+tails. So the firms' effects absorbed the difference, with or without an exclusion.
+
+**Fix.** If screening finds two sides that share almost no region, it excludes neither. The scores of the side with fewer regions are no longer shrunk, so they absorb the difference and
+predict no other region. A side with only thin evidence is still excluded. These are worlds with a wrong flag, and with an error over 0.08 in any topic, of 18 on seeds that chose nothing:
+
+| Specialists, and other sources | Their qualities | Release 0.3.2 | Now |
+|---|---|---|---|
+| 3 in one of 8 topics, and 2 | 0.9, 0.3 | 17, 17 | 0, 0 |
+| 3 in 8 of 30 topics, and 2 | 0.9, 0.3 | 5, 18 | 0, 0 |
+| 2 in one of 8 topics, and 3 | 0.9, 0.3 | 14, 16 | 0, 1 |
+| The same | 0.3, 0.9 | 11, 17 | 0, 7 |
+| 3 in one of 8 topics, and 2 | 0.7, 0.4 | 0, 6 | 0, 6 |
+
+In the failures that we printed, on other seeds, the specialists' own topic was shrunk toward the others: to 0.42 instead of 0.3 in the fourth row, and to 0.55 or 0.6 instead of 0.7 in
+the last. There the difference is within screening's tolerance, so the rule does not apply.
+
+**Attempts.**
+
+| Attempt | Result |
+|---|---|
+| Start with a wide prior wherever a source has a fifth of its samples in one region | Fixed one topic, but failed in 18 of 18 worlds with 8 of 30 topics. A lower share made both sides wide, and failed again with one topic. |
+| Judge each source by its own overlap, of under 10% or 25% | Simulated firms overlap little, so some false sources passed while others used up the margin. Regret rose by up to 178%. |
+
+The rule now compares whole sides, and 20 shared samples beyond one region are a contradiction. One region does not count by itself, because clustering sometimes merges two topics.
+
+**Cost.** False sources that share no region with the others are not flagged, and only the margin limits them; their uploads equal those of true specialists. The rule applied in 4 of
+120 cases of false uploads on seed 1, and changed their regret by under 1%. The regret with true uploads is [recorded with another fix](bug-lucky-samples-among-few-topics.md).
+
+**Tests.** `test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics`, `test_sources_without_a_common_topic_decide_their_own_topics`, and on real processes
+`test_node_does_not_rate_a_model_by_the_one_easy_topic_of_three_sources`.
