@@ -93,7 +93,9 @@ and on real processes `test_node_quotes_the_full_price_although_every_source_pay
 **Errors by topic.** Two false sources that are too low where the true ones have samples get those excluded as too favorable. The excluded sources then counted as the two suspects,
 so the false ones had no margin left. From 100 firms on, a model with at most two included and two excluded sources now waits for exploration. That is what the absence of either side
 gives. Of 40 constructed cases, the model attracted traffic in 9 instead of 17. On real processes, it went from two of four topics to none. With true uploads from three or four sources,
-the rule applied in 0 of 80 builds.
+the rule applied in 0 of 80 builds. On seed 305, which prompted it, the case of +56% is gone, and 8 of 540 remain: four outstanding models, three tripled costs and one of invented cells.
+The cost is that the one or two true sources beside excluded false ones no longer earn the model any traffic. If two of three overrate it by 0.1, the worst case against true uploads went
+from +42% to +93%, which equals their absence.
 
 **Half prices.** Screening could choose a price midway between the full price and half of it. The sources' distances from it then widened the tolerance, which kept that price. The
 variance is now at most that of the models whose sources are all near their price. This is the mean error of the prices on seeds 300 to 317, which chose nothing:
@@ -108,7 +110,7 @@ It stays open. On real processes, one price of a failing world was 30% too low, 
 | Failed attempt, on seed 1 or constructed worlds | Gain | Why it was not kept |
 |---|---|---|
 | Two sources cannot lower the quality that three report, now that both sides must share regions | 4 of 40 cases with two false sources exceed 25%, instead of 6 | If three of five overrate a model, 5 of 20 exceed it instead of 1, by up to 265% |
-| A model waits whenever only two sources are included | None in 80 cases of the benchmark | Two cases of an outstanding model went from +52% and +67% to +74% and +86% |
+| A model waits whenever only two sources are included | None in 80 cases with two false sources | Two cases of an outstanding model went from +52% and +67% to +74% and +86% |
 | Three or more excluded sources do not count as the suspects | 4 of the 40 constructed cases instead of 9 | The same two cases, and no gain in the benchmark |
 | Limit the deviation of costs among sources to 0.1 | 8 of 18 worlds fail at 15%, instead of 17 | Without discounts and at 45%, the mean error rose from 11% to 30% |
 | The same in the first pass only | 1 of 18 at 10%, instead of 3 | That error rose to 13% |

@@ -27,6 +27,8 @@ On tuning seeds, the model still won about as often as without those samples: 1 
 worlds with honest thin evidence by 69%. Its first version also covered models without any trusted evidence. A good cheap model with 50 samples in each of 8 topics then lost all traffic, and
 regret rose from 5.3 to 30.4 thousandths. The rule now needs over half of the model's samples to be trusted, which gives 4.8.
 
-COST
+**Cost.** On the unused seed 306, with this release's fixes to screening, the first table's regret in the ten families changed by +0.4% (-0.9% to +3.9%) with 100 firms, and by
++0.1% (-1.2% to +1.9%) with 8. On seed 1, it was +1.4% with 8 firms before the last change. RouterBench stayed at 0.7305 and 0.7181. A weaker model that really is the best choice in a busy region
+waits for more samples, even if its thin evidence is typical. With such evidence in four of 8 topics, regret went from 5.2 to 9.9 thousandths on tuning seeds, and from 2.6 to 2.5 on others.
 
 **Tests.** `test_lucky_samples_in_one_of_few_topics_do_not_win_an_untried_topic`, and for the first version `test_cheap_model_that_is_almost_as_good_on_thin_evidence_in_all_of_few_topics_wins`.
