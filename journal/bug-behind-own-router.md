@@ -102,3 +102,8 @@ round 1 from 47 to 36, for 6% more regret, and it changed the other nine familie
 
 The rule throughout had fewer losses in four of the six worlds. The first two rows differ as much, with only the table's margins and screening changed.
 Neither version was kept. The argument above still holds: only grades separate the two firms, and a rule that delays an untried model's traffic delays those grades.
+
+## After release 0.3.2
+
+No further rule was tried. With the changes of release 0.3.3, 20, 18, 16, 13, 15 and 14 of those 360 firms lose in rounds 1 to 6, 96 in all. With 20,000 rows or more, 1 of 36 loses in
+round 1, and none in rounds 2 to 4.

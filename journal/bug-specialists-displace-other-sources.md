@@ -1,6 +1,6 @@
 # Sources in one topic displaced those in all others
 
-**Found by** an independent tester (a model). **Fixed.**
+**Found by** an independent tester (a model). **Fixed** for three or more specialists.
 
 **How it showed.** Three firms tried a model only on one topic, with a quality of 0.9, and two on all others, with 0.3. The two were flagged and excluded, and the table gave 0.9 everywhere.
 Likewise, one or two specialists were flagged against three other sources. Every upload was true.
@@ -15,12 +15,16 @@ predict no other region. A side with only thin evidence is still excluded. These
 |---|---|---|---|
 | 3 in one of 8 topics, and 2 | 0.9, 0.3 | 17, 17 | 0, 0 |
 | 3 in 8 of 30 topics, and 2 | 0.9, 0.3 | 5, 18 | 0, 0 |
-| 2 in one of 8 topics, and 3 | 0.9, 0.3 | 14, 16 | 0, 1 |
-| The same | 0.3, 0.9 | 11, 17 | 0, 7 |
+| 2 in one of 8 topics, and 3 | 0.9, 0.3 | 14, 16 | 14, 16 |
+| The same | 0.3, 0.9 | 11, 17 | 10, 16 |
 | 3 in one of 8 topics, and 2 | 0.7, 0.4 | 0, 6 | 0, 6 |
 
-In the failures that we printed, on other seeds, the specialists' own topic was shrunk toward the others: to 0.42 instead of 0.3 in the fourth row, and to 0.55 or 0.6 instead of 0.7 in
-the last. There the difference is within screening's tolerance, so the rule does not apply.
+In the last row, the difference can be within screening's tolerance, so the rule does not apply. In the two failures that we printed, only the specialists' own topic was wrong: 0.55 and
+0.6 instead of 0.7.
+
+**A regression, found by another independent tester (a model).** The first version also believed one or two specialists, and had no wrong flag in the third and fourth rows. But one firm
+with a broken grader then won its topic for 40 firms, unflagged. Its upload equals that of a true specialist, so no rule is right for both. One or two specialists are again excluded, as in
+release 0.3.2. If they are truthful, their topic gets the other topics' quality, which is too high for a hard one.
 
 **Attempts.**
 
@@ -31,8 +35,9 @@ the last. There the difference is within screening's tolerance, so the rule does
 
 The rule now compares whole sides, and 20 shared samples beyond one region are a contradiction. One region does not count by itself, because clustering sometimes merges two topics.
 
-**Cost.** False sources that share no region with the others are not flagged, and only the margin limits them; their uploads equal those of true specialists. The rule applied in 4 of
+**Cost.** False sources that share no region with the others are not flagged if they are three or cover more regions, and only the margin limits them; their uploads equal those of true specialists. The first version applied in 4 of
 120 cases of false uploads on seed 1, and changed their regret by under 1%. The regret with true uploads is [recorded with another fix](bug-lucky-samples-among-few-topics.md).
 
-**Tests.** `test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics`, `test_sources_without_a_common_topic_decide_their_own_topics`, and on real processes
+**Tests.** `test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics`, `test_sources_without_a_common_topic_decide_their_own_topics`,
+`test_false_specialists_are_flagged_and_do_not_win_their_topic`, and on real processes
 `test_node_does_not_rate_a_model_by_the_one_easy_topic_of_three_sources`.
