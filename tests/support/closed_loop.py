@@ -26,9 +26,9 @@ class ClosedLoop:
     "first" and "second" tie on average, and each wins half of every topic. The last topic has no traffic at first.
     """
 
-    def __init__(self, half_price_firm_count=0, **settings):
+    def __init__(self, half_price_firm_count=0, quality=None, **settings):
         self._half_price_firm_count = half_price_firm_count
-        self.quality = np.tile([0.65, 0.65, 0.58, 0.0], (TOPIC_COUNT, 1))
+        self.quality = np.tile([0.65, 0.65, 0.58, 0.0], (TOPIC_COUNT, 1)) if quality is None else quality
         self.cost_factors, self.topics = np.ones(len(MODELS)), list(range(TOPIC_COUNT - 1))
         self.pool = [ModelSpec(name, input_price=1.0, output_price=2.0) for name in MODELS[:3]]
         self.table, self._summaries, self._rng = None, [], np.random.default_rng(0)

@@ -377,3 +377,18 @@ def test_round_that_detects_a_price_cut_flags_no_firm_that_pays_the_new_price(lo
     loop.logs = [set_costs(log, 0.2 if firm < 4 else 0.3) for firm, log in enumerate(loop.logs)]
     assert loop.publish_table() == {}
     assert loop.list_changes() == [("first", "cost")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routed cells move to centroids of several topics")
+def test_deleting_the_first_logs_of_small_firms_reports_no_change(monkeypatch):
+    monkeypatch.setattr("tests.support.closed_loop.TOPIC_COUNT", 25)
+    monkeypatch.setattr("tests.support.closed_loop.FIRM_COUNT", 40)
+    loop = ClosedLoop(expired_round_count=0, quality=0.35 + 0.5 * np.eye(4)[np.arange(25) % 3])
+    loop.route_period(300)
+    loop.publish_table()
+    if loop.list_changes():
+        pytest.fail("a change was reported before the deletion")
+    loop.route_period(300)
+    loop.logs = [log[log.table_version > 0] for log in loop.logs]
+    loop.publish_table()
+    assert loop.list_changes() == []
