@@ -8,7 +8,8 @@
 
 **Fix.** The side with fewer regions is exempt only if it has at least three sources.
 
-**Cost.** One or two true specialists have the same uploads, so they can be flagged and excluded, as in release 0.3.2. The other entry's figures for two specialists predate this fix.
-Its test case with one specialist against four sources expected the opposite, and was removed.
+**Cost.** One or two true specialists have the same uploads, so they can be flagged and excluded, as in release 0.3.2.
+The case of one specialist against four sources in `test_sources_without_a_common_topic_decide_their_own_topics` is a strict `xfail`. Its case of two
+passed only on its seed, and was removed.
 
 **Test.** `test_false_specialists_are_flagged_and_do_not_win_their_topic`.

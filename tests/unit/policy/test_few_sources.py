@@ -353,7 +353,11 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, d
 
 @pytest.mark.parametrize(
     ("specialist_count", "other_count", "specialty_count", "topic_count", "qualities"),
-    [(3, 2, 1, 8, (0.3, 0.9)), (2, 3, 1, 8, (0.3, 0.9)), (3, 2, 8, 30, (0.9, 0.3))],
+    [
+        (3, 2, 1, 8, (0.3, 0.9)),
+        pytest.param(1, 4, 1, 8, (0.9, 0.3), marks=pytest.mark.xfail(strict=True, reason="it equals a false source")),
+        (3, 2, 8, 30, (0.9, 0.3)),
+    ],
 )
 def test_sources_without_a_common_topic_decide_their_own_topics(
     specialist_count, other_count, specialty_count, topic_count, qualities
