@@ -17,6 +17,9 @@ grader gets the same flag. An inversion of scores near 0.5 gets none.
 
 **Test.** `test_new_cost_unit_and_newly_inverted_scores_are_flagged_in_their_first_round` in `tests/unit/policy/test_late_faults.py`.
 
+**Found in the fix,** by a second tester (a model). When a model failed in one topic, that topic's specialist firms were flagged. Models with a reported change in
+quality are now left out of that comparison (`test_models_that_fail_in_one_topic_flag_none_of_its_specialist_firms`).
+
 ## Open: a new discount of most firms
 
 **Attempt.** Before change detection, we restated each source's costs at its first period's level if they had fallen by over a quarter

@@ -50,3 +50,15 @@ def test_new_discount_of_most_firms_does_not_lower_the_shared_cost(loop):
     loop.publish_table()
     assert loop.table.estimate_models(None)["first"].cost == pytest.approx(0.002, rel=0.05)
     assert loop.list_changes() == []
+
+
+def test_models_that_fail_in_one_topic_flag_none_of_its_specialist_firms():
+    loop = ClosedLoop()
+    loop.quality[0, :2] = 0.1
+    for firm in range(len(loop.logs)):
+        rows = loop._create_rows(1200, [0] if firm < 3 else None)
+        models = loop.table.route_batch(rows.embedding).models
+        loop.logs[firm] += loop._grade_rows(firm, rows.replace_columns(model=models, table_version=loop.table.version))
+    flags = loop.publish_table()
+    assert ("first", "quality") in loop.list_changes()
+    assert flags == {}

@@ -76,6 +76,8 @@ class Succession:
         self._retired_changes = tuple(change for change in table.header.model_changes if change not in pool_changes)
         changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
+        regraded_models = [change.model for change in self.changes if change.metric == "quality"]
+        self._has_quality_change = np.array([model.name in regraded_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
 
     def list_recent_faults(self) -> list[tuple[int, str]]:
@@ -84,6 +86,8 @@ class Succession:
             return []
         topics = self._residuals.topics.region_topics
         quality, costs = (self._residuals.list_observations(metric, topics) for metric in (QUALITY, COST))
+        # A model that fails in one topic would look like an inversion by that topic's specialists.
+        quality = quality.select_rows(~self._has_quality_change[quality.models])
         return describe_recent_faults(quality, costs, len(self.evidence.firm_ids))
 
     def complete_table(
