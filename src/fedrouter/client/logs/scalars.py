@@ -35,7 +35,9 @@ _MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
 # A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
 _EPOCH_SERIAL_DAYS, _MIN_SERIAL_DAYS, _MAX_SERIAL_DAYS = 25569, 36526, 73051
 # dateutil would invert the offset of `GMT-5`, as POSIX does, and drop those of `UTC -05:00` and `-0600 CST`.
-_REDUNDANT_ZONE_PATTERN = re.compile(r"(?:GMT|UTC|\b(?!OCT|SEPT)[A-Z]{1,4}T)(?= ?[-+]\d)|(?<= [-+]\d{4}) [A-Z]{3,5}$")
+_REDUNDANT_ZONE_PATTERN = re.compile(
+    r"(:\d\d(?:[.,]\d+)?|\d\s*[AaPp]\.?[Mm]\.?)\s*(?![AP]M\b)[A-Z]{2,5}(?= ?[-+]\d)|(?<= [-+]\d{4}) [A-Z]{3,5}$"
+)
 # Names such as CST, BST and IST each stand for several zones in common use.
 _ZONE_HOURS = {
     "UT": 0,
@@ -171,7 +173,7 @@ def _parse_date(text: str) -> datetime:
     except ValueError:
         is_year_first = bool(re.match(r"\d{4}\D", text))
     is_day_first = bool(re.match(r"\d\d?\.\d\d?\.\d{4}", text))  # No locale writes month.day.year.
-    text = _REDUNDANT_ZONE_PATTERN.sub("", text).replace(".M.", "M")  # The M of `P.M.` would pass for a zone.
+    text = _REDUNDANT_ZONE_PATTERN.sub(r"\1 ", text).replace(".M.", "M")  # The M of `P.M.` would pass for a zone.
     first = dateutil.parser.parse(text, default=datetime(2001, 1, 1), dayfirst=is_day_first, tzinfos=_find_zone)
     second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first, tzinfos=_find_zone)
     if first != second:
