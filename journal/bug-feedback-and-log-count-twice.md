@@ -13,7 +13,7 @@ later one gets no vote and counts as `relocated`. Cells that are already frozen 
 Its index is kept in parts of doubling size, so a pass does not sort all signatures for each window. Retiring those groups would have dropped 20 embeddings for each copy, so groups that 0.3.2 froze stay.
 
 **The erasure.** A developer (a model) found a related fault. If the feedback came first and only the logged row had the client's label, an erasure barred the copy, and the feedback's sums stayed in
-the uploads. An erasure, and an exclusion of uploaded rows, now cover both records. Repeat an earlier erasure to apply that.
+the uploads. An erasure, and an exclusion of uploaded rows, now cover both records. Repeat an earlier erasure to apply that. That search also [took other clients' requests](bug-erasure-takes-similar-requests.md).
 
 **Cost.** A copy is barred as a query. If a later window evaluates it on another model, that evaluation is withheld too, as it already was in a later round.
 

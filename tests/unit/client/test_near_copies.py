@@ -5,8 +5,13 @@ import pytest
 
 from fedrouter import summarize_log
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE
+from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.summarize import windows
+from fedrouter.formats.identifiers import hash_identifier
 from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
 
 COSINES = [0.995, 0.999, 0.9999]
@@ -128,3 +133,32 @@ def test_erasure_of_a_logged_row_covers_its_unlabeled_feedback(tmp_path, is_uplo
     summarize_log(log if is_uploaded_first else other_rows, **options)
     erase_rows(tmp_path, {"client": ["Acme"]})
     assert summarize_log(log, **options).list_entries()["quality"].sum() == 0
+
+
+def summarize_requests_of_two_clients(state_directory):
+    """Birch's logged rows and Acme's feedback fill in the same templates, and have one score and cost."""
+    rows = create_rows(400, models=["small"]).replace_columns(client="Birch", quality=1, cost=0.01)
+    feedback = embed_again(rows, 0.99).replace_columns(client="Acme", query_id="", table_version=7)
+    summarize_log(rows + feedback, firm_id="f", models=["small"], state_directory=state_directory)
+
+
+def test_erasure_keeps_the_similar_requests_of_another_client(tmp_path):
+    summarize_requests_of_two_clients(tmp_path)
+    erase_rows(tmp_path, {"client": ["Acme"]})
+    ledger = LedgerStore(tmp_path).load_ledger()
+    acme_queries = retirement.find_tagged_queries(ledger, [hash_identifier("client", "Acme")])
+    signatures, queries = ledger.signatures.values, np.arange(400)
+    distances = np.bitwise_count(signatures[queries, None] ^ signatures[acme_queries]).sum(axis=2).min(axis=1)
+    is_distinct = distances > MAX_DUPLICATE_DISTANCE
+    assert is_distinct.sum() > 300
+    assert not ledger.queries.values["is_barred"][queries[is_distinct]].any()
+
+
+def test_repeated_erasure_does_not_adopt_the_query_ids_of_similar_requests(tmp_path, monkeypatch):
+    summarize_requests_of_two_clients(tmp_path)
+    with monkeypatch.context() as patch:
+        # Release 0.3.3 barred the similar requests of any client.
+        patch.setattr(retirement, "MAX_DUPLICATE_DISTANCE", MAX_MISSING_DISTANCE)
+        report = erase_rows(tmp_path, {"client": ["Acme"]})
+    assert erase_rows(tmp_path, {"client": ["Acme"]}).query_count == report.query_count
+    assert LedgerStore(tmp_path).load_header().erased_decision_hashes == []

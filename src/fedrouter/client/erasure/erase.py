@@ -14,7 +14,12 @@ from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
-from fedrouter.client.ledger.retirement import find_tagged_queries, find_unknown_hashes, withhold_queries
+from fedrouter.client.ledger.retirement import (
+    find_feedback_pairs,
+    find_tagged_queries,
+    find_unknown_hashes,
+    withhold_queries,
+)
 from fedrouter.client.ledger.state import (
     LABEL_BITS,
     NO_INDEX,
@@ -165,7 +170,9 @@ def _recover_decision_hashes(ledger: Ledger) -> list[int]:
     """Return the query IDs by which release 0.3.1 barred queries, but which it did not store."""
     queries, query_ids = ledger.queries.values, ledger.query_ids.values
     is_unexplained = (queries["is_barred"] != 0) & (queries["bar_cause"] == BarCause.ERASED)
-    is_unexplained[find_tagged_queries(ledger, ledger.header.list_erased_hashes())] = False
+    tagged_queries = find_tagged_queries(ledger, ledger.header.list_erased_hashes())
+    # A query that was barred as the other record of a request may be another client's.
+    is_unexplained[np.append(tagged_queries, find_feedback_pairs(ledger, tagged_queries)[1])] = False
     # A query's second ID can be another client's, and an ID of several queries is a reused one.
     is_unexplained &= np.bincount(query_ids["query"], minlength=len(queries)) == 1
     is_selected = is_unexplained[query_ids["query"]]

@@ -8,6 +8,7 @@ any, the released sums of the oldest rows therefore expire instead of retiring: 
 outside the totals. See journal/expiring-logs.md.
 """
 
+from collections import defaultdict
 from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
@@ -15,6 +16,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.ledger.renamed_models import list_moved_evaluations
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
@@ -68,10 +70,25 @@ def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Arra
     return groups, cells
 
 
-def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
-    """Return `query_indices` and the queries under which the feedback or the log has the same requests."""
+def find_feedback_pairs(ledger: Ledger, query_indices: Array) -> Array:
+    """Return pairs [2, n]: one of `query_indices`, and a query that may be the other record of its request."""
     indices = np.flatnonzero(np.isin(ledger.evaluations.values["query"], query_indices))
-    return np.union1d(query_indices, FeedbackCopies(ledger).find_pairs(indices)[1])
+    return FeedbackCopies(ledger).find_pairs(indices)
+
+
+def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
+    """Return `query_indices` and the queries under which the feedback or the log has the same requests.
+
+    A query of another client or matter counts only within MAX_DUPLICATE_DISTANCE, as it does in the query index.
+    """
+    pairs, signatures = find_feedback_pairs(ledger, query_indices), ledger.signatures.values
+    is_copy = np.bitwise_count(signatures[pairs[0]] ^ signatures[pairs[1]]).sum(axis=1) <= MAX_DUPLICATE_DISTANCE
+    distant_pairs, records = pairs[:, ~is_copy], ledger.clients_and_matters.values
+    labels: defaultdict[int, set[int]] = defaultdict(set)
+    for value, query in records[np.isin(records["query"], distant_pairs)].tolist():
+        labels[query].add(value)
+    is_copy[~is_copy] = [labels[own] <= labels[other] or labels[own] >= labels[other] for own, other in distant_pairs.T]
+    return np.union1d(query_indices, pairs[1, is_copy])
 
 
 def withhold_queries(ledger: Ledger, query_indices: Array, cause: BarCause) -> tuple[Array, Array]:
