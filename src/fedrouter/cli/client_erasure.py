@@ -73,7 +73,7 @@ def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[P
     The ledger may have released such a decision before a grade labeled it, and the erasure deletes that grade.
     """
     hashes = hash_identifiers(identifiers)
-    hashes |= _find_label_lists(data_directories, hashes)
+    hashes |= _find_label_lists(data_directories, hashes, dry_run=True)
     return {
         directory: find_pending_decisions(directory, hashes).union(erasure.find_decision_hashes(directory, hashes))
         for directory in data_directories
@@ -96,7 +96,7 @@ def erase_copies(
     `erase_decisions` gets the ID hashes of the unattributed decisions before their records are erased.
     """
     ledger, new_hashes = Ledger(), hash_identifiers(identifiers)
-    new_hashes |= _find_label_lists(data_directories, new_hashes)
+    new_hashes |= _find_label_lists(data_directories, new_hashes, dry_run)
     if state_directory:
         with (store := LedgerStore(state_directory)).hold_lock():
             ledger = store.load_ledger()
@@ -145,8 +145,11 @@ def erase_copies(
     )
 
 
-def _find_label_lists(data_directories: Sequence[Path], hashes: set[int]) -> set[int]:
-    """Return the hashes of labels such as `Acme; Beta` that list one of `hashes`. A node hashes them whole."""
+def _find_label_lists(data_directories: Sequence[Path], hashes: set[int], dry_run: bool) -> set[int]:
+    """Return the hashes of labels such as `Acme; Beta` that list one of `hashes`. A node hashes them whole.
+
+    Without `dry_run`, this commits the spooled usage records, which would otherwise lose their labels uncounted.
+    """
     pairs: set[tuple[str | None, str | None]] = set()
 
     def record_labels(client: str | None, matter: str | None) -> bool:
@@ -155,7 +158,7 @@ def _find_label_lists(data_directories: Sequence[Path], hashes: set[int]) -> set
 
     for directory in data_directories:
         pairs.update(erasure.read_feedback_labels(directory))
-        erase_usage(directory, record_labels, is_dry_run=True)
+        erase_usage(directory, record_labels, dry_run)
     lists = [hash_label_entries("client", client) for client, _ in pairs]
     lists += [hash_label_entries("matter", matter) for _, matter in pairs]
     audited_hashes = (find_label_lists(directory, hashes) for directory in data_directories)

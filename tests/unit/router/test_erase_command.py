@@ -4,7 +4,10 @@ import json
 import os
 import shutil
 import subprocess
+import time
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -55,6 +58,22 @@ def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path
     report = erase_matter(tmp_path / "data")
     assert (report["feedback_row_count"], report["audit_record_count"]) == (1, 2)
     assert [row["matter"][2] for row in read_feedback_rows(tmp_path / "data")] == list("012456789")
+
+
+def test_dry_run_changes_no_file_and_counts_spooled_usage(tmp_path):
+    def read_files():
+        return {path: path.read_bytes() for path in tmp_path.rglob("*") if path.is_file()}
+
+    (tmp_path / "audit").mkdir()
+    shutil.copytree(Path(__file__).parents[2] / "fixtures" / "usage-v1", tmp_path / DIRECTORY_NAME)
+    record = UsageRecord("d-4", int(time.time()), "small", "Acme", "M-3", 10, 0, 10, 1.0, False)
+    with next((tmp_path / DIRECTORY_NAME).glob("*.spool")).open("ab") as file:
+        file.write(b"\n" + msgspec.json.encode(record))
+    contents = read_files()
+    assert erase_matter(tmp_path, "--dry-run")["usage_record_count"] == 1
+    assert read_files() == contents
+    assert erase_matter(tmp_path)["usage_record_count"] == 1
+    assert not any(b"M-3" in content for content in read_files().values())
 
 
 def test_blend_loses_the_rows_of_erased_decisions(open_router, publisher, tmp_path):

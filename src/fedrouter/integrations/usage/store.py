@@ -306,7 +306,7 @@ def erase_usage(
     """Remove both labels of each request with `is_erased(client, matter)` or in `decision_hashes`, and count them."""
     if not (Path(data_directory) / DIRECTORY_NAME).exists():
         return 0
-    with open_usage_store(data_directory) as store:
+    with open_usage_store(data_directory, is_read_only=is_dry_run) as store:
         request_count = store.erase_request_labels(decision_hashes, is_dry_run) if decision_hashes else 0
         return request_count + store.erase_labels(is_erased, is_dry_run)
 
