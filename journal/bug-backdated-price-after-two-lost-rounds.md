@@ -16,4 +16,4 @@ After one further round, the last stored table again stood in for the lost one. 
 
 **Cost.** Such a price is also refused where it would have applied correctly. The error gives the steps.
 
-**Tests.** The two in `tests/unit/coordinator/test_prices_after_lost_rounds.py`.
+**Test.** `test_backdated_price_applies_once_if_the_rounds_before_and_after_it_are_lost`.

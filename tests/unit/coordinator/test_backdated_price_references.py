@@ -13,9 +13,10 @@ from tests.unit.coordinator.test_published_costs import (
     add_firm_and_prices,  # noqa: F401
     create_cost_change,
     publish_costs,
+    publish_costs_and_backdate_prices,
+    publish_tables_after_backup,
     read_cost,
     restore_with_latest_table,
-    set_prices,
 )
 
 pytestmark = pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
@@ -25,12 +26,7 @@ pytestmark = pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 def test_price_that_followed_a_lost_round_applies_if_entered_before_recovery(
     driver, open_driver, tmp_path, is_detected
 ):
-    publish_costs(driver, 0.01)
-    back_up_coordinator(driver.directory, tmp_path / "backup")
-    publish_costs(driver, 0.005, model_changes=(create_cost_change("a", -0.5),) * is_detected, manifest_digest="lost")
-    new_price = api.NewPrice("a", 0.5, driver.now_ms)
-    driver.now_ms += HOUR_MS
-    set_prices(driver, "b", (2, 8))
+    new_price = publish_tables_after_backup(driver, tmp_path, -0.5, is_detected)
     restore_coordinator(tmp_path / "backup", tmp_path / "restored", None)
     restored, version = open_driver(tmp_path / "restored", driver.now_ms), driver.list_tables()[0].version
     restored.run(recovery.adopt_table, *driver.read_table(version), driver.run(tables.read_table_content, version))
@@ -52,6 +48,31 @@ def test_backdated_prices_of_two_of_three_models_apply_once(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
+@pytest.mark.parametrize("is_restored", [False, True])
+@pytest.mark.parametrize(
+    ("first_cost", "first_change", "later_changes"),
+    [
+        pytest.param(0.01, create_cost_change("b", -0.1), (), id="change of another model"),
+        pytest.param(0.005, create_cost_change("a", -0.5), (create_cost_change("a", 1),), id="changes of the model"),
+    ],
+)
+def test_backdated_price_applies_once_if_the_rounds_before_and_after_it_are_lost(
+    driver, open_driver, tmp_path, is_restored, first_cost, first_change, later_changes
+):
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    publish_costs(driver, first_cost, model_changes=(first_change,), manifest_digest="first")
+    changes = driver.read_table(driver.list_tables()[0].version)[0].header.model_changes
+    new_price = api.NewPrice("a", 2, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 2 * first_cost, model_changes=changes + later_changes, manifest_digest="second")
+    if is_restored:
+        driver = restore_with_latest_table(driver, open_driver, tmp_path)
+    with suppress(ConflictError):
+        driver.run(tables.set_price, new_price)
+    assert read_cost(driver) == pytest.approx(2 * first_cost, rel=1e-3)
+
+
 def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver, open_driver, tmp_path):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")
@@ -68,32 +89,22 @@ def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver,
 
 def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(driver):
     publish_costs(driver, 0.01)
-    since_ms = driver.now_ms
-    driver.now_ms += HOUR_MS
-    publish_costs(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
-    for name in "abc":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    publish_costs_and_backdate_prices(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
     assert read_cost(driver, 2000) == pytest.approx(0.04, rel=1e-3)
 
 
 def test_backdated_prices_of_all_models_apply_once_if_only_the_prompts_grew(driver):
     publish_costs(driver, 0.01, costs=[0.005, 0.001, 0.001])
-    since_ms = driver.now_ms
-    driver.now_ms += HOUR_MS
-    publish_costs(driver, 0.02, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
-    for name in "abc":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    publish_costs_and_backdate_prices(driver, 0.02, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
     assert read_cost(driver, 2000) == pytest.approx(0.03, rel=1e-3)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of unchanged requests")
 def test_backdated_prices_of_all_models_keep_the_growth_of_requests_without_token_counts(driver):
     publish_costs(driver, 0.01, has_assumed_split=1)
-    since_ms = driver.now_ms
-    driver.now_ms += HOUR_MS
-    publish_costs(driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000, has_assumed_split=1)
-    for name in "abc":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+    publish_costs_and_backdate_prices(
+        driver, 0.01, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000, has_assumed_split=1
+    )
     arrays = driver.read_table(driver.list_tables()[0].version)[0].arrays
     assert read_cost(driver, arrays.typical_input_tokens[-1]) == pytest.approx(0.04, rel=1e-3)
 

@@ -308,14 +308,19 @@ def test_backdated_price_applies_once_if_another_model_has_changed_too(driver):
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
-def test_backdated_price_applies_once_if_all_models_have_changed(driver):
-    publish_costs(driver, 0.01)
+def publish_costs_and_backdate_prices(driver, cost_of_a, **changes):
+    """Publish a round, then double all prices from a time between that round and the one before it."""
     since_ms = driver.now_ms
     driver.now_ms += HOUR_MS
-    changes = tuple(create_cost_change(name, 1) for name in "abc")
-    publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.005], model_changes=changes)
+    publish_costs(driver, cost_of_a, **changes)
     for name in "abc":
         driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+
+
+def test_backdated_price_applies_once_if_all_models_have_changed(driver):
+    publish_costs(driver, 0.01)
+    changes = tuple(create_cost_change(name, 1) for name in "abc")
+    publish_costs_and_backdate_prices(driver, 0.02, costs=[0.01, 0.005, 0.005], model_changes=changes)
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
 
 
@@ -407,6 +412,18 @@ def test_backdated_price_applies_once_to_the_table_of_a_lost_round(
     assert read_cost(restored) == pytest.approx(0.01 * learned_factor, rel=1e-3)
 
 
+def publish_tables_after_backup(driver, tmp_path, change_size, is_detected):
+    """Publish a round in which the cost of `a` changes, then another table. Return a price that is dated in between."""
+    publish_costs(driver, 0.01)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    changes = (create_cost_change("a", change_size),) * is_detected
+    publish_costs(driver, 0.01 * (1 + change_size), model_changes=changes, manifest_digest="lost")
+    new_price = api.NewPrice("a", 0.5, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    set_prices(driver, "b", (2, 8))
+    return new_price
+
+
 def restore_with_latest_table(driver, open_driver, tmp_path):
     restore_coordinator(tmp_path / "backup", tmp_path / "restored", None)
     restored, version = open_driver(tmp_path / "restored", driver.now_ms), driver.list_tables()[0].version
@@ -418,12 +435,7 @@ def restore_with_latest_table(driver, open_driver, tmp_path):
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 @pytest.mark.parametrize("is_detected", [True, False])
 def test_price_that_followed_a_lost_round_applies_in_full_or_is_refused(driver, open_driver, tmp_path, is_detected):
-    publish_costs(driver, 0.01)
-    back_up_coordinator(driver.directory, tmp_path / "backup")
-    publish_costs(driver, 0.009, model_changes=(create_cost_change("a", -0.1),) * is_detected, manifest_digest="lost")
-    new_price = api.NewPrice("a", 0.5, driver.now_ms)
-    driver.now_ms += HOUR_MS
-    set_prices(driver, "b", (2, 8))
+    new_price = publish_tables_after_backup(driver, tmp_path, -0.1, is_detected)
     restored = restore_with_latest_table(driver, open_driver, tmp_path)
     with pytest.raises(ConflictError, match="retire the model"):
         restored.run(tables.set_price, new_price)
