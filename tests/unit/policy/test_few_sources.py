@@ -272,7 +272,10 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
         (1, 0, LISTED_MODELS),
         (1, 1, MODELS),
         pytest.param(
-            1, 0, MODELS, marks=pytest.mark.xfail(strict=True, reason="the uploads equal those of a discount")
+            1,
+            0,
+            MODELS,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a discount"),
         ),
     ],
 )
@@ -316,14 +319,18 @@ def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_so
     assert errors[1] < 2 * errors[0]
 
 
-@pytest.mark.xfail(strict=True, reason="the uploads equal those of four sources with a discount and two without")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the uploads equal those of four sources with a discount and two without"
+)
 def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(cooperative):
     summaries = create_summaries(cooperative, 6, firm_count=40)
     summaries[:2] = [change_model(entry, cost_factor=3) for entry in summaries[:2]]
     assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, reason="the uploads equal those of an ordinary model that two sources overrate")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the uploads equal those of an ordinary model that two sources overrate"
+)
 def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
     summaries = create_pool_summaries(4, 2, quality_shift=0.22)
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
@@ -335,8 +342,18 @@ def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstand
     [
         (2, 0.1),
         (4, 0.1),
-        pytest.param(0, 0.1, marks=pytest.mark.xfail(strict=True, reason="a firm's factor absorbs its discounts")),
-        pytest.param(0, 0.15, marks=pytest.mark.xfail(strict=True, reason="half the price is within the tolerance")),
+        pytest.param(
+            0,
+            0.1,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a firm's factor absorbs its discounts"),
+        ),
+        pytest.param(
+            0,
+            0.15,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="half the price is within the tolerance"
+            ),
+        ),
     ],
 )
 def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, deviation):
@@ -351,18 +368,9 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, d
     assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.15)
 
 
-@pytest.mark.parametrize(
-    ("specialist_count", "other_count", "specialty_count", "topic_count", "qualities"),
-    [
-        (3, 2, 1, 8, (0.3, 0.9)),
-        pytest.param(1, 4, 1, 8, (0.9, 0.3), marks=pytest.mark.xfail(strict=True, reason="it equals a false source")),
-        (3, 2, 8, 30, (0.9, 0.3)),
-    ],
-)
-def test_sources_without_a_common_topic_decide_their_own_topics(
-    specialist_count, other_count, specialty_count, topic_count, qualities
-):
-    cooperative, is_specialty = create_cooperative(topic_count), np.arange(topic_count) < specialty_count
+def check_specialist_estimates(specialist_count, other_count, specialty_count, topic_count, qualities, seed=0):
+    """The specialists tried `cheap` on the first `specialty_count` topics, and `other_count` firms on the rest."""
+    cooperative, is_specialty = create_cooperative(topic_count, seed=seed), np.arange(topic_count) < specialty_count
     cooperative.quality[:, 0], counts = np.where(is_specialty, *qualities), np.full((20, topic_count, 3), 100)
     counts[:, :, 0] = 0
     counts[:specialist_count, is_specialty, 0], counts[-other_count:, ~is_specialty, 0] = 500, 200
@@ -370,6 +378,29 @@ def test_sources_without_a_common_topic_decide_their_own_topics(
     estimates = [table.estimate_models(center)["cheap"].quality for center in cooperative.centers]
     assert estimates == pytest.approx(cooperative.quality[:, 0].tolist(), abs=0.08)
     assert flags == {}
+
+
+@pytest.mark.parametrize(
+    "case",
+    [(3, 2, 1, 8, (0.3, 0.9)), (3, 2, 8, 30, (0.9, 0.3)), *((3, 2, 1, 8, (0.9, 0.3), seed) for seed in range(5))],
+    ids=str,
+)
+def test_sources_without_a_common_topic_decide_their_own_topics(case):
+    check_specialist_estimates(*case)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their uploads equal those of false sources")
+@pytest.mark.parametrize(("specialist_count", "qualities"), [(1, (0.9, 0.3)), (2, (0.9, 0.3)), (2, (0.3, 0.9))])
+def test_one_or_two_specialists_decide_their_own_topic(specialist_count, qualities):
+    for seed in range(10):
+        check_specialist_estimates(specialist_count, 5 - specialist_count, 1, 8, qualities, seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a region with a topic of each side shows a firm effect")
+def test_three_specialists_do_not_decide_other_topics_if_a_region_merges_two_topics():
+    """Clustering merges a specialty with another topic for about 3 seeds in 10."""
+    for seed in range(20):
+        check_specialist_estimates(3, 2, 8, 30, (0.9, 0.3), seed)
 
 
 @pytest.mark.parametrize("false_count", [1, 2])
@@ -397,7 +428,11 @@ def test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics():
     assert flags == {}
 
 
-@pytest.mark.xfail(strict=True, reason="the uploads equal those of an ordinary model that three sources overrate")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="the uploads equal those of an ordinary model that three sources overrate",
+)
 def test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
     summaries = create_pool_summaries(5, 3, firm_count=40, quality_shift=0.22)
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
@@ -411,7 +446,9 @@ def test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_su
 
 
 @pytest.mark.xfail(
-    strict=True, reason="the uploads equal those of a cheap model whose third source overstates its cost"
+    strict=True,
+    raises=AssertionError,
+    reason="the uploads equal those of a cheap model whose third source overstates its cost",
 )
 def test_two_of_three_sources_do_not_set_a_low_price_with_scores_that_suit_it():
     summaries = create_pool_summaries(3, 2, firm_count=100, quality_shift=-0.2, cost_factor=0.2)
@@ -432,8 +469,18 @@ def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_exc
     [
         (4, 4, 0.3),
         (4, 12, 0.3),
-        pytest.param(5, 4, 0.3, marks=pytest.mark.xfail(strict=True, reason="three true sources are excluded")),
-        pytest.param(6, 12, 0.15, marks=pytest.mark.xfail(strict=True, reason="three true sources are excluded")),
+        pytest.param(
+            5,
+            4,
+            0.3,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="three true sources are excluded"),
+        ),
+        pytest.param(
+            6,
+            12,
+            0.15,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="three true sources are excluded"),
+        ),
     ],
 )
 def test_two_sources_with_errors_by_topic_attract_no_traffic(source_count, topic_count, shift):
