@@ -1,4 +1,4 @@
-# The blend believed a small inverted log, and placeholders after one real grade (open)
+# The blend believed a small inverted log, and placeholders after one real grade (partly fixed)
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -35,4 +35,32 @@ constant changed after it. The table has 1,000 times the first round's regret, f
 Each has a narrower rule, but a released format's arithmetic can never change, and none of them had been tested independently. All three came from the rule for placeholders.
 The test for inversion was not tried alone. Older nodes could not read the new format either.
 
-**Tests.** `tests/unit/evaluation/test_blend_graders.py` has the bug as five strict `xfail` tests, and those three cases as passing ones.
+**Fix.** The client screens the rows when it creates the blend, and stores the result in format version 3. No node changes, and a rule
+can be corrected later. It tests all rows, then the routed rows, then the others, and logs a warning for each change.
+
+- A group is omitted if it has exactly one score, on at least 30 rows each of two models, and the blend has another score. Feedback
+  with a constant score below 0.5 stays, because the routed models may really fail.
+- A group is reversed if its scores fall within each model (3 standard errors), and the reversal brings their mean closer to the table's.
+- It is also reversed if the earlier attempt's slope is negative, and the reversed mean of every one of three or more models is within 0.1 of the table's.
+  A check of the overall mean alone would not exclude a firm whose best models fail.
+
+The last rule alone lowered the regret with inverted feedback only from 133 to 98, because it seldom applies where firms differ; the second was added
+on that first world. In 17 worlds of 60 firms (all ten families, five events, seeds 611 to 627, rounds 1 and 3), screening changed
+none of 2,040 blends with correct grades. The table has 1,000 times the regret in round 3, for 15 firms per world, before and after the fix.
+
+| World | Correct grades | Inverted feedback | Constant feedback | Constant first log |
+|---|---|---|---|---|
+| `default`, firms differ | 16.6 | 132.7, 27.5 | 38.9, 33.4 | 149.8, 21.6 |
+| `heterogeneous`, firms differ | 30.0 | 231.9, 60.2 | 94.9, 58.2 | 332.3, 32.3 |
+| `default` | 8.7 | 69.2, 25.2 | 9.7, 9.0 | 63.3, 8.5 |
+| `discrete` | 10.0 | 65.6, 35.6 | 10.1, 10.0 | 121.0, 10.3 |
+| `graders` | 10.4 | 80.3, 25.9 | 18.9, 12.3 | 129.8, 10.5 |
+
+**Cost.** Omitted rows no longer show the firm's costs. Creating a blend predicts its rows once more. Decisions cost the same.
+
+**Still open.** The regret with one inverted group stays above that with correct grades, because the narrow rules miss some groups.
+Placeholders among real grades of the same group, and a grader at its ceiling, are still believed: the same scores can be correct, as
+the three cases above show.
+
+**Tests.** `tests/unit/evaluation/test_blend_graders.py` has the fixed cases, the correct grades that must be followed, and three strict
+`xfail` tests. `test_faulty_grader_of_one_part_of_the_log_does_not_move_the_blended_choice` uses a real cluster.

@@ -25,7 +25,7 @@ from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import create_world
 from fedrouter.simulation.year import create_year
 
-compute_prior_covariance = quality._compute_prior_covariance
+compute_prior_covariance = quality.compute_prior_covariance
 
 
 def compute_untried_margins(table, firm_blend, errors: risk.PreferenceErrors, risk_aversion: float) -> np.ndarray:
@@ -42,10 +42,10 @@ VARIANTS = {
     "no topic effects": (quality, "estimate_topic_effects", lambda *arguments: 0 * arguments[-1]),
     "no correlations": (
         quality,
-        "_compute_prior_covariance",
+        "compute_prior_covariance",
         lambda *arguments: np.diag(compute_prior_covariance(*arguments).diagonal()),
     ),
-    "fixed prior": (quality, "_compute_prior_covariance", lambda table, _: 0.01 * np.eye(len(table.header.models))),
+    "fixed prior": (quality, "compute_prior_covariance", lambda table, _: 0.01 * np.eye(len(table.header.models))),
     "normal prior": (regression, "_DEGREES_OF_FREEDOM", 1e9),
     "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
     "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),

@@ -126,3 +126,36 @@ def test_running_command_does_not_undo_an_erasure(hosted_federation, tmp_path, c
     server.inputs.clear()
     assert "--state-directory" in run_command(*arguments, expected_status=1).stderr
     assert server.inputs == []
+
+
+@pytest.mark.parametrize("fault", ["inverted_feedback", "constant_feedback", "constant_log"])
+def test_faulty_grader_of_one_part_of_the_log_does_not_move_the_blended_choice(tmp_path, fault):
+    rng, models = np.random.default_rng(0), np.arange(6000) % 3
+    columns = {
+        "embedding": list(rng.normal(size=(6000, 16)).astype(np.float32)),
+        "model": np.take(["small", "medium", "large"], models),
+        "quality": rng.normal(np.take([0.55, 0.7, 0.85], models), 0.05).clip(0, 1),
+        "cost": np.take([0.001, 0.004, 0.01], models),
+    }
+    frame, blend_path = pd.DataFrame(columns), tmp_path / "firm.blend"
+    frame[:1500].to_parquet(log_path := tmp_path / "log.parquet", index=False)
+    options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state"
+    with (
+        run_cluster(tmp_path / "cluster", dimension=16) as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        admin.add_firm("firm", 1500).save(tmp_path / "firm.json")
+        admin.open_round(600)
+        run_command("client", "upload", log_path, *options)
+        version = admin.close_round().table_version
+        is_feedback = frame.index >= (5970 if fault == "constant_log" else 1500)
+        is_faulty = ~is_feedback if fault == "constant_log" else is_feedback
+        frame["quality"] = frame.quality.mask(is_faulty, 1 - frame.quality if fault == "inverted_feedback" else 0.9)
+        frame.assign(table_version=version * is_feedback).to_parquet(log_path, index=False)
+        result = run_command("client", "blend", log_path, *options, "--output", blend_path)
+        with fedrouter.Router(
+            tmp_path / "firm.json", data_directory=tmp_path / "node", blend_path=blend_path
+        ) as router:
+            chosen_models = {router.route(row, cost_weight=15.0).model for row in frame.embedding[:50]}
+    assert chosen_models == {"large"}
+    assert "the blend" in result.stderr

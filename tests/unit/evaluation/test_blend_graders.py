@@ -33,10 +33,10 @@ def create_rows(row_count, seed=0, is_binary=False):
 
 @pytest.fixture
 def blend_rows(tmp_path):
-    def blend_rows(*parts):
+    def blend_rows(*parts, omitted_row_count=0):
         pd.concat(parts).to_parquet(tmp_path / "log.parquet", index=False)
         blend = create_blend(tmp_path / "log.parquet", RoutingTable(TABLE))
-        assert len(blend.quality) == sum(map(len, parts))
+        assert len(blend.quality) == sum(map(len, parts)) - omitted_row_count
         return Blend.from_bytes(blend.to_bytes())
 
     return blend_rows
@@ -47,25 +47,56 @@ def compute_shifts(blend):
 
 
 @pytest.mark.parametrize("seed", range(3))
-@KNOWN_ISSUE
 def test_small_inverted_log_causes_no_preference(blend_rows, seed):
     rows = create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality")
     assert_allclose(compute_shifts(blend_rows(rows)), 0, atol=0.05)
 
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
-@pytest.mark.parametrize(("grade_count", "table_version"), [(1, 0), (1, 7), (400, 7)])
+@pytest.mark.parametrize("grade_count", [1, 400])
+def test_placeholder_log_beside_real_feedback_causes_no_preference(blend_rows, caplog, placeholder, grade_count):
+    feedback = create_rows(grade_count, seed=1).assign(table_version=7)
+    blend = blend_rows(create_rows(4000).assign(quality=placeholder), feedback, omitted_row_count=4000)
+    assert_allclose(compute_shifts(blend), 0, atol=0.05)
+    assert "omits row_count=4000" in caplog.text
+
+
+@pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
 @KNOWN_ISSUE
-def test_placeholder_beside_real_grades_causes_no_preference(blend_rows, placeholder, grade_count, table_version):
-    grades = create_rows(grade_count, seed=1).assign(table_version=table_version)
+def test_placeholder_beside_real_grades_causes_no_preference(blend_rows, placeholder):
+    grades = create_rows(1, seed=1)
     assert_allclose(compute_shifts(blend_rows(create_rows(4000).assign(quality=placeholder), grades)), 0, atol=0.05)
 
 
-@pytest.mark.parametrize("expression", ["0.9", "1 - quality"])
-@KNOWN_ISSUE
-def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression):
+@pytest.mark.parametrize(("expression", "omitted_row_count"), [("0.9", 4000), ("1.0", 4000), ("1 - quality", 0)])
+def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression, omitted_row_count):
     feedback = create_rows(4000, seed=1).assign(table_version=7).eval(f"quality = {expression}")
-    assert_allclose(compute_shifts(blend_rows(create_rows(2000), feedback)), 0, atol=0.05)
+    blend = blend_rows(create_rows(2000), feedback, omitted_row_count=omitted_row_count)
+    assert_allclose(compute_shifts(blend), 0, atol=0.05)
+
+
+def test_inverted_log_beside_real_feedback_causes_no_preference(blend_rows):
+    log, feedback = create_rows(4000).eval("quality = 1 - quality"), create_rows(400, seed=1).assign(table_version=7)
+    assert_allclose(compute_shifts(blend_rows(log, feedback)), 0, atol=0.05)
+
+
+def test_little_feedback_of_the_same_inverted_grader_is_reversed_with_the_log(blend_rows):
+    log, feedback = create_rows(1000, is_binary=True), create_rows(200, seed=1).query("model == 'd'")
+    parts = (rows.eval("quality = 1 - quality") for rows in (log, feedback.assign(table_version=7)))
+    assert_allclose(compute_shifts(blend_rows(*parts)), 0, atol=0.05)
+
+
+@pytest.mark.parametrize("failing_models", [["d"], ["c", "d"]])
+def test_best_models_that_fail_for_the_firm_are_no_inversion(blend_rows, failing_models):
+    rows = create_rows(4000).assign(table_version=7)
+    rows["quality"] = rows.quality.where(~rows.model.isin(failing_models), 1 - rows.quality)
+    assert np.argmax(logit(QUALITY) + compute_shifts(blend_rows(rows))) == 3 - len(failing_models)
+
+
+def test_two_routed_models_that_always_get_the_lowest_grade_are_avoided(blend_rows):
+    feedback = create_rows(4000, seed=1).query("model >= 'c'").assign(quality=0.2, table_version=7)
+    blend = blend_rows(create_rows(4000).query("model < 'c'"), feedback)
+    assert np.argmax(logit(QUALITY) + compute_shifts(blend)) == 1
 
 
 @KNOWN_ISSUE

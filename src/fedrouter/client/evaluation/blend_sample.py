@@ -13,6 +13,7 @@ from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
+from fedrouter.policy.table.blend.graders import omit_placeholders, reverse_inverted_groups
 from fedrouter.policy.table.routing_table import RoutingTable
 
 BLEND_ROW_COUNT = 32768
@@ -45,7 +46,8 @@ def create_blend(
         if sum(len(part[0]) for part in parts) > 4 * max_row_count:
             parts = [_select_rows(parts, max_row_count)]
     _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)
-    return Blend(header, queries, models, quality, costs, RowDetails(*details))
+    blend = Blend(header, queries, models, quality, costs, RowDetails(*details))
+    return reverse_inverted_groups(table.data, omit_placeholders(blend))
 
 
 def _parse_prices(prices: Iterable[ModelSpec], pool: Sequence[ModelSpec]) -> tuple[ModelSpec, ...]:

@@ -30,9 +30,9 @@ _MAX_REGION_VARIANCE = 0.2
 _TRUSTED_MARGIN_DEVIATIONS, _TRUSTED_ROW_COUNT = 0.3, 30
 _NEWTON_STEP_COUNT = 4
 # Limits the weight of a row whose predicted quality is near 0 or 1.
-_MIN_SLOPE = 0.03
+MIN_SLOPE = 0.03
 _MAX_STEP = 4.0
-_INVERSION_Z_SCORE = 3
+INVERSION_Z_SCORE = 3
 
 
 def correct_quality(
@@ -42,7 +42,7 @@ def correct_quality(
     # Scores that are all equal, such as a placeholder, say nothing about the models.
     is_current &= len(np.unique(predictions.observed_quality)) > 1
     rows = _reverse_inverted_scores(predictions.select_rows(is_current))
-    prior = _compute_prior_covariance(table, settings.independent_variance_share)
+    prior = compute_prior_covariance(table, settings.independent_variance_share)
     posterior, residuals, slopes = _fit_preferences(prior, rows, details.table_versions[is_current] > 0)
     effects = _discount_outliers(prior, posterior.effects) + _fit_topic_effects(arrays, rows, residuals, slopes)
     scores = (arrays.quality_scores + effects).astype(np.float32)
@@ -60,7 +60,7 @@ def _discount_outliers(prior_covariance: Floats, preferences: Floats) -> Floats:
 def _fit_topic_effects(arrays: TableArrays, rows: Predictions, residuals: Floats, slopes: Floats) -> Floats:
     """Return [K + 1, M]: the effects of groups of regions, plus those of single regions on what remains."""
     quality = apply_quality_link(arrays.quality_scores)
-    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), _MIN_SLOPE))
+    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), MIN_SLOPE))
     levels = (
         (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
         (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
@@ -92,13 +92,14 @@ def _fit_preferences(
     prior_covariance: Floats, rows: Predictions, is_routed: NDArray[np.bool_]
 ) -> tuple[Posterior, Floats, Floats]:
     """Fit a logistic regression by iteratively reweighted least squares. Also return the rows' residuals and slopes."""
-    posterior = Posterior(np.zeros(len(prior_covariance)), np.zeros(len(_GRADER_VARIANCES)), prior_covariance)
+    coefficients = np.zeros(len(_GRADER_VARIANCES))
+    posterior = Posterior(np.zeros(len(prior_covariance)), coefficients, prior_covariance, _GRADER_VARIANCES)
     for step in range(_NEWTON_STEP_COUNT + 1):
         leniency, routed_offset, offset, factor = posterior.coefficients
         shifts = np.clip(posterior.effects[rows.models] + leniency + routed_offset * is_routed, -_MAX_STEP, _MAX_STEP)
         odds = rows.predicted_quality * apply_cost_link(shifts.astype(np.float32))
         quality = odds / (odds + (1 - rows.predicted_quality))
-        slopes, errors = np.maximum(quality * (1 - quality), _MIN_SLOPE), rows.observed_quality - quality
+        slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), rows.observed_quality - quality
         residuals = errors - offset - factor * (quality - 0.5)
         if step < _NEWTON_STEP_COUNT:
             covariates = np.array([np.ones_like(slopes), is_routed, 1 / slopes, (quality - 0.5) / slopes])
@@ -113,7 +114,7 @@ def _estimate_dispersion(residuals: Floats, slopes: Floats) -> float:
     return float((sum_in_order(residuals * residuals) + 1) / (sum_in_order(slopes) + 1))
 
 
-def _compute_prior_covariance(table: TableData, independent_variance_share: float) -> Floats:
+def compute_prior_covariance(table: TableData, independent_variance_share: float) -> Floats:
     """Return the covariance [M, M] of a firm's preferences. It carries a result over to models that were not tried."""
     arrays, model_count = table.arrays, len(table.header.models)
     if not arrays.firm_covariance.any():
@@ -127,12 +128,20 @@ def _compute_prior_covariance(table: TableData, independent_variance_share: floa
 
 def _reverse_inverted_scores(rows: Predictions) -> Predictions:
     """Reverse scores that fall, within each model, where the table's rise. The builder does the same."""
+    return rows._replace(observed_quality=1 - rows.observed_quality) if has_negative_slope(rows) else rows
+
+
+def has_negative_slope(rows: Predictions) -> bool:
+    predicted, observed = center_by_model(rows)
+    products = predicted * observed
+    return bool(sum_in_order(products) < -INVERSION_Z_SCORE * np.sqrt(sum_in_order(products * products) + 1e-6))
+
+
+def center_by_model(rows: Predictions) -> tuple[Floats, Floats]:
+    """Return the predicted and the observed quality, each minus its mean for the row's model."""
     counts = np.maximum(np.bincount(rows.models), 1)
     predicted, observed = (
         values - (np.bincount(rows.models, values) / counts)[rows.models]
         for values in (rows.predicted_quality, rows.observed_quality)
     )
-    products = predicted * observed
-    if sum_in_order(products) >= -_INVERSION_Z_SCORE * np.sqrt(sum_in_order(products * products) + 1e-6):
-        return rows
-    return rows._replace(observed_quality=1 - rows.observed_quality)
+    return predicted, observed

@@ -19,6 +19,7 @@ class Posterior(NamedTuple):
     effects: Floats  # [M]
     coefficients: Floats  # [C]
     covariance: Floats  # [M, M]; of `effects`.
+    coefficient_variances: Floats  # [C]
 
 
 def fit_effects(
@@ -52,4 +53,5 @@ def fit_effects(
         if next_scale == scale:
             break
         scale = next_scale
-    return Posterior(means[effects], means[model_count:], covariance[effects, effects])
+    variances = covariance.diagonal()[model_count:]
+    return Posterior(means[effects], means[model_count:], covariance[effects, effects], variances)
