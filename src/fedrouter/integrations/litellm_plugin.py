@@ -44,6 +44,7 @@ from fedrouter.integrations.rules.restrictions import (
     narrow_models,
     read_options,
     refuse_misplaced_parameters,
+    refuse_misplaced_restrictions,
     refuse_upstream_fallbacks,
     remove_options,
 )
@@ -182,9 +183,11 @@ class RoutingPlugin(CustomLogger):
         with _convert_errors(model := str(kwargs.get("model"))):
             _refuse_head_parameters(kwargs)
         call = _get_signals(kwargs).get(_CALL_KEY, {})
-        if call.get("plugin_id", self.plugin_id) != self.plugin_id or not (
-            call.get("is_routed") or has_options(kwargs)
-        ):
+        if call.get("plugin_id", self.plugin_id) != self.plugin_id:
+            return None
+        if not (call.get("is_routed") or has_options(kwargs)):
+            with _convert_errors(model):
+                refuse_misplaced_restrictions(kwargs)
             return None
         pending, changes = self._find_attempt(kwargs), {}
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.

@@ -76,11 +76,12 @@ def test_other_groups_are_unaffected(proxy, upstream):
     "fields",
     [{"fedrouter": {"allowed_models": []}}, {"metadata": {"fedrouter": {"max_cost": 0}}}, {"allowed_models": []}],
 )
-def test_refusal_applies_to_chat_and_responses(proxy, upstream, fields):
+@pytest.mark.parametrize("group", ["auto", "backup"])
+def test_refusal_applies_to_chat_and_responses(proxy, upstream, fields, group):
     with pytest.raises(openai.BadRequestError, match="allowed_models"):
-        proxy.client.chat.completions.create(model="auto", messages=MESSAGES, extra_body=fields)
+        proxy.client.chat.completions.create(model=group, messages=MESSAGES, extra_body=fields)
     with pytest.raises(openai.BadRequestError, match="allowed_models"):
-        proxy.client.responses.create(model="auto", input=MARKER, extra_body=fields)
+        proxy.client.responses.create(model=group, input=MARKER, extra_body=fields)
     assert upstream.requests == []
 
 

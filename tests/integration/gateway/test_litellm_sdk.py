@@ -239,6 +239,21 @@ def test_every_call_form_applies_a_restriction_or_is_refused(create_router, runn
     assert upstream.requested_models == [services.models[2]] and b"Acme" not in upstream.requests[0][1]
 
 
+@pytest.mark.parametrize("method", CALL_ARGUMENTS)
+@pytest.mark.parametrize("form", OPTION_FORMS)
+def test_misplaced_restriction_in_a_call_to_another_group_is_refused(create_router, runner, upstream, method, form):
+    def call_router(entry):
+        runner.run(getattr(router, method)(model="backup", **CALL_ARGUMENTS[method], **OPTION_FORMS[form](entry)))
+
+    router, _ = create_router()
+    for entry in ({"allowed_models": ["a"]}, {"maxCost": 1}, {"options": {"fedrouter": {"allowed_models": ["a"]}}}):
+        with pytest.raises(litellm.BadRequestError, match='object "fedrouter"'):
+            call_router(entry)
+    assert upstream.requests == []
+    call_router({"fedrouter_client": "Acme", "embedding_space": "legal", "cost_weight": 1})
+    assert upstream.requested_models == ["backup"]
+
+
 def test_restriction_holds_with_two_plugins_and_replaced_callbacks(create_caller, upstream, services):
     callers = create_caller(), create_caller()
     litellm.callbacks = []

@@ -15,11 +15,15 @@ FIELD_NAME = "fedrouter"
 # SDKs and frameworks pass a caller's own values in these objects.
 CONTAINER_FIELDS = ("metadata", "litellm_metadata", "extra_body")
 
-_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost", "min_table_version", "embedding_space")
+_MODEL_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost")
+_RESTRICTION_NAMES = (*_MODEL_RESTRICTION_NAMES, "min_table_version", "embedding_space")
 _DEFAULT_OPTIONS = RouteOptions()
 # In any letter case and with any separator, such as `allowedModels` or the header `x-fedrouter-max-cost`.
 _match_parameter_name = re.compile(
     "|".join(("(x_)?fed_router.*", "cost_weight", *_RESTRICTION_NAMES)).replace("_", "[-_]?"), re.IGNORECASE
+).fullmatch
+_match_model_restriction = re.compile(
+    f"((x_)?fed_router_)?({'|'.join(_MODEL_RESTRICTION_NAMES)})".replace("_", "[-_]?"), re.IGNORECASE
 ).fullmatch
 _MAX_NAME_LENGTH = 64
 # LiteLLM's own data can be cyclic.
@@ -46,12 +50,17 @@ def read_options(fields: Mapping[str, Any]) -> RouteOptions:
             if name in keywords and keywords[name] != value:
                 raise InvalidInputError(f'two objects "{FIELD_NAME}" have different values of {name}')
             keywords[name] = value
-    for entry in _find_nested_options(fields, _MAX_SEARCH_DEPTH):
-        if any(entry.get(name) not in (None, keywords.get(name)) for name in _RESTRICTION_NAMES):
-            raise InvalidInputError(
-                f'an object "{FIELD_NAME}" with a restriction is inside another field than {CONTAINER_FIELDS}'
-            )
+    _refuse_nested_restrictions(fields, keywords)
     return convert_options(keywords) if keywords else _DEFAULT_OPTIONS
+
+
+def refuse_misplaced_restrictions(fields: Mapping[str, Any]) -> None:
+    """Check a call that is not routed. Unlike `read_options`, this passes names that do not restrict the model."""
+    for container in _find_containers(fields):
+        refuse_misplaced_parameters(
+            name for name, value in container.items() if value is not None and _match_model_restriction(str(name))
+        )
+    _refuse_nested_restrictions(fields, {})
 
 
 def remove_options(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -95,6 +104,14 @@ def _is_parameter_name(name: str) -> bool:
 
 def has_options(value: object) -> bool:
     return isinstance(value, Mapping) and any(FIELD_NAME in container for container in _find_containers(value))
+
+
+def _refuse_nested_restrictions(fields: Mapping[str, Any], applied_keywords: Mapping[str, Any]) -> None:
+    for entry in _find_nested_options(fields, _MAX_SEARCH_DEPTH):
+        if any(entry.get(name) not in (None, applied_keywords.get(name)) for name in _RESTRICTION_NAMES):
+            raise InvalidInputError(
+                f'an object "{FIELD_NAME}" with a restriction is inside another field than {CONTAINER_FIELDS}'
+            )
 
 
 def _find_nested_options(fields: Mapping[str, Any], depth: int) -> Iterator[Mapping[str, Any]]:
