@@ -16,7 +16,7 @@ from typing import ParamSpec, TypeVar
 
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, CatchUp
 from fedrouter.coordinator.rounds.rules import is_unfinished
-from fedrouter.coordinator.settings import Settings, open_store
+from fedrouter.coordinator.settings import Settings, finish_key_rotation, open_store
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
 from fedrouter.coordinator.store.members import Caller
@@ -52,7 +52,7 @@ class StoreFollower:
         self.store = open_store(directory, settings)
         # The latest table at the start or after a gap in the reads, if a restore may have brought it back.
         self.unconfirmed_version: int | None = None
-        self._settings = settings
+        self._directory, self._settings = directory, settings
         public_key = derive_public_key(self.store.private_key)
         self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
         self._latest_proof = self._floor.read_proof()
@@ -199,6 +199,8 @@ class StoreFollower:
         """Read the store, and show it what this coordinator has seen before, as a member would."""
         previous, store, is_local = self.snapshot, self.store, self._settings.database_url is None
         store.reload_private_key()
+        if self._failure is not None:
+            finish_key_rotation(self._directory, store)
         if previous is None:
             store.run(start_coordinator, is_only_coordinator=is_local and len(self._settings.coordinator_urls) == 1)
         snapshot = store.run(read_snapshot, previous)

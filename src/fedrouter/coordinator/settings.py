@@ -2,6 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable, Sequence
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -16,6 +17,7 @@ from fedrouter.coordinator.store.federation import (
     activate_signing_key,
     check_key_rotation,
     create_federation,
+    is_activated_successor,
     open_federation,
 )
 from fedrouter.coordinator.store.members import ADMIN_NAME, set_admin_token
@@ -49,6 +51,8 @@ Timeout = Annotated[float, msgspec.Meta(gt=0, le=3600)]
 
 SETTINGS_FILE_NAME = "settings.json"
 KEY_FILE_NAME = "signing.key"
+# The successor key, until the store has activated it. Only `rotate-key` signs with this file.
+NEW_KEY_FILE_NAME = "signing.key.new"
 ADMIN_FILE_NAME = "admin.json"
 STORE_FILE_NAME = "store.sqlite"
 # Marks a directory that `backup` or `restore` has not finished.
@@ -84,15 +88,15 @@ def load_settings(directory: Path) -> Settings:
 def open_store(directory: Path, settings: Settings | None = None) -> Store:
     """Return the store of a coordinator directory, without connecting to it."""
     database_url = (settings or load_settings(directory)).database_url
-    return Store(_create_database(directory, database_url), lambda: _load_private_key(directory))
+    return Store(_create_database(directory, database_url), lambda: _load_private_key(directory / KEY_FILE_NAME))
 
 
-def _load_private_key(directory: Path) -> str:
+def _load_private_key(path: Path) -> str:
     try:
-        private_key = (directory / KEY_FILE_NAME).read_text().strip()
+        private_key = path.read_text().strip()
         verify_signature(derive_public_key(private_key), b"", sign_message(private_key, b""), "the key chain")
     except (ValueError, SignatureError) as error:
-        raise InvalidInputError(f"{directory / KEY_FILE_NAME} is damaged, or is not a signing key") from error
+        raise InvalidInputError(f"{path} is damaged, or is not a signing key") from error
     return private_key
 
 
@@ -196,14 +200,17 @@ def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> in
         # A concurrent command would overwrite the only copy of the key that this one activates.
         with lock_directory(directory):
             store.reload_private_key()
+            if _is_new_key_active(directory, store):
+                _install_new_key(directory, store)
             store.run(check_key_rotation, ignore_old_nodes)
-            # Saved first: a key that the store names but no file holds would stop every coordinator.
             key_path = directory / KEY_FILE_NAME
-            write_file_atomically(
-                key_path, generate_successor_key(store.private_key).encode() + b"\n", template=key_path
-            )
-            store.reload_private_key()
+            # A file that cannot be replaced, such as a mount point, must fail the command before the activation.
+            write_file_atomically(key_path, key_path.read_bytes(), template=key_path)
+            store.private_key = generate_successor_key(store.private_key)
+            # Saved first: a key that the store names but no file holds would stop every coordinator.
+            write_file_atomically(directory / NEW_KEY_FILE_NAME, store.private_key.encode() + b"\n", template=key_path)
             version = retry_while_unavailable(partial(store.run, activate_signing_key))
+            _install_new_key(directory, store)
             # Saved last: another coordinator may activate another key after an interruption.
             if admin_path.exists():
                 key_chain = get_key_chain(store.private_key)
@@ -211,6 +218,31 @@ def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> in
             return version
     finally:
         store.close()
+
+
+def finish_key_rotation(directory: Path, store: Store) -> None:
+    """Install the key of a `rotate-key` that was interrupted after the activation, if the directory is writable."""
+    # Checked before the lock too, which a backup holds for its whole duration.
+    if _is_new_key_active(directory, store):
+        with suppress(OSError), lock_directory(directory):
+            store.reload_private_key()
+            if _is_new_key_active(directory, store):
+                _install_new_key(directory, store)
+
+
+def _is_new_key_active(directory: Path, store: Store) -> bool:
+    try:
+        private_key = _load_private_key(directory / NEW_KEY_FILE_NAME)
+    except (OSError, InvalidInputError):
+        return False
+    return store.run(is_activated_successor, get_key_chain(private_key))
+
+
+def _install_new_key(directory: Path, store: Store) -> None:
+    """Requires the lock of `directory`."""
+    (directory / NEW_KEY_FILE_NAME).replace(directory / KEY_FILE_NAME)
+    sync_directory(directory)
+    store.reload_private_key()
 
 
 def _save_admin_credentials(path: Path, settings: Settings, store: Store, token: str) -> Credentials:

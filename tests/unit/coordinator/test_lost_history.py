@@ -4,6 +4,7 @@ import itertools
 import os
 import shutil
 import time
+from contextlib import ExitStack
 from dataclasses import replace
 from unittest import mock
 
@@ -13,7 +14,7 @@ import sqlalchemy
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.rounds import build_worker
-from fedrouter.coordinator.settings import rotate_signing_key
+from fedrouter.coordinator.settings import NEW_KEY_FILE_NAME, finish_key_rotation, rotate_signing_key
 from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
@@ -29,10 +30,12 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.signatures import generate_successor_key
 from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.formats.table import TableData
 from fedrouter.policy.builder.succession.withdrawals import find_erased_regions
-from tests.support.coordinator import get_caller
+from tests.support.cluster import wait_until
+from tests.support.coordinator import get_caller, run_coordinator
 from tests.support.samples import change_table, create_summary, create_table_data
 
 NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
@@ -664,7 +667,6 @@ def test_lost_republish_of_an_earlier_stored_round_stays_barred(driver, open_dri
         restored.run(tables.republish_table, api.TableSelector(version))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the next signature stores the chain of the saved key")
 def test_interrupted_rotation_is_reported_only_if_the_old_key_is_no_longer_trusted(driver):
     driver.add_firms(x=100)
     with (
@@ -676,3 +678,52 @@ def test_interrupted_rotation_is_reported_only_if_the_old_key_is_no_longer_trust
     driver.open_round()
     state = read_snapshot(driver).state
     assert state.key_chain == state.get_trusted_key_chain()
+
+
+def interrupt_rotation_after_the_activation(directory):
+    def activate_and_fail(function):
+        function()
+        raise RuntimeError
+
+    with (
+        mock.patch("fedrouter.coordinator.settings.retry_while_unavailable", activate_and_fail),
+        pytest.raises(RuntimeError),
+    ):
+        rotate_signing_key(directory)
+
+
+def test_repeated_rotation_succeeds_a_key_that_an_interrupted_one_activated(driver):
+    interrupt_rotation_after_the_activation(driver.directory)
+    active_chain = driver.run(federation.get_status, api.Request()).key_chain
+    rotate_key(driver)
+    assert read_snapshot(driver).state.key_chain.startswith(active_chain) and active_chain
+    assert not (driver.directory / NEW_KEY_FILE_NAME).exists()
+
+
+@pytest.mark.parametrize("is_activated", [False, True])
+def test_leftover_new_key_replaces_no_key_that_it_does_not_supersede(driver, is_activated):
+    if is_activated:
+        rotate_key(driver)
+    new_key = driver.store.private_key if is_activated else generate_successor_key(driver.store.private_key)
+    (driver.directory / NEW_KEY_FILE_NAME).write_text(new_key)
+    # A restored store is given a later key than it has activated.
+    expected_key = generate_successor_key(new_key) if is_activated else driver.store.private_key
+    (driver.directory / "signing.key").write_text(expected_key)
+    finish_key_rotation(driver.directory, driver.store)
+    assert (driver.directory / "signing.key").read_text() == expected_key
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_coordinator_installs_the_key_of_a_rotation_that_was_interrupted_after_the_activation(tmp_path, is_running):
+    directory = tmp_path / "coordinator"
+    with ExitStack() as stack:
+        coordinator = stack.enter_context(run_coordinator(directory))
+        firm = coordinator.admin.add_firm("x", 100)
+        if not is_running:
+            stack.close()
+        interrupt_rotation_after_the_activation(directory)
+        if not is_running:
+            coordinator = stack.enter_context(run_coordinator(directory))
+        wait_until(lambda: not (directory / NEW_KEY_FILE_NAME).exists())
+        assert coordinator.run_round([firm]).state == "published"
+        assert coordinator.admin.get_status().key_rotation_count == 1

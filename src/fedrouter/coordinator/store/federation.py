@@ -150,6 +150,12 @@ def activate_signing_key(transaction: Transaction) -> int | None:
 
 
 @procedure("read")
+def is_activated_successor(transaction: Transaction, key_chain: bytes) -> bool:
+    """Return whether the latest rotation has activated the key of `key_chain`, and so superseded the transaction's."""
+    return key_chain == transaction.state.get_trusted_key_chain() and transaction.is_successor(key_chain)
+
+
+@procedure("read")
 def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapshot:
     """Read the members, the change log and the blocks only if they changed since `previous`."""
     transaction.check_signing_key()

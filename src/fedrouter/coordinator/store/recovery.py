@@ -308,7 +308,7 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
     chains = [transaction.state.get_trusted_key_chain()]
     if latest_table is not None:
         chains.append(read_table_data(transaction, latest_table.version).header.key_chain)
-    if any(_is_successor(transaction, chain) for chain in chains):
+    if any(transaction.is_successor(chain) for chain in chains):
         raise ConflictError(_LOST_ROTATION_MESSAGE)
     identifier = transaction.allocate_identifier(
         max(0 if latest_round is None else latest_round.round_id, 0 if latest_table is None else latest_table.version)
@@ -338,14 +338,9 @@ def _record_loss(transaction: Transaction, identifier: int, evidence: str) -> No
         transaction.update_state(identifier_floor=identifier, identifier_floor_ms=transaction.now_ms)
 
 
-def _is_successor(transaction: Transaction, key_chain: bytes) -> bool:
-    own_chain = get_key_chain(transaction.private_key)
-    return key_chain != own_chain and key_chain.startswith(own_chain)
-
-
 def _check_lost_rotation(transaction: Transaction, key_chain: bytes) -> None:
     """Raise the alarm, even after a recovery, if members follow a later key and so refuse this coordinator's tables."""
-    if _is_successor(transaction, key_chain):
+    if transaction.is_successor(key_chain):
         transaction.update_state(restore_alarm=transaction.state.restore_alarm or _LOST_ROTATION_MESSAGE)
 
 

@@ -57,9 +57,16 @@ class Transaction:
     def is_key_superseded(self) -> bool:
         return not get_key_chain(self.private_key).startswith(self.state.key_chain)
 
+    def is_successor(self, key_chain: bytes) -> bool:
+        own_chain = get_key_chain(self.private_key)
+        return key_chain != own_chain and key_chain.startswith(own_chain)
+
     def check_signing_key(self) -> None:
         if self.is_key_superseded:
-            raise StoreUnavailableError("the signing key was rotated; copy the new signing.key to this coordinator")
+            raise StoreUnavailableError(
+                "the signing key was rotated; copy the new signing.key to this coordinator, or repeat an interrupted "
+                "`rotate-key` in its directory"
+            )
 
     def update_state(self, requested: RequestedKeys | None = None, /, **fields: Any) -> None:
         """Set `fields`, and log what a restore must not undo. This and the methods below require the exclusive lock.
