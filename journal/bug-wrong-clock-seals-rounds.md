@@ -17,3 +17,5 @@
 **Review.** A second tester (a model) showed that a clock which was behind at the start, and corrected a second later, delayed the seal by a whole duration. The timer now takes the first plausible reading.
 
 **Tests.** `test_round_lasts_its_duration_whatever_the_wall_clock_says` in `tests/unit/coordinator/test_round_logic.py`, and `test_forward_clock_step_does_not_seal_the_round` in `tests/faults/test_round_scenarios.py`, with the restart in its last test. `test_coordinator_that_reboots_with_its_clock_ahead_does_not_seal_the_round`, in `test_restores.py`, is a strict `xfail` for a sole coordinator on SQLite. `test_rebooted_coordinator_seals_an_overdue_round_at_once` is the other of the two histories.
+
+**A weakened test.** A review of the history (by a model) found that the last of these had been changed to a backdated round and a limit of 60 s, which would pass a coordinator that waits 25 s after every reboot. The commit gave the machine's speed as the reason, and recorded no failure. The limit starts only once the coordinator answers. With 12 busy processes on its 2 cores, the start took 20 to 26 s, and the seal followed within 0.4 s on SQLite and 3.0 s on PostgreSQL. The original test, with its real wait and limit of 9 s, is back.

@@ -347,15 +347,6 @@ def roll_back_round(transaction, round_id):
         transaction.execute(delete(table).filter_by(round_id=round_id))
 
 
-@procedure("exclusive")
-def backdate_round(transaction, offset_ms):
-    transaction.execute(
-        update(rounds).values({name: rounds.c[name] - offset_ms for name in ("opened_ms", "deadline_ms")})
-    )
-    if (opening := transaction.state.round_opening) is not None:
-        transaction.update_state(round_opening=(opening[0], opening[1] - offset_ms))
-
-
 def open_round_before_a_reboot(directory, deadline_seconds):
     """Leave a stopped coordinator with an open round whose age no monotonic clock knows."""
     with run_coordinator(directory) as coordinator:
@@ -380,11 +371,10 @@ def test_sole_coordinator_that_reboots_with_its_clock_ahead_of_postgresql_does_n
 @pytest.mark.parametrize("is_postgres", [False, pytest.param(True, marks=pytest.mark.replicated)])
 def test_rebooted_coordinator_seals_an_overdue_round_at_once(request, tmp_path, is_postgres):
     directory = request.getfixturevalue("postgres_directory") if is_postgres else tmp_path / "coordinator"
-    open_round_before_a_reboot(directory, 3600)
-    with closing(open_store(directory)) as store:
-        store.run(backdate_round, 3_600_000)
+    open_round_before_a_reboot(directory, deadline_seconds := 10)
+    time.sleep(deadline_seconds)
     with run_coordinator(directory) as coordinator:
-        assert poll_until(lambda: coordinator.admin.get_round().state != "open", 60)
+        assert poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds - 1)
 
 
 @pytest.mark.replicated
