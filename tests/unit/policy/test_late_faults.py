@@ -1,21 +1,9 @@
 """Screening of faults that start after a firm's first upload."""
 
-import copy
-
 import numpy as np
 import pytest
 
 from tests.support.closed_loop import ClosedLoop
-
-
-@pytest.fixture(scope="module")
-def initial_loop():
-    return ClosedLoop()
-
-
-@pytest.fixture
-def loop(initial_loop):
-    return copy.deepcopy(initial_loop)
 
 
 def replace_routed_values(loop, firm, column, values):

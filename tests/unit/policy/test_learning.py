@@ -20,16 +20,6 @@ from tests.support.samples import change_table, create_table_data
 MAX_REGRET = 0.015
 
 
-@pytest.fixture(scope="module")
-def initial_loop():
-    return ClosedLoop()
-
-
-@pytest.fixture
-def loop(initial_loop):
-    return copy.deepcopy(initial_loop)
-
-
 def drop_first_logs(loop, has_fresh_ledgers):
     loop.route_period()
     loop.logs = [log[log.table_version > 0] for log in loop.logs]
