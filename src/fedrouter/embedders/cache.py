@@ -145,14 +145,22 @@ class EmbeddingCache:
     def has_text(self, text: str) -> bool:
         return bool(self._read_vectors([self._compute_key(text)]))
 
-    def delete_texts(self, texts: Iterable[str]) -> None:
-        _delete_keys(self._connection, set(map(self._compute_key, texts)))
+    def delete_texts(self, texts: Iterable[str], spaces: Sequence[EmbeddingSpace]) -> None:
+        _delete_keys(self._connection, {_compute_key(space, text) for text in texts for space in spaces})
 
     def record_identifiers(self, entries: Iterable[tuple[int, str]]) -> None:
         """Record (identifier hash, text) pairs, by which `erase_cached_embeddings` finds vectors."""
         rows = sorted((value.to_bytes(8), self._compute_key(text)) for value, text in entries)
         with self._connection:
             self._connection.executemany("INSERT OR IGNORE INTO identifiers VALUES (?, ?)", rows)
+
+    def record_earlier_identifiers(self, entries: Sequence[tuple[int, str]], spaces: Sequence[EmbeddingSpace]) -> None:
+        """Do what `record_identifiers` does for the vectors that are stored in the other `spaces`."""
+        spaces = [space for space in spaces if space.name != self._embedder.embedding_space.name]
+        rows = sorted((value.to_bytes(8), _compute_key(space, text)) for space in spaces for value, text in entries)
+        with self._connection:
+            statement = "INSERT OR IGNORE INTO identifiers SELECT ?, key FROM embeddings WHERE key = ?"
+            self._connection.executemany(statement, rows)
 
     def _compute_key(self, text: str) -> bytes:
         return _compute_key(self._embedder.embedding_space, text)

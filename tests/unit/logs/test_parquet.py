@@ -1,5 +1,7 @@
 import itertools
 import threading
+from datetime import UTC, datetime
+from decimal import Decimal
 
 import numpy as np
 import pyarrow as pa
@@ -159,3 +161,23 @@ def test_repeated_texts_count_with_their_decoded_size(tmp_path):
     columns = [read_batch().get_cells("query") for read_batch in parquet_reader.read_parquet(segment, request, "")]
     assert sum(map(len, columns)) == 500
     assert max(column.nbytes for column in columns) <= parquet_reader.BATCH_BYTE_COUNT
+
+
+def test_nested_decimals_and_times_are_read_like_columns(tmp_path):
+    costs, time = [Decimal("0.0041"), Decimal("0.0000001")], datetime(2026, 3, 4, 5, 6, 7, 8000, UTC)
+    members = [pa.array(costs, pa.decimal128(18, 12)), pa.array([time] * 2, pa.timestamp("ns", "UTC"))]
+    table = pa.Table.from_pandas(create_frame(2).drop(columns="cost"))
+    table = table.append_column("usage", pa.StructArray.from_arrays(members, ["cost", "time"]))
+    pq.write_table(table, path := tmp_path / "log.parquet")
+    rows, _ = read_log(path, '[columns]\ncost = "usage.cost"\ntimestamp = "usage.time"')
+    assert rows.cost.tolist() == list(map(float, costs))
+    assert rows.timestamps_ms.tolist() == [round(1000 * time.timestamp())] * 2
+
+
+def test_decimal_column_with_a_null_is_filled_from_the_next_candidate():
+    request, cost_type = FieldRequest({"cost": ("total_cost", "cost_details.total")}, []), pa.decimal128(18, 12)
+    columns = {
+        "total_cost": pa.array([Decimal("0.25"), None, None], cost_type),
+        "cost_details": pa.array([{}, {"total": Decimal("0.5")}, {}], pa.map_(pa.string(), cost_type)),
+    }
+    assert request.extract_fields(columns)["cost"].cast(pa.float64()).to_pylist() == [0.25, 0.5, None]

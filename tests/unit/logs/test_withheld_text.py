@@ -2,6 +2,8 @@
 
 import csv
 import json
+from decimal import Decimal
+from uuid import UUID
 
 import pandas as pd
 import pyarrow as pa
@@ -13,7 +15,7 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
-from fedrouter.embedders.cache import read_cached_embeddings
+from fedrouter.embedders.cache import read_cached_embeddings, read_cached_texts
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
 from tests.support.embedder import get_test_spec
@@ -367,3 +369,57 @@ def test_erasure_finds_a_matter_number_with_thousands_separators(tmp_path, label
     assert erase_rows(tmp_path / "state", {"matter": ["2.040"]}, dry_run=True).query_count == 25
     report = erase_rows(tmp_path / "state", {"matter": [label]})
     assert (report.query_count, report.unmatched_identifier_count) == (125, 0)
+
+
+def write_nested_matters(directory, matters):
+    table = pa.Table.from_pylist([ROW | {"query": MARKER}, ROW])
+    table = table.append_column("billing", pa.StructArray.from_arrays([matters], ["matter"]))
+    pa.parquet.write_table(table, directory / "log.parquet")
+    return directory / "log.parquet"
+
+
+@pytest.mark.parametrize(
+    ("matters", "label"),
+    [
+        (pa.array([Decimal(1042), Decimal(7)], pa.decimal128(38, 0)), "1042"),
+        (pa.array([Decimal(1042), Decimal(7)], pa.decimal128(38, 9)), "1042"),
+        (pa.array([UUID(int=1042).bytes, UUID(int=7).bytes], pa.uuid()), str(UUID(int=1042))),
+        (pa.array(["Müller".encode(), b"Beta"]), "Müller"),
+    ],
+)
+def test_exclusion_finds_a_nested_label_of_any_type(tmp_path, server, matters, label):
+    config = f'[columns]\nmatter = "billing.matter"\n[exclude]\nmatters = ["{label}"]\n'
+    assert read_texts(server, write_nested_matters(tmp_path, matters), config) == {"excluded": 1}
+    assert server.inputs == [ROW["query"]]
+
+
+def test_nested_label_that_is_not_utf_8_stops_the_read(tmp_path, server):
+    path = write_nested_matters(tmp_path, pa.array([b"\xff" * 16, b"\xfe" * 16]))
+    with pytest.raises(InvalidLogError, match="bytes that are not UTF-8"):
+        read_texts(server, path, '[columns]\nmatter = "billing.matter"\n[exclude]\nmatters = ["1042"]\n')
+    assert not server.inputs
+
+
+@pytest.mark.parametrize("is_erased_first", [False, True])
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_erasure_deletes_the_vectors_of_an_earlier_embedder(tmp_path, server, is_hosted, is_erased_first):
+    def open_rows(client, config):
+        path = write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW | {"client": client}])
+        log = open_source(path, config and write_config(tmp_path, config), store)
+        log.set_default_embedder(get_test_spec())
+        return log
+
+    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    log = open_rows("Beta", server.config)
+    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
+    earlier_space = log.detect_embedding_space()
+    if is_erased_first:
+        erase_rows(store.directory, {"client": ["Acme"]})
+    log = open_rows("Acme", server.config.replace("mock", "second") if is_hosted else None)
+    list(log.read_segments(MODELS, log.detect_embedding_space(), None))
+    if is_erased_first:
+        log.delete_erased_embeddings()
+    else:
+        erase_rows(store.directory, {"client": ["Acme"]})
+    vectors = read_cached_texts(store.directory, earlier_space, [MARKER, "Question 0"])
+    assert vectors.any(axis=1).tolist() == [False, True]

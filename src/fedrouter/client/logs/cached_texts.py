@@ -55,7 +55,7 @@ class CachedTexts:
     def embed_rows(self, batch: ConvertedBatch, earlier_texts: EarlierErasedTexts | None) -> list[int]:
         """Fill in the embeddings of `batch.texts`. Omit and return the erased rows whose vectors are not cached."""
         self.find_erased_texts([batch])
-        texts, identifiers = batch.texts, batch.list_identifiers()
+        texts = batch.texts
         with EmbeddingCache(self._embedder, self._directory) as cache:
             if earlier_texts:
                 new_texts = [text for text in set(texts.values()) - self._erased_texts if not cache.has_text(text)]
@@ -67,10 +67,16 @@ class CachedTexts:
                 self._erased_texts |= equal_texts | (similar_texts & unlabeled_texts)
             rows = [row for row, text in texts.items() if text in self._erased_texts and not cache.has_text(text)]
             batch.omit_rows(rows, Problem.ERASED)
-            pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)
-            cache.record_identifiers((value, texts[row]) for row, value in pairs if row in texts)
+            cache.record_identifiers(entries := _list_text_identifiers(batch))
+            cache.record_earlier_identifiers(entries, self._spaces)
             batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
         return rows
+
+    def label_earlier_vectors(self, batch: ConvertedBatch) -> None:
+        """Call this in place of `embed_rows` for an inline embedder, so that erasure reaches an earlier one's cache."""
+        self.find_erased_texts([batch])
+        with EmbeddingCache(self._embedder, self._directory) as cache:
+            cache.record_earlier_identifiers(_list_text_identifiers(batch), self._spaces)
 
     def look_up_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return the vectors of those `texts` that are in the cache."""
@@ -80,5 +86,12 @@ class CachedTexts:
     def delete_erased_texts(self) -> None:
         if self._erased_texts:
             with EmbeddingCache(self._embedder, self._directory) as cache:
-                cache.delete_texts(self._erased_texts)
+                cache.delete_texts(self._erased_texts, self._spaces)
             self._erased_texts.clear()
+
+
+def _list_text_identifiers(batch: ConvertedBatch) -> list[tuple[int, str]]:
+    """Return (identifier hash, text) pairs."""
+    identifiers = batch.list_identifiers()
+    pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)
+    return [(value, batch.texts[row]) for row, value in pairs if row in batch.texts]

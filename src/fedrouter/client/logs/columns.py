@@ -158,9 +158,15 @@ def _get_nested_values(column: pa.Array, keys: tuple[str, ...], members_by_keys:
 
 
 def _encode_values(values: Iterable[Any]) -> pa.Array:
-    """Return each string as it is, and any other value as JSON text."""
-    texts = [value if value is None or isinstance(value, str) else msgspec.json.encode(value) for value in values]
-    return pa.array(texts, pa.string())
+    """Return a string array, or a binary one if `values` has bytes."""
+    values = list(values)
+    cells = [value if value is None or isinstance(value, str | bytes) else _encode_value(value) for value in values]
+    return pa.array(cells, pa.binary() if bytes in set(map(type, values)) else pa.string())
+
+
+def _encode_value(value: object) -> str | bytes:
+    """As JSON text, a decimal, a UUID or a time would have quotes."""
+    return msgspec.json.encode(value) if isinstance(value, dict | list | int | float) else str(value)
 
 
 def _fill_missing_cells(cells: pa.Array, other_cells: pa.Array) -> pa.Array:

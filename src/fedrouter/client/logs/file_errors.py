@@ -30,6 +30,8 @@ def translate_errors(path: Path) -> Iterator[None]:
             cause = os.strerror(error.errno)
         elif "invalid UTF8" in str(error) or (isinstance(error, UnicodeError) and not is_parquet_file(path)):
             cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
+        elif "Invalid UTF8 payload" in str(error):
+            cause = "a column that is read as text has bytes that are not UTF-8; store it as a string or a UUID"
         elif "straddl" in str(error):
             cause = "a row is longer than 4 MiB, or a quote is not closed"
     else:

@@ -36,6 +36,7 @@ from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
+from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
@@ -46,7 +47,7 @@ from fedrouter.formats.identifiers import IdentifierKind
 logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 5
+_READER_VERSION = 6
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
@@ -102,7 +103,7 @@ class FileLog:
         """Embed text with the federation's embedder, unless the log config names its own or joins vectors."""
         if spec not in (None, self.embedder_spec) and not (self.config.embedder or self.config.embeddings):
             self.embedder_spec, self._fetch_file = spec, fetch_file
-            for name in ("embedder", "cached_texts"):
+            for name in ("embedder", "cached_texts", "_earlier_cached_texts"):
                 vars(self).pop(name, None)
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
@@ -122,6 +123,14 @@ class FileLog:
         if self._cache_directory:
             record_cache_directory(self._cache_directory, self.config.cache_directory)
         return self._create_cached_texts(self.embedder)
+
+    @cached_property
+    def _earlier_cached_texts(self) -> CachedTexts | None:
+        """The cache that an earlier embedder has left, if the present one is inline."""
+        if not (self._cache_directory and self.embedder and self.embedder.is_inline):
+            return None
+        has_cache = ((self.config.cache_directory or self._cache_directory) / CACHE_FILE_NAME).exists()
+        return self._create_cached_texts(self.embedder) if has_cache else None
 
     def _create_cached_texts(self, embedder: Embedder) -> CachedTexts:
         directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
@@ -324,8 +333,8 @@ class FileLog:
 
         Call after the ledger is saved: until then, only these vectors link such a row to its sums.
         """
-        if self.cached_texts:
-            self.cached_texts.delete_erased_texts()
+        if cached_texts := self.cached_texts or self._earlier_cached_texts:
+            cached_texts.delete_erased_texts()
 
     def _read_embedded_batches(
         self,
@@ -344,6 +353,8 @@ class FileLog:
                 omitted_rows = self.cached_texts.embed_rows(batch, self._earlier_erased_texts)
                 if omitted_rows:
                     self.report.add_problem(Problem.ERASED, batch.segment.path, batch.row_numbers[omitted_rows])
+            elif batch.texts and self._earlier_cached_texts:
+                self._earlier_cached_texts.label_earlier_vectors(batch)
             if self.erased_hashes and not self._accepts_any_model:
                 # Such a row is still usable only if its label is an erased one, which may be the start of another.
                 rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))
