@@ -5,7 +5,7 @@ from contextlib import suppress
 import pytest
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.store import recovery, tables
+from fedrouter.coordinator.store import recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from tests.unit.coordinator.test_published_costs import (
@@ -154,4 +154,33 @@ def test_backdated_price_keeps_another_model_that_was_repriced_during_the_first_
     publish_costs(driver, 0.01, round_id)
     driver.run(tables.add_model, api.NewModel("new"))
     driver.run(tables.set_price, api.NewPrice("new", 2, driver.now_ms - 2 * HOUR_MS))
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_backdated_price_applies_in_full_to_a_republished_table(driver, open_driver, tmp_path, is_restored):
+    for cost in (0.01, 0.005):
+        round_id = driver.seal_full_round()
+        manifest = driver.run(rounds.get_manifest, api.RoundSelector(round_id))
+        publish_costs(driver, cost, round_id, manifest_digest=manifest.manifest_digest)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    new_price, first_table = api.NewPrice("a", 2, driver.now_ms), driver.list_tables()[1]
+    driver.now_ms += HOUR_MS
+    driver.run(tables.republish_table, api.TableSelector(first_table.version))
+    if is_restored:
+        driver = restore_with_latest_table(driver, open_driver, tmp_path)
+    driver.run(tables.set_price, new_price)
+    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+    assert driver.list_tables()[0].round_id == first_table.round_id
+
+
+def test_backdated_price_keeps_the_measured_lengths_of_a_retired_model(driver):
+    """Only `b` and `c` have list prices, so only their uploads show the length of the prompts."""
+    publish_costs(driver, 0.01)
+    new_price = api.NewPrice("a", 2, driver.now_ms)
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01)
+    for name in "bc":
+        driver.run(tables.retire_model, api.ModelSelector(name))
+    driver.run(tables.set_price, new_price)
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)

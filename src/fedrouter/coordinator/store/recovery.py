@@ -19,7 +19,7 @@ from fedrouter.coordinator.store.members import (
     list_token_holders,
 )
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
-from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.rounds import find_manifest_round, find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
     embedder_files,
@@ -264,11 +264,13 @@ def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, content: bytes) -> None:
-    """Store a verified table that the store has lost. It counts for the latest known round before it."""
+    """Store a verified table that the store has lost. It counts for its own round, or else the latest before it."""
     if can_adopt_table(transaction, proof):
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
         earlier_round_id = select(func.max(rounds.c.round_id)).where(rounds.c.round_id < proof.version)
-        insert_table(transaction, data, content, transaction.execute(earlier_round_id).scalar() or 0, "adopted")
+        round_id = find_manifest_round(transaction, data.header.manifest_digest)
+        round_id = round_id or transaction.execute(earlier_round_id).scalar() or 0
+        insert_table(transaction, data, content, round_id, "adopted")
         _check_lost_rotation(transaction, data.header.key_chain)
         if _find_latest_estimates(transaction) == proof.version:
             _adopt_unlogged_pool(transaction, data)

@@ -3,6 +3,8 @@
 import functools
 import secrets
 import time
+from itertools import groupby
+from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -199,6 +201,19 @@ def get_manifest(transaction: Transaction, request: RoundSelector) -> Manifest:
     round_id = require_round(transaction, request.round_id).round_id
     uploads = tuple(entry for entry in list_participants(transaction, round_id) if entry.upload_digest is not None)
     return Manifest(round_id, round_logic.compute_manifest_digest(round_id, uploads), uploads)
+
+
+def find_manifest_round(transaction: Transaction, manifest_digest: str) -> int | None:
+    """Return the ID of the published round that has `manifest_digest`. It takes one query for any number of rounds."""
+    columns = [participants.c[name] for name in ("round_id", *Participant.__struct_fields__)]
+    published_ids = select(rounds.c.round_id).filter_by(state="published")
+    query = select(*columns).where(
+        participants.c.round_id.in_(published_ids), participants.c.upload_digest.is_not(None)
+    )
+    for round_id, rows in groupby(transaction.execute(query.order_by(columns[0].desc())).all(), itemgetter(0)):
+        if round_logic.compute_manifest_digest(round_id, [Participant(*row[1:]) for row in rows]) == manifest_digest:
+            return int(round_id)
+    return None
 
 
 @procedure("read")

@@ -18,13 +18,13 @@ from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
+    find_manifest_round,
     find_round,
-    get_manifest,
     get_model_names,
     refuse_unfinished_round,
     require_round,
 )
-from fedrouter.coordinator.store.schema import changes, participants, rounds, routing_tables
+from fedrouter.coordinator.store.schema import changes, participants, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import (
@@ -34,7 +34,6 @@ from fedrouter.formats.admin_messages import (
     NewPrice,
     Page,
     PoolChange,
-    RoundSelector,
     TableRecord,
     TableSelector,
 )
@@ -180,14 +179,15 @@ def _restate_backdated_costs(
         replaced_prices = _read_replaced_prices(transaction, row)
     else:
         return source
-    round_corrections, built = _list_corrections(transaction, source, sealed_ms, replaced_prices), source
+    round_corrections = _list_corrections(transaction, source, sealed_ms, replaced_prices)
+    original = built = source
     if cause == "round":
         built = raise_free_costs(source, [model for model, _ in replaced_prices])
         corrections, new_names, applied_corrections = round_corrections, set(round_corrections), {}
     elif new_names := set(_list_corrections(transaction, source, sealed_ms)):
         if built_version not in (None, source.header.version):
-            built = read_table_data(transaction, built_version)
-            built = _drop_evidence(built, _list_evaluated_models(built) - _list_evaluated_models(source))
+            original = read_table_data(transaction, built_version)
+            built = _drop_evidence(original, _list_evaluated_models(original) - _list_evaluated_models(source))
         corrections, applied_corrections = _list_corrections(transaction, built, sealed_ms), round_corrections
     else:
         return source
@@ -214,13 +214,14 @@ def _restate_backdated_costs(
         return restated
     pool, version = transaction.state.models, source.header.version
     restated = derive_table_data(restated, pool, version=version, parent_digest="")
-    return renew_assumed_split(restated) if corrections else restated
+    # The models whose uploads measured the lengths may have left the pool.
+    return renew_assumed_split(restated) if corrections and not original.arrays.has_measured_lengths() else restated
 
 
 def find_lost_round_table(transaction: Transaction, source: TableData, round_id: int) -> TableRecord | None:
     """Return the first adopted table of the round that built `source`, if a restore has lost that round.
 
-    An adopted table and its descendants have the `round_id` of the last known round before it.
+    Such a table and its descendants have the `round_id` of the last known round before it.
     """
     query = _SELECT_RECORDS.filter_by(round_id=round_id).where(routing_tables.c.cause.in_(["round", "adopted"]))
     records = transaction.execute(query.order_by(routing_tables.c.version)).all()
@@ -368,12 +369,12 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
 
 def _has_new_manifest(transaction: Transaction, version: int) -> bool:
     """Return False if the table `version` repeats the estimates of a stored round or of an earlier adopted table."""
-    round_ids = transaction.execute(select(rounds.c.round_id).filter_by(state="published")).scalars().all()
-    digests = {get_manifest(transaction, RoundSelector(round_id)).manifest_digest for round_id in round_ids}
+    digest = read_table_data(transaction, version).header.manifest_digest
     query = select(routing_tables.c.version).filter_by(cause="adopted").where(routing_tables.c.version < version)
-    for earlier_version in transaction.execute(query).scalars().all():
-        digests.add(read_table_data(transaction, earlier_version).header.manifest_digest)
-    return read_table_data(transaction, version).header.manifest_digest not in digests
+    return find_manifest_round(transaction, digest) is None and all(
+        read_table_data(transaction, earlier_version).header.manifest_digest != digest
+        for earlier_version in transaction.execute(query).scalars().all()
+    )
 
 
 def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
