@@ -121,6 +121,23 @@ def test_block_with_a_full_floor_directory_applies_and_stops_no_blend(publisher,
         assert wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest)
 
 
+def test_block_with_a_read_only_data_directory_reaches_the_coordinator(publisher, open_router, directory, monkeypatch):
+    """On a read-only file system, `unlink` also fails for a file that does not exist."""
+
+    def unlink_file(path, unlink=os.unlink):
+        if Path(path).is_relative_to(directory):
+            raise OSError(errno.EROFS, "Read-only file system")
+        unlink(path)
+
+    router = open_router()
+    monkeypatch.setattr(block_list, "_BACKUP_TIMEOUT_SECONDS", 20)
+    with refuse_new_files(directory), mock.patch.object(os, "unlink", unlink_file):
+        with pytest.raises(RetryLaterError, match="are blocked, but"):
+            block_list.change_blocked_models(directory, ["a"])
+        assert any(poll.node.blocks and not poll.wait_seconds for poll in publisher.polls)
+        assert get_models(router) == {"b", "c"}
+
+
 def test_failing_maintenance_step_stops_no_blend(publisher, open_router, directory, monkeypatch):
     router = open_router()
     monkeypatch.setattr(block_list.BlockList, "update_copies", fail_writing)

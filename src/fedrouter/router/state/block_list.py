@@ -11,6 +11,7 @@ file of version 1 is converted only by a change, and not while such a process is
 import os
 import time
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from io import FileIO
 from pathlib import Path
 from typing import ClassVar
@@ -78,7 +79,8 @@ class BlockList:
 
     def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
         """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
-        self._paths[0].with_name(_VERSION_1_FOLLOWER_FILE_NAME).unlink(missing_ok=True)
+        with suppress(OSError):  # A read-only disk refuses this even if the file is missing.
+            self._paths[0].with_name(_VERSION_1_FOLLOWER_FILE_NAME).unlink()
         file, copy = _read_files(self._paths)
         if backed_up_blocks is None and file and file == copy:
             return file.is_backed_up or file == self._backed_up_file
@@ -134,14 +136,15 @@ def change_blocked_models(
             raise errors[path]
     deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
+    written_path = next(entry for entry in paths if entry not in errors)
+    while time.monotonic() < deadline and not _read_file(written_path).is_backed_up:
+        time.sleep(_CHECK_INTERVAL_SECONDS / 4)
     if errors:
         failed_path, error = errors.popitem()
         raise RetryLaterError(
             f"models={sorted(models)} are blocked, but a reboot or a restore may undo this change until {failed_path} "
             f"can be written: {error}"
         ) from error
-    while time.monotonic() < deadline and not _read_file(path).is_backed_up:
-        time.sleep(_CHECK_INTERVAL_SECONDS / 4)
     return sorted(models)
 
 
