@@ -160,7 +160,7 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
         for index in range(sum(expected_counts.values())):
             create_completion(gateway)
             wait_until(lambda index=index: sum(get_counts().values()) > index)
-            # Only the first reply has `usage`.
+            # Only the first reply can have `usage.cost`.
             upstream.handlers["judge"] = reply_with_events(json.dumps(reply).encode())
         assert get_counts() == expected_counts
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
