@@ -19,4 +19,4 @@ path would take each other's.
 
 **Cost.** After the floor directory is moved to another file system, one start needs a coordinator.
 
-**Test.** `test_restored_floor_directory_confirms_nothing` and `test_node_stays_whole_when_both_directories_are_restored`.
+**Test.** `test_backup_of_both_directories_confirms_nothing` and `test_node_stays_whole_when_both_directories_are_restored`.

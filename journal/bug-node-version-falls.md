@@ -15,7 +15,7 @@ write it is ignored, since a full `/dev/shm` is one reason to name another direc
 
 **Cost.** One small file per node, and such a node answers 503 until the outage ends.
 
-**Test.** `test_snapshot_of_both_directories_confirms_nothing`, and
+**Test.** `test_backup_of_both_directories_confirms_nothing`, and
 `test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node` without `is_rebooted`, on real processes.
 
 **Open.** The fix fails if the machine also reboots, or a container gets a new `/dev/shm`. That case of the test is a strict `xfail`.
@@ -23,6 +23,18 @@ In one history, the node stops at version 5 and reboots during an outage. In ano
 version 6, and it reboots on the snapshot during an outage. It reads the same bytes, inodes and clock in both, and reaches nobody. Waiting is
 safe in both, and is what a node does by default and under the systemd units. A durable `--floor-directory` exists only to make
 the node serve in the first history, so it also serves in the second.
+
+## A missing second floor hid the third
+
+**How it showed.** A review of the fix above (by a model) found it. A node's floor directory was emptied and its data directory restored, without a reboot. The store
+was restored too, with its clock behind the lost version. On real processes, the node then served a lower version, although its third floor was intact.
+
+**Cause.** The third floor was compared with the second, and ignored if that was missing or damaged.
+
+**Fix.** It now takes the second floor's place, and confirms no table. The node shows it to the coordinator, which raises the restore alarm, and serves
+after `admin recover`. The fault tests' reboots now also delete the third floor, as a real one does.
+
+**Test.** `test_third_floor_applies_without_the_second`.
 
 ## Old disks everywhere, and a clock that is behind
 

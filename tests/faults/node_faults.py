@@ -16,7 +16,13 @@ from fedrouter.router.state.version_floor import open_floors
 from tests.faults.history import Fault, ModelBlock, NodeErasure
 from tests.faults.injector import CLOCK_OFFSETS_SECONDS, FIRM_FAULT_KINDS, FaultInjector
 from tests.faults.node_files import create_query_ledger
-from tests.faults.processes import discard_unsynced_writes, erase_conversations, is_ready, step_clocks
+from tests.faults.processes import (
+    discard_unsynced_writes,
+    erase_conversations,
+    erase_third_floors,
+    is_ready,
+    step_clocks,
+)
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import run_command, wait_until
 
@@ -235,6 +241,7 @@ class RouterFaults(FaultInjector):
     def _erase_second_floor(self, name):
         (path := open_floors(self._get_settings(name))[1].path).unlink()
         path.with_suffix(".blocked").unlink(missing_ok=True)
+        erase_third_floors(path)
         erase_conversations(self.control.directory / name)
         times = dict.fromkeys(("start_time", "end_time"), time.monotonic())
         self.workload.writer.record_event(Fault(kind="reboot", role="router", target=name, **times))

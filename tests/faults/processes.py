@@ -19,6 +19,7 @@ from fedrouter.cluster.processes import find_group_members, is_alive, send_signa
 from fedrouter.cluster.store.configuration import load_node_configuration
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.status import open_status_reader
+from fedrouter.formats.files import create_volatile_directory
 from fedrouter.integrations.shared_memory import find_volatile_path
 from tests.support.cluster import wait_until
 
@@ -69,6 +70,13 @@ def erase_conversations(data_directory):
     """Delete what a gateway or a plug-in remembers only until a reboot."""
     if path := find_volatile_path(Path(data_directory), "conversations"):
         path.unlink(missing_ok=True)
+
+
+def erase_third_floors(*second_floor_paths):
+    """Delete the floors that nodes with `--floor-directory` keep only until a reboot."""
+    for second_floor_path in second_floor_paths:
+        for path in create_volatile_directory().glob(f"{second_floor_path.stem}-*.floor"):
+            path.unlink()
 
 
 def mark_written_back(directory):

@@ -26,7 +26,7 @@ from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import DIMENSION, Federation
-from tests.faults.processes import create_trigger_environment, is_ready, step_clocks
+from tests.faults.processes import create_trigger_environment, erase_third_floors, is_ready, step_clocks
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import MODELS, find_free_port, run_coordinator
 
@@ -57,6 +57,7 @@ def reboot_coordinator_on_old_disk(federation):
 def stop_node_and_restore_its_disk(federation, tmp_path):
     federation.control.kill("router-0")
     federation.control.restore_disk("router-0")
+    erase_third_floors(*tmp_path.glob("floors/*.json"))
     shutil.rmtree(tmp_path / "floors")
 
 
@@ -246,8 +247,7 @@ def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(
     # Overwriting keeps the inodes, as a snapshot of the file system does.
     shutil.copytree(tmp_path / "snapshot", tmp_path / "floors", dirs_exist_ok=True)
     if is_rebooted:
-        (path,) = create_volatile_directory().glob(f"{next(tmp_path.glob('floors/*.json')).stem}-*.floor")
-        path.unlink()
+        erase_third_floors(*tmp_path.glob("floors/*.json"))
     control.start("router-0")
     wait_until(lambda: is_port_listening(control.get_info("router-0").ports[0]))
     assert not poll_until(lambda: 0 < federation.get_served_version() < lost_version, 60)

@@ -16,7 +16,7 @@ from tests.faults.federation import DIMENSION, Federation
 from tests.faults.firms import ALL_MODELS, BASE_MODELS
 from tests.faults.history import DECISION_DTYPE, Fault, HistoryWriter, Setup, load_history
 from tests.faults.observer import Observer
-from tests.faults.processes import is_ready
+from tests.faults.processes import erase_third_floors, is_ready
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.support.cluster import run_command, wait_until
 
@@ -125,6 +125,7 @@ def test_node_that_reboots_on_an_old_disk_waits_for_a_coordinator(federation, tm
     version = federation.publish_round(seed=1)
     control.kill("coordinator-0", "coordinator-1", "router-0")
     control.restore_disk("router-0")
+    erase_third_floors(*tmp_path.glob("floors/*.json"))
     shutil.rmtree(tmp_path / "floors")
     control.start("router-0")
     wait_until(lambda: is_ready(url, "/healthz"))

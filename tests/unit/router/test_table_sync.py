@@ -214,16 +214,6 @@ def backed_up_router(publisher, open_router, tmp_path):
     return router
 
 
-def test_restored_floor_directory_confirms_nothing(publisher, open_router, backed_up_router, tmp_path):
-    backed_up_router.close()
-    restore_directories(tmp_path)
-    for _ in range(2):
-        with open_router(timeout_seconds=0) as router:
-            assert_version_stays(publisher, router, None)
-    publisher.set_available(True)
-    assert get_version(open_router()) == 6
-
-
 def revert_to_snapshot(tmp_path):
     """Overwriting keeps the inodes, as a snapshot of the file system does."""
     (tmp_path / "data/tables/6.table").unlink()
@@ -231,14 +221,29 @@ def revert_to_snapshot(tmp_path):
         shutil.copytree(tmp_path / f"{name}.backup", tmp_path / name, dirs_exist_ok=True)
 
 
-def test_snapshot_of_both_directories_confirms_nothing(publisher, open_router, backed_up_router, tmp_path):
+@pytest.mark.parametrize("restore_backup", [restore_directories, revert_to_snapshot])
+def test_backup_of_both_directories_confirms_nothing(
+    publisher, open_router, backed_up_router, tmp_path, restore_backup
+):
     backed_up_router.close()
-    revert_to_snapshot(tmp_path)
+    restore_backup(tmp_path)
     for _ in range(2):
         with open_router(timeout_seconds=0) as router:
             assert_version_stays(publisher, router, None)
     publisher.set_available(True)
     assert get_version(open_router()) == 6
+
+
+@pytest.mark.parametrize("is_damaged", [False, True])
+def test_third_floor_applies_without_the_second(publisher, open_router, backed_up_router, tmp_path, is_damaged):
+    backed_up_router.close()
+    revert_to_snapshot(tmp_path)
+    next(tmp_path.glob("floor/*.json")).write_text("{") if is_damaged else shutil.rmtree(tmp_path / "floor")
+    publisher.publish_bytes(5, publisher.tables[5].to_bytes())
+    publisher.set_available(True)
+    assert_version_stays(publisher, router := open_router(timeout_seconds=0), None)
+    publisher.publish_bytes(6, publisher.tables[6].to_bytes())
+    assert wait_until(lambda: get_version(router)) == 6
 
 
 def test_node_with_the_same_paths_and_another_name_resumes(open_router, backed_up_router, tmp_path):

@@ -87,7 +87,7 @@ class Synchronizer:
             (first, second), versions = (floor.read_proof() for floor in self._floors), self.store.list_versions()
             active_version, is_copied = self._state.get_word(ACTIVE_VERSION), self._state.is_floor_directory_copied()
             third = self._volatile_floor.read_proof() if self._volatile_floor else None
-            if second is not None and third is not None and third.version > second.version:
+            if third is not None and (second is None or third.version > second.version):
                 second, is_copied = third, True
             self._trusted = derive_trusted_version(first, second, versions, active_version, is_copied)
             if (identity := load_identity(self._settings.data_directory)) is not None:
