@@ -9,10 +9,12 @@ from dataclasses import replace
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 import sqlalchemy
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
+from fedrouter.coordinator.prices import change_price
 from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.settings import NEW_KEY_FILE_NAME, finish_key_rotation, rotate_signing_key
 from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
@@ -257,6 +259,32 @@ def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(d
     restored = restore_store()
     return_copy(driver, restored, "node")
     assert [model.name for model in read_snapshot(restored).state.models] == ["a", "b", "c"]
+
+
+@pytest.mark.parametrize("has_earlier_table", [False, True])
+def test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price(driver, has_earlier_table):
+    @procedure("exclusive")
+    def set_price_as_release_0_2(transaction):
+        model, *others = transaction.state.models
+        models = change_price(model, api.NewPrice("a", 0.5), transaction.now_ms), *others
+        transaction.write_state(msgspec.structs.replace(transaction.state, models=models, is_upgrade_pending=True))
+
+    def publish_costs(round_id, costs):
+        data = change_table(create_table_data(), models=read_snapshot(driver).state.models, costs=costs)
+        version = driver.run(builds.publish_round, round_id, data, {}).version
+        driver.now_ms += 3_600_000
+        return data.arrays, driver.read_table(version)[0].arrays
+
+    driver.add_firms(x=100)
+    if has_earlier_table:
+        publish_costs(driver.seal_full_round(), [0.01, 0.01, 0.01])
+    driver.run(set_price_as_release_0_2)
+    driver.now_ms += 3_600_000
+    round_id = driver.seal_full_round()
+    driver.run(federation.finish_upgrade, api.Request())
+    built, published = publish_costs(round_id, [0.006, 0.01, 0.01])
+    np.testing.assert_array_equal(published.sample_counts, built.sample_counts)
+    np.testing.assert_array_equal(published.costs, built.costs)
 
 
 def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_later(driver, restore_store):

@@ -3,6 +3,8 @@
 import base64
 import lzma
 import shutil
+import sqlite3
+from contextlib import closing
 from pathlib import Path
 
 import pytest
@@ -11,7 +13,7 @@ from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
 from fedrouter.coordinator.settings import rotate_signing_key
 from fedrouter.coordinator.store import federation, members, migrations, nodes, tables, uploads
-from fedrouter.coordinator.store.recovery import adopt_changes
+from fedrouter.coordinator.store.recovery import adopt_changes, read_admin_change_log
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import NewMember, NewMembers, NewModel, NewPrice, NewToken, Request
 from fedrouter.formats.changes import load_change_log
@@ -101,3 +103,34 @@ def test_key_rotation_is_refused_while_a_node_of_release_0_2_polls(driver):
     assert key_path.read_text() == key
     rotate_signing_key(driver.directory, ignore_old_nodes=True)
     assert driver.run(federation.get_status, Request()).key_rotation_count == 2
+
+
+def change_store_as_release_0_2(directory, min_centroid_size, time_ms):
+    """Set the floor, and the weight of firm `x`, to `min_centroid_size`, without any entry in a change log."""
+    with closing(sqlite3.connect(directory / "store.sqlite")) as connection, connection:
+        statement = "UPDATE federation SET state = json_set(state, '$.min_centroid_size', ?)"
+        connection.execute(statement, [min_centroid_size])
+        connection.execute("UPDATE members SET sample_weight = ? WHERE name = 'x'", [min_centroid_size])
+        statement = "INSERT INTO admin_requests (request_id, reply, created_ms) VALUES (?, '', ?)"
+        connection.execute(statement, [str(time_ms), time_ms])
+
+
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the_upgrade(
+    tmp_path, open_driver, is_backup
+):
+    """The earlier store starts last. It may be an old disk, whose own values must not outrank the lost ones."""
+    current, earlier = unpack_store(tmp_path / "current"), unpack_store(tmp_path / "earlier")
+    change_store_as_release_0_2(earlier, 30, get_time_ms())
+    change_store_as_release_0_2(current, 40, get_time_ms() + 1000)
+    if is_backup:
+        restore_coordinator(earlier, earlier := tmp_path / "restored")
+    source, restored = open_driver(current, get_time_ms() + 10_000), open_driver(earlier, get_time_ms() + 20_000)
+    for driver in (source, restored):
+        driver.run(federation.start_coordinator, is_only_coordinator=True)
+        assert not driver.run(federation.get_status, Request()).is_upgrade_pending
+    # A test of a backup must add nothing to the admin's copy, which would raise the alarm in production.
+    assert bool(restored.run(read_admin_change_log).changes) != is_backup
+    restored.run(adopt_changes, source.run(read_admin_change_log).changes, is_admin=True)
+    assert restored.run(federation.get_status, Request()).min_centroid_size == 40
+    assert restored.run(members.list_firms, Request())[0].sample_weight == 40

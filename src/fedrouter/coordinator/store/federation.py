@@ -11,9 +11,9 @@ from fedrouter.coordinator.store.members import Caller, list_callers, list_used_
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
-from fedrouter.coordinator.store.schema import federation
+from fedrouter.coordinator.store.schema import admin_requests, federation
 from fedrouter.coordinator.store.state import FederationState
-from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
+from fedrouter.coordinator.store.tables import MISSED_PRICE_FIELD, find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats.admin_messages import (
@@ -73,8 +73,16 @@ def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> No
     _check_encoding(transaction)
     open_federation(transaction)
     transaction.update_state(started_ms=transaction.now_ms)
-    if is_only_coordinator:
+    if not (is_only_coordinator and transaction.state.is_upgrade_pending):
+        return
+    if transaction.state.restore_alarm is not None:
+        # Entries from a backup that the operator only tests would raise the alarm in production.
         transaction.update_state(is_upgrade_pending=False)
+        return
+    # The store may be on an old disk. Dated by its last admin request, its entries outrank no change that it has lost.
+    request_ms = transaction.execute(select(func.max(admin_requests.c.created_ms))).scalar()
+    time_ms = min(request_ms or transaction.now_ms, transaction.now_ms)
+    finish_upgrade(Transaction(transaction.connection, transaction.private_key, time_ms), Request())
 
 
 def _check_encoding(transaction: Transaction) -> None:
@@ -105,8 +113,13 @@ def _log_missed_changes(transaction: Transaction) -> None:
     logged_state = FederationState(embedding_space=state.embedding_space, embedder=state.embedder, models=models)
     logged_values = {key: encode_json(value) for key, value in logged_state.get_logged_values().items()}
     logged_values |= {change.key: change.value for change in read_change_log(transaction).changes}
-    values = state.get_logged_values().items()
-    transaction.log_changes({key: value for key, value in values if encode_json(value) != logged_values[key]})
+    transaction.log_changes(
+        {
+            key: (value | {MISSED_PRICE_FIELD: True}) if key.endswith(" price") else value
+            for key, value in state.get_logged_values().items()
+            if encode_json(value) != logged_values[key]
+        }
+    )
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -52,6 +52,8 @@ from fedrouter.policy.table.pricing import renew_assumed_split
 
 # Earlier releases ignore the unknown fields of a setting.
 RECOVERY_KEY = "setting recovery"
+# Marks a price entry from the end of an upgrade. Its version is not the time at which that price was entered.
+MISSED_PRICE_FIELD = "is_missed"
 # A change that clients have restated stays in the table, with a size near 0.
 _MIN_FOLLOWED_SIZE = 0.1
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
@@ -322,7 +324,8 @@ def _read_replaced_prices(transaction: Transaction, round_row: RoundRow) -> list
     replaced_prices = []
     for row in transaction.execute(query.order_by(changes.c.version)):
         model = decode_price_entry(row.key, row.value)
-        if round_row.round_id < row.version < (round_row.table_version or math.inf):
+        is_missed = MISSED_PRICE_FIELD in msgspec.json.decode(row.value)
+        if not is_missed and round_row.round_id < row.version < (round_row.table_version or math.inf):
             old_model = models.get(model.name) or get_initial_prices(model)
             replaced_prices.append((old_model, row.published_ms or round_row.opened_ms))
         models[model.name] = model

@@ -1,0 +1,28 @@
+# An upgrade that finished by itself logged nothing
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** Under release 0.2.1, a sole coordinator on SQLite was backed up. The operator then revoked a firm, raised a privacy floor, enrolled a firm and upgraded. After a restore, the revoked token worked, the floor was 20 and the new firm got 401, although a node and the admin's copy were present. With two coordinator URLs, all three changes returned.
+
+**Cause.** A sole coordinator only cleared `is_upgrade_pending` at its start, and skipped [what `finish-upgrade` logs](bug-enrolments-during-upgrade.md). That command then did nothing.
+
+**Fix.** The start runs the same procedure. Nobody has confirmed the store at that point, so two precautions apply:
+
+- The entries are dated by the store's last admin request. With the present time, the values of an old disk would outrank the changes that it has lost.
+- A restored backup logs nothing. Its entries would reach the admin's copy during a test of that backup, and raise the alarm in production.
+
+**Not repaired.** A store that has already finished this way has no record of it. Its backups from after the upgrade hold these changes, so only those from release 0.2 are affected.
+
+**Test.** `test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the_upgrade` in `tests/unit/coordinator/test_stored_formats.py`.
+
+## `finish-upgrade` during a round restated an old price
+
+**Found by** a review of the code (by a model) for that fix, and confirmed on a store.
+
+**How it showed.** Release 0.2 had halved a price before a round opened, and `finish-upgrade` ran during the round. The table's cost for that model was 0.010 instead of 0.006. Without a table from before the price change, the model lost all its evidence.
+
+**Cause.** The price's first entry in the change log fell within the round, so it passed for a backdated price that the uploads had not known.
+
+**Fix.** Such an entry has the field `is_missed`, and restates nothing. Earlier releases ignore that field, so their builds still restate.
+
+**Test.** `test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price` in `tests/unit/coordinator/test_lost_history.py`.
