@@ -113,25 +113,29 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
 
     messages = fields.get(api.messages_field)
     messages = messages if isinstance(messages, list) else [messages]
+    messages, prefill = _split_prefill(messages)
     answer_start, answer_end = _find_last_answer(messages)
     # `read_value` reads a list from its end.
     reader.read_value(messages[:answer_start][::-1])
     earlier_content = reader.take_content()
     reader.read_value(messages[answer_start:][::-1])
     content = earlier_content + reader.take_content()
+    reader.read_value(prefill)
+    size = len(content) + len(reader.take_content()) + reader.extra_size
+    key = compute_key(stored_ids.get("conversation", content))
 
     result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
     item_ids = [message.get("id") for message in messages[:answer_end] if _is_item_reference(message)]
     identifiers, earlier_key = [*stored_ids.values(), *result_ids, *item_ids[::-1]], compute_key(earlier_content)
     earlier_keys = [
         *compute_identifier_keys(identifiers, earlier_key),
+        *[key] * bool(prefill and not stored_ids),  # A prefill can be the unfinished answer to the same messages.
         *[earlier_key] * bool(answer_end),
         *compute_identifier_keys(identifiers),
     ]
     return RequestProfile(
-        max(1, (len(content) + reader.extra_size) // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features),
-        compute_key(stored_ids.get("conversation", content)), tuple(dict.fromkeys(earlier_keys)), bool(result_ids),
-        bool(stored_ids), bool(item_ids), answer_count,
+        max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
+        tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
     )  # fmt: skip
 
 
@@ -142,6 +146,14 @@ def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> lis
         for text in identifiers
         if isinstance(text, str)
     ]
+
+
+def _split_prefill(messages: list[Any]) -> tuple[list[Any], list[Any]]:
+    """Split off the final assistant messages, which the model is to continue. The next request lacks them."""
+    end = len(messages)
+    while end and isinstance(message := messages[end - 1], dict) and message.get("role") == "assistant":
+        end -= 1
+    return messages[:end], messages[end:]
 
 
 def _find_last_answer(messages: list[Any]) -> tuple[int, int]:

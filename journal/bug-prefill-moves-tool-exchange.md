@@ -1,0 +1,16 @@
+# A prefill moved a tool exchange to another model
+
+**Found by** an independent tester (a model), on real processes.
+
+**How it showed.** A request ended with a tool's result and an assistant message `{`, which the model was to continue. It went to another model than the one
+that had called the tool. A client that prefilled every turn also lost `held_for_cache`.
+
+**Cause.** The final assistant message was taken for the model's last answer, so no result followed it. It was also part of the request's key, which the next
+request could not repeat.
+
+**Fix.** Final assistant messages count toward the size and the features only. They can also be an answer that was cut or paused, so the
+key of the messages before them is looked up too. A request with `previous_response_id` or `conversation` omits that key, because its keys can reach the disk.
+
+**Cost.** An exact repeat of a prefilled request counts as a later turn, and is not used for exploration.
+
+**Test.** `test_prefill_hides_no_earlier_turn`.
