@@ -84,7 +84,7 @@ class PendingAttempt:
             answer.cost = None
         if self.omits_stream_options:
             self._stream_options_times[self.attempt.decision.model] = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
-        if answer.cost is None and self.attempt.decision.model not in self.owner.usage.prices:
+        if answer.cost is None and self.attempt.prices is None:
             answer.cost = _find_listed_cost(self.litellm_model, answer)
         if not self.has_content:
             self.owner.stalls.record_answer(self.attempt.call, time.monotonic())

@@ -35,8 +35,9 @@ from fedrouter.integrations.rules.conversations import (
 from fedrouter.integrations.rules.request_profile import compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
-from fedrouter.integrations.usage.costs import compute_usage
+from fedrouter.integrations.usage.costs import compute_usage, get_prices
 from fedrouter.integrations.usage.spool import UsageRecord
+from fedrouter.integrations.usage.store import Prices
 from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
@@ -47,13 +48,15 @@ _NO_REASON = DecisionReason(0)
 class Attempt(msgspec.Struct, frozen=True):
     """One decision and the call that follows it. `probed_scopes` are those in which the model's circuit was open.
 
-    `estimate` is recorded if the call may have been billed, but nothing is known of its answer.
+    `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `prices` are those at
+    the time of the decision.
     """
 
     decision: DecisionReport
     call: PendingCall
     probed_scopes: list[Scope]
     estimate: UsageRecord
+    prices: Prices | None
 
 
 class RoutedRequest:
@@ -132,7 +135,8 @@ class RoutedRequest:
             self._cost_weight, self.profile.input_tokens, self._embedding is not None,
         )  # fmt: skip
         self.refusals_by_model[model] = False
-        estimate = self._create_record(report, Answer(self._api))
+        prices = get_prices(self._models[model])
+        estimate = self._create_record(report, Answer(self._api), prices)
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
         owner.usage.start_call(estimate)
         try:
@@ -142,7 +146,7 @@ class RoutedRequest:
             raise
         call = owner.stalls.start_call(model, "stream" in self.profile.features, time.monotonic())
         call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
-        return Attempt(report, call, probed_scopes, estimate)
+        return Attempt(report, call, probed_scopes, estimate, prices)
 
     def end_attempt(self, attempt: Attempt, may_be_billed: bool) -> None:
         """Each attempt needs either this or `record_usage`."""
@@ -185,12 +189,11 @@ class RoutedRequest:
         self._owner.durable_conversations.record_turn(durable_keys, model, self.profile.input_tokens, time.time())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer))
+        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.prices))
         return record
 
-    def _create_record(self, decision: DecisionReport, answer: Answer) -> UsageRecord:
+    def _create_record(self, decision: DecisionReport, answer: Answer, prices: Prices | None) -> UsageRecord:
         client, matter = self._options.client or "", self._options.matter or ""
-        prices = self._owner.usage.prices.get(decision.model)
         usage = compute_usage(answer, prices, decision.input_tokens, decision.expected_cost)
         record = UsageRecord(
             get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage
@@ -269,6 +272,7 @@ class RoutedRequest:
             name: estimate
             for name, estimate in self._table.estimate_models(self._embedding, input_tokens).items()
             if name in models
+            and name not in self._owner.node.excluded_models
             and estimate.cautious_quality >= (options.min_quality or 0)
             and (options.max_cost is None or estimate.cost <= options.max_cost)
         }

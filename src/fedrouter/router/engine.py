@@ -50,7 +50,7 @@ _logger = logging.getLogger(__name__)
 class DecisionEngine:
     """Not thread-safe. Pass the other methods the table that `get_table` returned last.
 
-    `embedder` and `token_encoder` belong to that table.
+    `embedder`, `token_encoder` and `excluded_models` belong to that table.
     """
 
     token_encoder: TokenEncoder
@@ -64,6 +64,7 @@ class DecisionEngine:
         self._counters = counters
         self.audit_writer = AuditWriter(settings, loader.store_blend_copy)
         self.embedder: Embedder | None = None
+        self.excluded_models: frozenset[str] = frozenset()
         self.table_event = threading.Event()  # Set once a table is loaded.
         self._key = choose_key(settings)
         self._key_writer = KeyWriter(settings.data_directory, self._key)
@@ -112,7 +113,7 @@ class DecisionEngine:
 
     def describe_table(self) -> TableInfo:
         table = self.get_table()
-        allowed_models = tuple(name for index, name in enumerate(table.models) if self._node_mask >> index & 1)
+        allowed_models = tuple(name for name in table.models if name not in self.excluded_models)
         return TableInfo(
             table.version, table.embedding_space, table.header.models, allowed_models, table.region_count,
             table.blend_digest,
@@ -252,6 +253,9 @@ class DecisionEngine:
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         self._retired_mask = self._state.get_retired_mask(table.version)
         self._node_mask &= ~(table.get_allowed_mask(blocked_models) | self._retired_mask)
+        self.excluded_models = frozenset(
+            name for index, name in enumerate(table.models) if not self._node_mask >> index & 1
+        )
         identity = load_identity(self._settings.data_directory)
         # A coordinator of release 0.3.0 names no earlier space.
         spaces = table.header.earlier_embedding_spaces + (identity.embedding_spaces if identity else ())

@@ -174,6 +174,11 @@ class Router:
         """The node's own restriction, or None if it has none."""
         return self._settings.allowed_models
 
+    @property
+    def excluded_models(self) -> frozenset[str]:
+        """The pool's models that the node may not choose, as of its latest call. `get_options` may read this."""
+        return self._latest_engine.excluded_models
+
     def get_sync_state(self) -> SyncState:
         with self._mutex:
             return get_sync_state((self._member or self._join_node()).state)

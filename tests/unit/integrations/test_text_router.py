@@ -25,10 +25,13 @@ from fedrouter.integrations.usage.spool import SpoolFile
 from fedrouter.integrations.usage.store import read_spend
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
+from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
 from tests.support.routing import TablePublisher, create_embeddings, stall_function
+from tests.unit.router.conftest import open_router, publisher  # noqa: F401
 
+# ruff: noqa: F811
 MESSAGES = [{"role": "user", "content": "word " * 600}]
 
 
@@ -96,6 +99,63 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
     assert (attempt.decision.model, attempt.decision.reasons) == (model, ("held_for_tool_exchange",))
     assert attempt.call in text_router.stalls.take_stalled_calls(now := time.monotonic() + 599)
     assert not attempt.call.needs_hedge((), 600, now)
+
+
+@pytest.fixture
+def open_text_router(publisher, open_router):
+    """A function that returns a TextRouter for a node with `keywords`. Each model's tokens cost `price`."""
+
+    def open_function(price, **keywords):
+        publisher.publish_table(1, models=["a", "b", "c"], embedder=get_test_spec())
+        models = dict.fromkeys("abc", ModelSettings(input_price=price, output_price=price))
+        return TextRouter(open_router(**keywords), None, models, RoutingSettings())
+
+    return open_function
+
+
+def start_turn(text_router, messages, identifiers=(), **options):
+    routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**options))
+    routing.record_turn(attempt := asyncio.run(routing.start_attempt(messages)), identifiers)
+    return routing, attempt
+
+
+def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_router):
+    routing, attempt = start_turn(text_router := open_text_router(50), MESSAGES, allowed_models=("a",))
+    publisher.publish_table(2, models=["b", "c"], embedder=get_test_spec())
+    wait_until(lambda: text_router.node.table.version == 2)
+    start_turn(text_router, MESSAGES)
+    answer = Answer(CHAT_API)
+    answer.input_tokens, answer.output_tokens = 1000, 19_000
+    record = routing.record_usage(attempt, answer)
+    assert (record.cost, record.is_estimate) == (1, False)
+
+
+@pytest.mark.parametrize("is_blocked", [False, True])
+def test_model_that_the_node_excludes_ends_no_hold_for_the_cache(open_text_router, is_blocked):
+    decision = (text_router := open_text_router(1e-3)).node.route_text(MESSAGES[0]["content"])
+    if is_blocked:
+        change_blocked_models(text_router.node.data_directory, [decision.model])
+    else:
+        text_router = open_text_router(1e-3, allowed_models=decision.fallback_models)
+    start_turn(text_router, MESSAGES, allowed_models=decision.fallback_models[:1])
+    messages = [*MESSAGES, {"role": "assistant", "content": "one"}, *MESSAGES]
+    attempt = start_turn(text_router, messages, input_tokens=750)[1]
+    assert (attempt.decision.model, attempt.decision.reasons) == (decision.fallback_models[0], ("held_for_cache",))
+
+
+@pytest.mark.parametrize("model", ["a", "b"])
+@pytest.mark.parametrize("call_id", ["call_0", "call_0123456789"])
+def test_prefill_hides_no_earlier_turn(open_text_router, model, call_id):
+    text_router, prefill = open_text_router(1e6), {"role": "assistant", "content": "{"}
+    start_turn(text_router, [*MESSAGES, prefill], [call_id], allowed_models=(model,))
+    call = {"role": "assistant", "tool_calls": [{"id": call_id}]}
+    for later_messages, expected_reason in (
+        ([call, {"role": "tool", "tool_call_id": call_id}, prefill], "held_for_tool_exchange"),
+        ([{"role": "assistant", "content": "{}"}, *MESSAGES, prefill], "held_for_cache"),
+        ([{"role": "assistant", "content": "An answer that was cut"}], "held_for_cache"),
+    ):
+        decision = start_turn(text_router, [*MESSAGES, *later_messages])[1].decision
+        assert (decision.model, decision.reasons) == (model, (expected_reason,))
 
 
 def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
