@@ -15,7 +15,8 @@ _STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
 
 def compute_credit(history, firm_id, digest):
     summary = history.decode_summary(digest)
-    return min(history.setup.sample_weights[firm_id], max(int(summary.sizes.sum()), int(summary.counts.sum())))
+    evaluation_count = int(summary.list_entries()["count"].sum())
+    return min(history.setup.sample_weights[firm_id], max(int(summary.sizes.sum()), evaluation_count))
 
 
 def get_final_reads(history):

@@ -102,8 +102,9 @@ class Summary:
 
     @property
     def summarized_weight(self) -> int:
-        """The cap on the firm's credit toward a round's coverage."""
-        return max(int(self.sizes.sum()), int(self.counts.sum()))
+        """The number of queries or of evaluations, whichever is larger. It caps the firm's credit toward coverage."""
+        omitted_counts = self.period_sums["count"][~is_in_totals(self.period_sums)]
+        return max(int(self.sizes.sum()), int(self.counts.sum()) + int(omitted_counts.sum()))
 
     def to_bytes(self) -> bytes:
         header = _Header(**{name: getattr(self, name) for name in _Header.__struct_fields__})

@@ -5,6 +5,7 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import InvalidSummaryError
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SumFlag
 from fedrouter.formats.summary import Summary
 from tests.support.samples import create_summary
 
@@ -31,6 +32,16 @@ def test_summarized_weight_is_the_larger_of_queries_and_evaluations():
     summary = create_summary(centroid_count=2)
     assert summary.summarized_weight == 200
     assert dataclasses.replace(summary, counts=summary.counts * 2).summarized_weight == 396
+
+
+@pytest.mark.parametrize(
+    ("flags", "expected"),
+    [(SumFlag.ROUTED, 200), (SumFlag.POOLED, 218), (SumFlag.EXPIRED, 218), (SumFlag.POOLED | SumFlag.EXPIRED, 218)],
+)
+def test_summarized_weight_counts_each_evaluation_of_the_period_sums_once(flags, expected):
+    entries = np.zeros(1, PERIOD_SUM_DTYPE)
+    entries["flags"], entries["count"] = flags, 20
+    assert dataclasses.replace(create_summary(centroid_count=2), period_sums=entries).summarized_weight == expected
 
 
 @pytest.mark.parametrize(
