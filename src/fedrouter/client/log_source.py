@@ -16,6 +16,10 @@ UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
 # The `table_versions` entry of a row that no table routed.
 NOT_ROUTED = -1
+# An excluded or erased row whose text may not be embedded. Only an erased one has a `query_id_hash` other than 0.
+UNEMBEDDED_ROW_DTYPE = np.dtype(
+    [("timestamp_ms", "<i8"), ("query_id_hash", "<u8"), ("quality", "<f4"), ("cost", "<f4")]
+)
 
 
 @dataclass(frozen=True, repr=False)
@@ -156,6 +160,10 @@ class FileLogSource(LogSource, Protocol):
 
     def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
         """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
+        ...
+
+    def take_unembedded_rows(self) -> NDArray[np.void]:
+        """Return and forget the records of UNEMBEDDED_ROW_DTYPE that the passes so far have read."""
         ...
 
 

@@ -10,8 +10,10 @@ from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize import windows
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.policy.table.reference import quantize_embeddings
 from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
 
 COSINES = [0.995, 0.999, 0.9999]
@@ -133,6 +135,18 @@ def test_erasure_of_a_logged_row_covers_its_unlabeled_feedback(tmp_path, is_uplo
     summarize_log(log if is_uploaded_first else other_rows, **options)
     erase_rows(tmp_path, {"client": ["Acme"]})
     assert summarize_log(log, **options).list_entries()["quality"].sum() == 0
+
+
+def test_request_that_is_both_feedback_and_a_routed_row_is_released_once_and_erased_whole(tmp_path):
+    rows = create_rows(1500, topics=[0], models=["small"]).replace_columns(client="Acme", table_version=7)
+    feedback = rows.replace_columns(embedding=quantize_embeddings(rows.embedding), query_id="", client="")
+    options = {"firm_id": "f", "models": ["small"], "settings": ReleaseSettings(max_centroid_count=1)}
+    summary = summarize_log(feedback + rows, state_directory=tmp_path, **options)
+    assert summary.sizes.sum() == summary.counts.sum() == 1500
+    erase_rows(tmp_path, {"client": ["Acme"]})
+    queries = LedgerStore(tmp_path).load_ledger().queries.values
+    assert len(queries) > 1500
+    assert queries["is_barred"].all()
 
 
 def summarize_requests_of_two_clients(state_directory):

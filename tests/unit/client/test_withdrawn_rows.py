@@ -111,6 +111,58 @@ def test_age_limit_reaches_an_old_repeat_in_any_order(is_newest_first):
         assert summary.quality_sums.sum() == summary.counts.sum() > 200
 
 
+def test_age_limit_reaches_the_embeddings_of_rows_that_got_their_timestamps_later():
+    new_rows = create_rows(400, seed=1, topics=[1], models=["small"]).replace_columns(timestamp=get_time_ms())
+    summarize_rows(ROWS + new_rows, ledger := Ledger())
+    old_rows = ROWS.replace_columns(timestamp=get_time_ms() - 100 * 86_400_000)
+    summary = summarize_rows(old_rows + new_rows, ledger, max_age_days=30)
+    assert summary.sizes.sum() == summary.counts.sum() == 400
+
+
+def test_age_limit_keeps_the_embedding_of_a_recent_row_with_an_old_repeat():
+    old_rows = ROWS[::5].replace_columns(timestamp=get_time_ms() - 100 * 86_400_000, model="large")
+    rows, ledger = ROWS.replace_columns(timestamp=get_time_ms()) + old_rows, Ledger()
+    assert [summarize_rows(rows, ledger, max_age_days=30).sizes.sum() for _ in range(2)] == [400, 400]
+
+
+@pytest.mark.parametrize("is_erased", [False, True])
+@pytest.mark.parametrize(
+    "column",
+    [
+        "timestamp",
+        "query_id",
+        pytest.param(
+            "unused",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nothing links the row"),
+        ),
+    ],
+)
+def test_relabeled_row_leaves_the_upload_after_the_cache_is_deleted(tmp_path, column, is_erased):
+    def count_evaluations():
+        frame.to_parquet(path := tmp_path / "log.parquet")
+        return summarize_log(path, firm_id="f", models=["small"], **options).counts.sum()
+
+    frame = create_text_frame(200).assign(client="Beta", **{column: 1_700_000_000 + np.arange(200)})
+    with serve_embeddings() as server:
+        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\n'
+        config += "" if is_erased else '[exclude]\nclients = ["Acme"]'
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
+        evaluation_count = count_evaluations()
+        if is_erased:
+            erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        # Neither a deleted row nor a new row of Acme with the same score and cost changes a sum.
+        frame.loc[200] = frame.loc[0]
+        frame.loc[200, ["query", "client", column]] = "A new question", "Acme", 1_700_000_200
+        assert count_evaluations() == evaluation_count
+        frame = frame[1:].copy()
+        frame.loc[200, "query"] = "Another new question"
+        assert count_evaluations() == evaluation_count
+        (tmp_path / "state/embeddings.sqlite3").unlink()
+        frame.loc[50, "client"] = "Acme"
+        assert count_evaluations() <= evaluation_count - 5
+        assert server.inputs.count(frame["query"][50]) == 1
+
+
 def test_row_with_several_labels_counts_once(tmp_path):
     columns = {"embedding": list(ROWS.embedding), "model": "small", "cost": 0.01}
     repeats = [

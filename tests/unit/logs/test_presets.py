@@ -202,3 +202,23 @@ def test_json_lines_with_a_byte_order_mark_and_metadata_that_is_encoded_twice(tm
     (path := tmp_path / "log.jsonl").write_text("\n".join(lines), "utf-8-sig")
     config = 'preset = "litellm"\nencoding = "UTF-8"\nexclude = {clients = ["Acme"], unlabeled_rows = "keep"}'
     assert read_export(path, config)[1:] == ({"excluded": 1}, ["b"])
+
+
+@pytest.mark.parametrize(("score_range", "expected_quality"), [([1, 0], [1, 0]), ([5, 1], [1, 0]), ([1, 5], [0, 1])])
+def test_boolean_langfuse_score_has_the_direction_of_the_range(tmp_path, read_export, score_range, expected_quality):
+    export = write_export(tmp_path, observations=map(create_observation, range(2)))
+    scores = [{"trace_id": f"t{value}", "value": value, "data_type": "BOOLEAN"} for value in (0, 1)]
+    write_json_lines(export / "scores/0.jsonl", scores)
+    batch, _, _ = read_export(export, f'preset = "langfuse"\nscore_range = {score_range}')
+    assert batch.quality.tolist() == expected_quality
+
+
+def test_langfuse_score_with_a_custom_key_is_not_credited_to_several_models(tmp_path, read_export):
+    rows = [
+        *map(create_observation, range(2)),
+        create_observation(2, trace_id="t0", provided_model_name="b"),
+        create_observation(3, trace_id="t1", provided_model_name="b", type="SPAN"),
+    ]
+    config = 'preset = "langfuse"\nscores.key = "trace_id"'
+    _, problems, inputs = read_export(write_export(tmp_path, observations=rows), config)
+    assert (problems, inputs) == ({"ambiguous_score": 2, "not_a_completion": 1}, ["question 1"])

@@ -16,7 +16,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders.cache import read_cached_embeddings, read_cached_texts
-from fedrouter.errors import InvalidLogError
+from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
 from tests.support.embedder import get_test_spec
 from tests.support.logs import MARKER, MODELS, create_frame, serve_embeddings, write_config, write_json_lines
@@ -423,3 +423,13 @@ def test_erasure_deletes_the_vectors_of_an_earlier_embedder(tmp_path, server, is
         erase_rows(store.directory, {"client": ["Acme"]})
     vectors = read_cached_texts(store.directory, earlier_space, [MARKER, "Question 0"])
     assert vectors.any(axis=1).tolist() == [False, True]
+
+
+def test_erasure_before_the_first_upload_deletes_the_previewed_vectors(tmp_path, server):
+    path, store = write_json_lines(tmp_path / "log.jsonl", [EXCLUDED_ROW, ROW]), LedgerStore(tmp_path / "state")
+    log = open_source(path, write_config(tmp_path, server.config), store)
+    list(log.read_segments(MODELS, space := log.detect_embedding_space(), None))
+    for dry_run in (True, False):
+        with pytest.raises(LedgerError, match="holds no ledger"):
+            erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]}, dry_run=dry_run)
+        assert read_cached_texts(store.directory, space, [MARKER, ROW["query"]]).any(axis=1).tolist() == [dry_run, True]

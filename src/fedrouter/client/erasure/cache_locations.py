@@ -51,13 +51,14 @@ def record_cache_directory(state_directory: Path, cache_directory: Path | None) 
         write_file_atomically(path, content, template=path if path.exists() else None)
 
 
+def list_recorded_cache_directories(state_directory: Path) -> set[Path]:
+    """Return `state_directory` and the directories that `record_cache_directory` has recorded there."""
+    return {state_directory, *map(Path, _read_names(state_directory / _FILE_NAME))}
+
+
 def list_cache_directories(state_directory: Path) -> set[Path]:
     """Return every directory in which embeddings of the log of `state_directory` may be cached."""
-    directories = {
-        state_directory,
-        get_default_cache_directory(),
-        *map(Path, _read_names(state_directory / _FILE_NAME)),
-    }
+    directories = {get_default_cache_directory(), *list_recorded_cache_directories(state_directory)}
     with contextlib.suppress(KeyError):  # A container's user may have no account.
         directories.add(Path(pwd.getpwuid(state_directory.stat().st_uid).pw_dir, ".cache", "fedrouter"))
     return directories

@@ -7,7 +7,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.cache_locations import list_cache_directories
+from fedrouter.client.erasure.cache_locations import list_cache_directories, list_recorded_cache_directories
 from fedrouter.client.erasure.erased_queries import list_signatures
 from fedrouter.client.erasure.exclusion import record_erased_texts
 from fedrouter.client.identity.encoding import compute_signatures
@@ -135,8 +135,13 @@ def erase_rows(
         raise InvalidInputError("no query ID, client or matter was given")
     store = LedgerStore(state_directory)
     if not store.ledger_path.exists():
+        # A preview may have filled a cache. The reset of a lost ledger still needs those vectors.
+        if not (dry_run or store.get_last_upload_sequence()):
+            for directory in list_recorded_cache_directories(store.directory) | {cache_directory or store.directory}:
+                erase_cached_embeddings(directory, hashes)
         raise LedgerError(
-            f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, "
+            f"state_directory={str(store.directory)!r} holds no ledger; before the first upload, this command deletes "
+            "only cached vectors: "
             "exclude clients and matters in the log config, and omit --state-directory to erase only from nodes"
         )
     with store.hold_lock():

@@ -11,6 +11,8 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
+from fedrouter.client.identity.relocated_rows import hash_values, list_shared_labels
+from fedrouter.client.identity.value_runs import extend_keys
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.retirement import (
     erase_frozen_sums,
@@ -71,6 +73,30 @@ def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
         signatures = compute_signatures(np.stack(embeddings), ledger.origin.values)
         queries = candidates.find_nearest_queries(signatures, MAX_MISSING_DISTANCE)
         withhold_queries(ledger, queries[queries != NO_INDEX], BarCause.ERASED)
+
+
+def retire_unembedded_rows(ledger: Ledger, source: LogSource) -> None:
+    """Call after a pass. Find the released rows that got an excluded or erased label and have no cached vector.
+
+    Such a row has the score and cost of an absent evaluation, and a timestamp or ID that only its query has.
+    """
+    if not (isinstance(source, FileLogSource) and len(rows := source.take_unembedded_rows())):
+        return
+    evaluations = ledger.evaluations.values
+    if not (is_absent := count_current_rows(ledger) == 0).any():
+        return
+    queries, absent = evaluations["query"], evaluations[is_absent]
+    id_hashes = np.zeros(ledger.queries.count, np.uint64)
+    id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
+    for labels, row_labels in (
+        (evaluations["time_ms"], rows["timestamp_ms"]),
+        (id_hashes[queries], rows["query_id_hash"]),
+    ):
+        keys = extend_keys(hash_values(absent["logged_quality"], absent["logged_cost"]), labels[is_absent])
+        row_keys = extend_keys(hash_values(rows["quality"], rows["cost"]), row_labels)[row_labels > 0]
+        if (is_match := np.isin(keys, row_keys)).any():
+            is_match &= ~np.isin(labels[is_absent], list_shared_labels(labels, queries))
+            erase_frozen_sums(ledger, absent["query"][is_match])
 
 
 def record_erased_texts(ledger: Ledger, source: LogSource) -> None:

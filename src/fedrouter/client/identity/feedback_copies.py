@@ -12,6 +12,9 @@ from fedrouter.client.ledger.corrections import compare_logged_values
 from fedrouter.client.ledger.state import NO_INDEX, Ledger
 from fedrouter.numerics.arrays import Array
 
+# Quantizing an embedding to int8 changes up to about 2 bits on average. The query index allows 6.
+MAX_QUANTIZED_DISTANCE = 8
+
 
 class FeedbackCopies:
     """A search among the evaluations of `ledger`, which may grow between calls."""
@@ -33,10 +36,16 @@ class FeedbackCopies:
         evaluations, signatures = self._ledger.evaluations.values, self._ledger.signatures.values
         keys, pairs = _compute_keys(evaluations, indices), [np.empty((2, 0), np.intp)]
         for key in np.flatnonzero(np.bincount(keys)).tolist():
-            for other_indices, search in self._update_parts(key ^ 1):
+            searches = [(*part, MAX_MISSING_DISTANCE) for part in self._update_parts(key ^ 1)]
+            if key & 1:
+                # A logged row can have its decision's `table_version` too.
+                searches += [(*part, MAX_QUANTIZED_DISTANCE) for part in self._update_parts(key)]
+            for other_indices, search, max_distance in searches:
                 own_indices = indices[keys == key]
                 own_signatures = signatures[evaluations["query"][own_indices]]
-                matches = search.find_nearest_queries(own_signatures, MAX_MISSING_DISTANCE)
+                positions = np.minimum(np.searchsorted(other_indices, own_indices), len(other_indices) - 1)
+                own_positions = np.where(other_indices[positions] == own_indices, positions, NO_INDEX)
+                matches = search.find_nearest_queries(own_signatures, max_distance, own_positions)
                 is_matched = matches != NO_INDEX
                 own, others = evaluations[own_indices[is_matched]], evaluations[other_indices[matches[is_matched]]]
                 is_pair = np.logical_and(*compare_logged_values(own, others))

@@ -166,6 +166,7 @@ class ScoreJoin:
         name_counts: Counter[str] = Counter()
         parts = [np.empty(0, _SCORE_DTYPE)]
         found_fields: set[str] = set()
+        boolean_range = (0.0, 1.0) if config.score_range[0] < config.score_range[1] else (1.0, 0.0)
         for batch in map_batches(segments, request, config.encoding, RawBatch.check_rows):
             found_fields.update(batch.cells)
             scores = np.zeros(len(batch.row_numbers), _SCORE_DTYPE)
@@ -175,7 +176,7 @@ class ScoreJoin:
             scores["time"] = parse_timestamps(batch.get_cells("time"))
             scores["quality"] = np.where(
                 match_labels(batch.get_cells("type"), ["boolean"]),
-                parse_quality(batch.get_cells("score"), (0.0, 1.0)),
+                parse_quality(batch.get_cells("score"), boolean_range),
                 parse_quality(batch.get_cells("score"), config.score_range),
             )
             # The value of a categorical score is an index, and that of a text score is always 0.

@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import UNEMBEDDED_ROW_DTYPE, UNKNOWN_TIMESTAMP, LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -66,6 +66,16 @@ class ConvertedBatch:
         self.problems[rows] = problem
         for row in rows:
             self.texts.pop(row, None)
+
+    def list_unembedded_rows(self) -> NDArray[np.void]:
+        """Return the excluded and the omitted erased rows. The report has the query IDs of the former."""
+        rows = np.flatnonzero(np.isin(self.problems, (*EXCLUSION_PROBLEMS, Problem.ERASED)))
+        selection, records = self._select_rows(rows), np.zeros(len(rows), UNEMBEDDED_ROW_DTYPE)
+        records["timestamp_ms"] = UNKNOWN_TIMESTAMP if selection.timestamps_ms is None else selection.timestamps_ms
+        if selection.query_id_hashes is not None:
+            records["query_id_hash"] = selection.query_id_hashes * (self.problems[rows] == Problem.ERASED)
+        records["quality"], records["cost"] = selection.quality, np.clip(selection.cost, 0, MAX_COST_USD)
+        return records
 
     def select_usable_rows(self) -> LogBatch:
         is_usable = self.problems == Problem.NONE

@@ -4,7 +4,7 @@ import re
 import unicodedata
 from collections.abc import Callable, Iterable
 from datetime import UTC, datetime, timedelta, timezone, tzinfo
-from time import tzname
+from time import strptime, tzname
 from typing import Any, TypeVar
 
 import dateutil.parser
@@ -30,17 +30,23 @@ _AMBIGUOUS_NUMBER_PATTERN = re.compile(r"[1-9]\d{0,2}[.,]\d{3}")
 _DECIMAL_COMMA_PATTERN = re.compile(r"\d,(?!\d{3}\b)\d|\b0,\d")
 _GROUPED_PATTERN = r"^[1-9]\d{0,2}([.,'\p{Zs}]\d{3})+$"
 _FIXED_DECIMALS_PATTERN = r"^\d+[.,]000$"
-# Unix times from 1973 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
-_MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 1e8, 1e10
+# Unix times from 1979 to 2286 have 9 or 10 digits in seconds, so the magnitude identifies the unit.
+# As milliseconds, YYYYMMDDHHMM would be in 1976.
+_MIN_EPOCH_SECONDS, _MAX_EPOCH_SECONDS = 3e8, 1e10
 # A spreadsheet stores a date as days since 1899-12-30. These are the years 1970, 2000 and 2100.
 _EPOCH_SERIAL_DAYS, _MIN_SERIAL_DAYS, _MAX_SERIAL_DAYS = 25569, 36526, 73051
 # dateutil would invert the offset of `GMT-5`, as POSIX does, and drop those of `UTC -05:00` and `-0600 CST`.
 _REDUNDANT_ZONE_PATTERN = re.compile(
     r"(:\d\d(?:[.,]\d+)?|\d\s*[AaPp]\.?[Mm]\.?)\s*(?![AP]M\b)[A-Z]{2,5}(?= ?[-+]\d)|(?<= [-+]\d{4}) [A-Z]{3,5}$"
 )
+_NAMED_OFFSET_PATTERN = re.compile(r"(?<![A-Za-z])([A-Z]{2,5}) ?([-+])(?=\d)")
+_SHORT_DATE_PATTERN = re.compile(r"\d\d([-/.])\d\d?\1\d\d?(?!\d)")
+_DATE_WORDS = dateutil.parser.parserinfo()
 # Names such as CST, BST and IST each stand for several zones in common use.
 _ZONE_HOURS = {
     "UT": 0,
+    "UTC": 0,
+    "GMT": 0,
     "EST": -5,
     "EDT": -4,
     "CDT": -5,
@@ -129,7 +135,9 @@ def parse_timestamps(cells: pa.Array, timestamp_format: str | None = None) -> ND
         times = cells.cast(pa.timestamp("ms"), safe=False).cast(pa.int64()).fill_null(UNKNOWN_TIMESTAMP)
         return np.asarray(np.maximum(times.to_numpy(), UNKNOWN_TIMESTAMP))
     if pa.types.is_integer(cells.type) or pa.types.is_floating(cells.type):
-        return _convert_epoch_times(parse_numbers(cells))
+        epoch_times = _convert_epoch_times(parse_numbers(cells))
+        if not (timestamp_format and pa.types.is_integer(cells.type) and INVALID_TIMESTAMP in epoch_times):
+            return epoch_times
     text = convert_to_text(cells)
     for target_type in () if timestamp_format else (pa.float64(), pa.timestamp("ns", "UTC"), pa.timestamp("ns")):
         try:
@@ -157,6 +165,9 @@ def _parse_timestamp(text: str, timestamp_format: str | None) -> int:
     try:
         if timestamp_format:
             time = datetime.strptime(text, timestamp_format)
+            # `datetime` drops the name that `%Z` has matched.
+            if "%Z" in timestamp_format and time.tzinfo is None:
+                time = time.replace(tzinfo=_find_zone(strptime(text, timestamp_format).tm_zone.upper(), None))
         elif text.replace(".", "", 1).isdigit():
             return int(_convert_epoch_times(np.array([float(text)]))[0])
         else:
@@ -174,11 +185,21 @@ def _parse_date(text: str) -> datetime:
         is_year_first = bool(re.match(r"\d{4}\D", text))
     is_day_first = bool(re.match(r"\d\d?\.\d\d?\.\d{4}", text))  # No locale writes month.day.year.
     text = _REDUNDANT_ZONE_PATTERN.sub(r"\1 ", text).replace(".M.", "M")  # The M of `P.M.` would pass for a zone.
+    text, has_short_year = _NAMED_OFFSET_PATTERN.sub(_invert_offset, text), bool(_SHORT_DATE_PATTERN.match(text))
     first = dateutil.parser.parse(text, default=datetime(2001, 1, 1), dayfirst=is_day_first, tzinfos=_find_zone)
-    second = dateutil.parser.parse(text, default=datetime(2004, 3, 3), dayfirst=not is_year_first, tzinfos=_find_zone)
+    second = dateutil.parser.parse(
+        text, default=datetime(2004, 3, 3), dayfirst=not is_year_first, yearfirst=has_short_year, tzinfos=_find_zone
+    )
     if first != second:
         raise ValueError("ambiguous date")
     return first
+
+
+def _invert_offset(match: re.Match[str]) -> str:
+    """Cancel dateutil's inversion of an offset after a zone's name, where that name does not follow the time."""
+    name, words = match[1], _DATE_WORDS
+    is_zone = not words.jump(name) and {words.month(name), words.weekday(name), words.ampm(name)} == {None}
+    return name + ("-" if match[2] == "+" else "+") if is_zone else match[0]
 
 
 def _find_zone(name: str | None, offset_seconds: int | None) -> tzinfo:

@@ -20,7 +20,7 @@ from fedrouter.client.erasure.cache_locations import record_cache_directory, rec
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import LogBatch, hash_text, list_free_periods
+from fedrouter.client.log_source import UNEMBEDDED_ROW_DTYPE, LogBatch, hash_text, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
@@ -97,6 +97,7 @@ class FileLog:
         self.earlier_models: Sequence[str] = ()
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
+        self._unembedded_rows: list[NDArray[np.void]] = []
         self._listed_parts = self._list_parts()
 
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
@@ -256,6 +257,8 @@ class FileLog:
                 text_hashes = np.zeros(len(batch.problems), np.uint64)
                 text_hashes[list(batch.texts)] = list(map(hash_text, batch.texts.values()))
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, text_hashes=text_hashes))
+            if self.cached_texts:
+                self._unembedded_rows.append(batch.list_unembedded_rows())
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
@@ -367,6 +370,11 @@ class FileLog:
         embeddings, self._cut_embeddings = self._cut_embeddings, []
         return embeddings
 
+    def take_unembedded_rows(self) -> NDArray[np.void]:
+        """Return and forget the excluded and erased rows that `read_segments` has kept from the embedder."""
+        parts, self._unembedded_rows = self._unembedded_rows, []
+        return np.concatenate([np.empty(0, UNEMBEDDED_ROW_DTYPE), *parts])
+
     def convert_batches(
         self,
         models: Sequence[str],
@@ -421,7 +429,7 @@ class FileLog:
         if config.scores:
             shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
             score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, models)
-            if not index:
+            if not index or config.scores.key or config.scores.log_key:
                 candidates = create_field_request(config).candidates
                 names = [name for name in candidates if name.partition(":")[0] in ("score_key", "model", "filter")]
                 request = FieldRequest({name: candidates[name] for name in names}, ["model", "score_key"])

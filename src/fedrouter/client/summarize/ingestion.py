@@ -160,6 +160,8 @@ class _Ingestion:
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
+        # The time of the newest row that this pass has read of each known query, or 0.
+        self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
         self._undated_rows: dict[ModelSpec, list[tuple[Array, Array]]] = {}
         self._erased_hashes = np.array(ledger.header.list_erased_hashes(), np.uint64)
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
@@ -214,6 +216,10 @@ class _Ingestion:
         query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
         is_new = self._append_rows(window, query_indices)
         self._append_identifiers(window, query_indices, is_new)
+        known_rows = np.flatnonzero(query_indices < len(self._newest_times_seconds))
+        times_ms = window.timestamps_ms[known_rows]
+        times_seconds = np.clip(np.where(times_ms < 0, self._now_ms, times_ms) // 1000, 1, 2**32 - 1)
+        np.maximum.at(self._newest_times_seconds, query_indices[known_rows], times_seconds.astype(np.uint32))
         if self._withhold_queries:
             ledger.bar_queries(query_indices, BarCause.LEDGER_RESET)
         if window.text_hashes is not None and len(self._barred_text_hashes):
@@ -226,6 +232,10 @@ class _Ingestion:
         ledger = self._ledger
         # Its table is the largest array that the rest of the pass does not need.
         del self._index, self._copies
+        # A query that was first read without a timestamp has the time of that pass.
+        newest_times = self._newest_times_seconds
+        times_seconds = ledger.queries.values["time_seconds"][: len(newest_times)]
+        np.copyto(times_seconds, newest_times, where=(newest_times > 0) & (newest_times < times_seconds))
         for model, parts in self._undated_rows.items():
             date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:

@@ -14,6 +14,7 @@ from fedrouter.client.erasure.exclusion import (
     compute_row_keys,
     record_erased_texts,
     retire_excluded_queries,
+    retire_unembedded_rows,
     withhold_cut_queries,
 )
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
@@ -229,6 +230,7 @@ def create_summary(
     old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     withhold_cut_queries(ledger, source)
+    retire_unembedded_rows(ledger, source)
     if len(relocated_queries := find_relocated_queries(ledger, old_query_count, now_ms)):
         withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
     if ledger.evaluations.values["is_routed"].any():
