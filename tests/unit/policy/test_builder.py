@@ -7,6 +7,7 @@ from scipy.special import expit
 
 from fedrouter import build_table
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidSummaryError
+from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.table import decode_table
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.settings import PolicySettings
@@ -189,6 +190,17 @@ def test_strict_or_expensive_firms_are_not_flagged():
 def test_claim_far_above_the_registered_weight_is_capped():
     cooperative = create_cooperative()
     summaries = [*cooperative.create_summaries(4), cooperative.create_summary(4, counts=10**6)]
+    sample_weights = {summary.firm_id: 3600 for summary in summaries}
+    data = build_table_data(summaries, MODELS, None, version=1, sample_weights=sample_weights).data
+    assert data.arrays.sample_counts[-1].tolist() == [4 * 1200 + 4 * 1200] * 3
+
+
+@pytest.mark.parametrize("flags", [SumFlag.POOLED, SumFlag.EXPIRED])
+def test_claim_in_sums_outside_the_totals_is_capped(flags):
+    cooperative = create_cooperative()
+    summaries, entries = cooperative.create_summaries(5), cooperative.create_summary(4, counts=10**6).list_entries()
+    entries["flags"] = flags
+    summaries[4] = replace(summaries[4], period_sums=np.sort(entries, order=["model", "centroid"]))
     sample_weights = {summary.firm_id: 3600 for summary in summaries}
     data = build_table_data(summaries, MODELS, None, version=1, sample_weights=sample_weights).data
     assert data.arrays.sample_counts[-1].tolist() == [4 * 1200 + 4 * 1200] * 3
