@@ -45,10 +45,62 @@ def test_new_discount_of_most_firms_does_not_lower_the_shared_cost(loop):
 def test_models_that_fail_in_one_topic_flag_none_of_its_specialist_firms():
     loop = ClosedLoop()
     loop.quality[0, :2] = 0.1
-    for firm in range(len(loop.logs)):
-        rows = loop._create_rows(1200, [0] if firm < 3 else None)
-        models = loop.table.route_batch(rows.embedding).models
-        loop.logs[firm] += loop._grade_rows(firm, rows.replace_columns(model=models, table_version=loop.table.version))
+    for _ in range(3):
+        for firm in range(len(loop.logs)):
+            rows = loop._create_rows(1200, [0] if firm < 3 else None)
+            rows = rows.replace_columns(model=loop.table.route_batch(rows.embedding).models)
+            loop.logs[firm] += loop._grade_rows(firm, rows.replace_columns(table_version=loop.table.version))
+        flags = loop.publish_table()
+        assert ("first", "quality") in loop.list_changes()
+        assert flags == {}
+
+
+@pytest.mark.parametrize("factor", [1 / 30, 30])
+def test_new_cost_unit_of_one_model_is_flagged_in_its_first_round(loop, factor):
+    loop.route_period(1200)
+    log = loop.logs[1]
+    replace_routed_values(loop, 1, "cost", log.cost * np.where(log.model == "first", factor, 1))
     flags = loop.publish_table()
-    assert ("first", "quality") in loop.list_changes()
-    assert flags == {}
+    assert list(flags) == ["firm-1"]
+    assert "latest costs of first" in flags["firm-1"]
+
+
+def test_large_price_cut_flags_no_firm_that_still_logs_the_old_price(loop):
+    for _ in range(3):
+        loop.route_period(1200)
+        for firm, log in enumerate(loop.logs[:10]):
+            is_cut = (log.model == "first") & (log.table_version == loop.table.version)
+            replace_routed_values(loop, firm, "cost", log.cost * np.where(is_cut, 0.05, 1))
+        assert not any("latest" in reason for reason in loop.publish_table().values())
+
+
+def test_newly_inverted_scores_are_flagged_after_an_earlier_change_of_the_routed_models(loop):
+    loop.quality[:, :2] = 0.85
+    loop.route_period(1200)
+    assert loop.publish_table() == {}
+    assert loop.list_changes() == [("first", "quality"), ("second", "quality")]
+    loop.route_period(1200)
+    log = loop.logs[2]
+    replace_routed_values(
+        loop, 2, "quality", np.where(log.table_version == loop.table.version, 1 - log.quality, log.quality)
+    )
+    flags = loop.publish_table()
+    assert list(flags) == ["firm-2"]
+    assert "inverted scale" in flags["firm-2"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="screening compares only the mean of all periods")
+def test_scores_of_one_model_that_become_too_high_are_flagged_in_their_first_round(loop):
+    loop.route_period(1200)
+    log = loop.logs[1]
+    replace_routed_values(loop, 1, "quality", np.where(log.model == "first", 0.95, log.quality))
+    assert list(loop.publish_table()) == ["firm-1"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a period counts only if several firms report it")
+def test_newly_inverted_scores_are_flagged_if_no_other_firm_has_new_rows(loop):
+    logs = list(loop.logs)
+    loop.route_period(1200)
+    replace_routed_values(loop, 0, "quality", 1 - loop.logs[0].quality)
+    loop.logs[1:] = logs[1:]
+    assert list(loop.publish_table()) == ["firm-0"]

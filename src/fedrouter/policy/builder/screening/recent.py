@@ -3,6 +3,8 @@
 The fit merges the periods, so its screening sees such a firm as a noisy source. See journal/bug-late-faults.md.
 """
 
+from collections.abc import Mapping
+
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
@@ -18,17 +20,28 @@ _MIN_INVERSION_SHARE, _MIN_QUALITY_STEP, _MIN_STANDARD_SCORE = 0.7, 0.15, 5.0
 _MAX_SCORE_VARIANCE = 0.25
 
 
-def describe_recent_faults(quality: Observations, costs: Observations, firm_count: int) -> list[tuple[int, str]]:
+def describe_recent_faults(
+    quality: Observations, costs: Observations, costs_by_model: Mapping[str, Observations], firm_count: int
+) -> list[tuple[int, str]]:
     """Return the index of each flagged firm with a reason. The predictions are those of the previous table."""
     reason = "latest scores are about 1 minus its earlier ones (inverted scale or another grader?); check its log"
     faults = [(firm, reason) for firm in np.flatnonzero(_find_inversions(quality, firm_count)).tolist()]
+    reason = "latest {} are about {:.3g} times its earlier ones (wrong unit?); check its log"
+    reasons: dict[int, str] = {}
+    # A firm with too few rows of each model can still have enough in all.
+    for subject, rows in [("costs", costs), *((f"costs of {name}", rows) for name, rows in costs_by_model.items())]:
+        steps = _measure_cost_steps(rows, firm_count)
+        for firm in np.flatnonzero(np.abs(steps) > np.log(MAX_FIRM_COST_RATIO) - _COST_TOLERANCE).tolist():
+            reasons.setdefault(firm, reason.format(subject, np.exp(steps[firm])))
+    return faults + list(reasons.items())
+
+
+def _measure_cost_steps(costs: Observations, firm_count: int) -> Array:
+    """Return the log ratio [firm_count] of each firm's latest costs to its first."""
     costs = costs.select_rows((costs.observed > 0) & (costs.predicted > 0))
     costs = costs._replace(observed=np.log(costs.observed), predicted=np.log(costs.predicted))
     rows = _predict_latest_period(costs, firm_count)[0]
-    steps = _average_by_firm(rows, rows.observed - rows.predicted, firm_count)
-    reason = "latest costs are about {:.3g} times its earlier ones (wrong unit?); check its log"
-    firms = np.flatnonzero(np.abs(steps) > np.log(MAX_FIRM_COST_RATIO) - _COST_TOLERANCE).tolist()
-    return faults + [(firm, reason.format(np.exp(steps[firm]))) for firm in firms]
+    return _average_by_firm(rows, rows.observed - rows.predicted, firm_count)
 
 
 def _find_inversions(quality: Observations, firm_count: int) -> Array:

@@ -17,7 +17,7 @@ from fedrouter.policy.builder.screening.recent import describe_recent_faults
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.builder.succession.carry_over import fill_missing_models
 from fedrouter.policy.builder.succession.changes import ChangeAnalysis
-from fedrouter.policy.builder.succession.contrasts import COST, QUALITY
+from fedrouter.policy.builder.succession.contrasts import COST, QUALITY, Observations
 from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.succession.residuals import TableResiduals
 from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
@@ -44,6 +44,7 @@ class Succession:
         fit_first_table: Callable[[], TableData],
         executor: Executor,
     ) -> None:
+        self._version = version
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
         self.has_new_period = self._latest_period > self._previous_period
@@ -76,8 +77,6 @@ class Succession:
         self._retired_changes = tuple(change for change in table.header.model_changes if change not in pool_changes)
         changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
-        regraded_models = [change.model for change in self.changes if change.metric == "quality"]
-        self._has_quality_change = np.array([model.name in regraded_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
 
     def list_recent_faults(self) -> list[tuple[int, str]]:
@@ -86,9 +85,25 @@ class Succession:
             return []
         topics = self._residuals.topics.region_topics
         quality, costs = (self._residuals.list_observations(metric, topics) for metric in (QUALITY, COST))
-        # A model that fails in one topic would look like an inversion by that topic's specialists.
-        quality = quality.select_rows(~self._has_quality_change[quality.models])
-        return describe_recent_faults(quality, costs, len(self.evidence.firm_ids))
+        # A model that fails in one topic would look like an inversion by that topic's specialists, and a price cut like
+        # a wrong unit of the firms that still log the old price.
+        quality, settled_costs = self._select_settled_rows(quality, "quality"), self._select_settled_rows(costs, "cost")
+        costs_by_model = {
+            model.name: settled_costs.select_rows(settled_costs.models == index)
+            for index, model in enumerate(self._residuals.table.header.models)
+        }
+        return describe_recent_faults(quality, costs, costs_by_model, len(self.evidence.firm_ids))
+
+    def _select_settled_rows(self, rows: Observations, metric_name: str) -> Observations:
+        """Return the rows since their model's latest change in that metric, or none if the change is new."""
+        start_versions = {model.name: 0.0 for model in self._residuals.table.header.models}
+        for change in self.changes:
+            if change.metric == metric_name:
+                start_version = np.inf if change.detected_version == self._version else change.since_version
+                start_versions[change.model] = max(start_versions[change.model], start_version)
+        return rows.select_rows(
+            self._residuals.periods[rows.periods] >= np.take([*start_versions.values()], rows.models)
+        )
 
     def complete_table(
         self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings
