@@ -6,6 +6,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, RESPONSES_API
@@ -131,6 +132,14 @@ def test_lone_stalled_call_is_hedged_without_an_open_circuit(timeout_seconds, ex
     call = (detector := StallDetector()).start_call("a", True, 0)
     assert detector.take_stalled_calls(31) == [call] and call.needs_hedge({"a"}, timeout_seconds, 31)
     assert [call.needs_hedge((), timeout_seconds, expected_seconds + offset) for offset in (-1, 0)] == [False, True]
+
+
+@pytest.mark.parametrize(
+    ("own_limit", "pool_limit", "expected_limit"), [(9, 5, 5), (5, 9, 5), (None, 5, 5), (5, None, 5), (None,) * 3]
+)
+def test_smaller_context_size_applies(own_limit, pool_limit, expected_limit):
+    settings = ModelSettings(context_tokens=own_limit).complete_from_pool(ModelSpec("a", context_tokens=pool_limit))
+    assert settings.context_tokens == expected_limit
 
 
 def test_arguments_of_a_tool_call_are_no_attachment():

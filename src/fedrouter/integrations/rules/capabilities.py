@@ -51,7 +51,7 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
         if cached_price is None and input_price is not None:
             cached_price = DEFAULT_CACHED_PRICE_SHARE * input_price
         return msgspec.structs.replace(
-            self, context_tokens=self.context_tokens or spec.context_tokens,
+            self, context_tokens=min(filter(None, (self.context_tokens, spec.context_tokens)), default=None),
             input_price=input_price, cached_input_price=cached_price, output_price=output_price,
         )  # fmt: skip
 
