@@ -11,8 +11,9 @@ from unittest import mock
 
 import pytest
 
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
@@ -28,7 +29,8 @@ from fedrouter.router.options import RouteOptions
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
-from tests.support.routing import TablePublisher, create_embeddings, stall_function
+from tests.support.routing import TablePublisher, create_embeddings, read_feedback_rows, stall_function
+from tests.support.samples import change_table
 from tests.unit.router.conftest import open_router, publisher  # noqa: F401
 
 # ruff: noqa: F811
@@ -128,6 +130,34 @@ def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_
     answer.input_tokens, answer.output_tokens = 1000, 19_000
     record = routing.record_usage(attempt, answer)
     assert (record.cost, record.is_estimate) == (1, False)
+
+
+def grade_answer(text_router, model, **fields):
+    routing, attempt = start_turn(text_router, MESSAGES, allowed_models=(model,))
+    routing.record_usage(attempt, Answer(CHAT_API))
+    asyncio.run(text_router.flush_records())
+    asyncio.run(text_router.record_feedback({"decision_id": attempt.decision.decision_id, "quality": 1, **fields}))
+
+
+@pytest.mark.parametrize("price", [None, 0, 1])
+def test_guessed_cost_of_a_new_model_becomes_no_evidence(publisher, open_text_router, price):
+    text_router = open_text_router(price)
+    data = change_table(publisher.tables[1].data, version=2, quality_margins=[0, 0, NO_EVIDENCE_MARGIN])
+    publisher.publish_bytes(2, data.to_bytes(publisher.private_key))
+    wait_until(lambda: text_router.node.table.version == 2)
+    with pytest.raises(InvalidInputError, match="guess for model=c") if price is None else contextlib.nullcontext():
+        grade_answer(text_router, "c")
+    grade_answer(text_router, "c", cost=0.08)
+    grade_answer(text_router, "a")
+    rows = read_feedback_rows(text_router.node.data_directory)
+    assert [row["model"] for row in rows] == (["c", "a"] if price is None else ["c", "c", "a"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a grade cannot be uploaded without a cost")
+def test_feedback_on_a_model_without_prices_does_not_repeat_the_tables_cost(open_text_router):
+    grade_answer(text_router := open_text_router(None), "a")
+    (row,) = read_feedback_rows(text_router.node.data_directory)
+    assert row["cost"] != pytest.approx(row["expected_cost"])
 
 
 @pytest.mark.parametrize("is_blocked", [False, True])

@@ -1,6 +1,7 @@
 """Turns feedback on decisions into rows of the feedback log."""
 
 import functools
+import math
 import sqlite3
 from collections.abc import Sequence
 from datetime import UTC, date, datetime
@@ -17,7 +18,7 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.table import TableHeader
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.router.audit.reader import find_record, parse_decision_id
@@ -87,6 +88,8 @@ class FeedbackLog:
         quality, cost = (
             (record.expected_quality, record.expected_cost) if is_chosen else self._estimate_fallback(record, model)
         )
+        if cost and math.isclose(feedback.cost, cost):
+            self._check_expected_cost(record, model)
         return FeedbackRow(
             query_id, model, feedback.quality, feedback.cost, datetime.fromtimestamp(record.time_ms / 1000, UTC),
             record.embedding_space, _merge_labels("client", record.client, feedback.client),
@@ -95,6 +98,15 @@ class FeedbackLog:
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
             cost, "", grader=feedback.grader,
         ), record.query  # fmt: skip
+
+    def _check_expected_cost(self, record: DecisionRecord, model: str) -> None:
+        """Refuse the table's guess as a cost. A gateway without the model's prices passes that."""
+        table = self._loader.find_table(record.table_version, record.blend_prefix)
+        if table is not None and table.estimate_models(None)[model].margin >= NO_EVIDENCE_MARGIN:
+            raise InvalidInputError(
+                f"cost is the table's guess for model={model}, which has no evidence; pass the answer's real cost, "
+                "or give the model list prices, or input_price and output_price in the gateway or the plug-in"
+            )
 
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
         if record := decrypt_token(self._keys, stream_id, sequence, token):
