@@ -270,3 +270,17 @@ def test_number_and_date_spellings():
 def test_invalid_config_is_refused(tmp_path, text):
     with pytest.raises(InvalidInputError, match="log config"):
         open_log(write_json_lines(tmp_path / "log.jsonl", [ROW]), write_config(tmp_path, text))
+
+
+@pytest.mark.parametrize("line_end", ["\n", ",\n"])
+@pytest.mark.parametrize("row_index", [0, 5])
+def test_csv_row_with_an_unquoted_delimiter_in_its_label_is_refused(tmp_path, line_end, row_index):
+    def read_clients(client):
+        lines = [f'a,1,{index + 1},"[1,2]",{client if index == row_index else "Beta"},' for index in range(6)]
+        content = "model,quality,cost,embedding,client,notes\n" + "".join(line + line_end for line in lines) + "\n"
+        (path := tmp_path / "log.csv").write_text(content)
+        return read_log(path, 'exclude.clients = ["Smith, John"]', space=EmbeddingSpace(dimension=2))[1]
+
+    assert read_clients('"Smith, John"') == {"excluded": 1}
+    with pytest.raises(InvalidLogError, match=f"log.csv:{row_index + 2}: .* field count"):
+        read_clients("Smith, John")

@@ -7,6 +7,7 @@ import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.check import check_log
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import create_frame, read_log, serve_embeddings, write_config, write_json_lines
 
 
@@ -222,3 +223,23 @@ def test_langfuse_score_with_a_custom_key_is_not_credited_to_several_models(tmp_
     config = 'preset = "langfuse"\nscores.key = "trace_id"'
     _, problems, inputs = read_export(write_export(tmp_path, observations=rows), config)
     assert (problems, inputs) == ({"ambiguous_score": 2, "not_a_completion": 1}, ["question 1"])
+
+
+@pytest.mark.parametrize("setting", ["", 'columns.client = "metadata.client.name"'])
+@pytest.mark.parametrize("key", ["client.name", "Client.Name"])
+def test_flattened_metadata_is_excluded(tmp_path, read_export, setting, key):
+    rows = [create_observation(index, metadata={key: name}) for index, name in enumerate(["Beta", "Acme"])]
+    config = f'preset = "langfuse"\nexclude.clients = ["Acme"]\n{setting}'
+    _, problems, inputs = read_export(write_export(tmp_path, observations_v2=rows), config)
+    assert (problems, inputs) == ({"excluded": 1}, ["question 0"])
+
+
+def test_feedback_that_is_linked_into_a_langfuse_export_is_read(tmp_path):
+    export = write_export(tmp_path, observations=[create_observation(0, embedding=[1, 2])])
+    row = {"query_id": "d", "model": "a", "quality": 0.25, "cost": 0.01, "timestamp": "2026-03-01T09:30:00Z"}
+    write_json_lines(
+        tmp_path / "feedback/2026-03-01.jsonl", [row | {"embedding_space": "default", "embedding": [2, 1]}]
+    )
+    (export / "feedback").symlink_to(tmp_path / "feedback")
+    batch, problems = read_log(export, 'preset = "langfuse"', space=EmbeddingSpace(dimension=2))
+    assert (batch.quality.tolist(), problems) == ([1.0, 0.25], {})

@@ -154,7 +154,12 @@ def _get_nested_values(column: pa.Array, keys: tuple[str, ...], members_by_keys:
             {normalize_name(str(key)): member for key, member in value.items()} if isinstance(value, dict) else {}
             for value in map(decode_json_cell, _get_nested_values(column, keys[:-1], members_by_keys))
         ]
-    return [members.get(keys[-1]) for members in members_by_keys[keys[:-1]]]
+    values = [members.get(keys[-1]) for members in members_by_keys[keys[:-1]]]
+    # An exporter may flatten an object into keys with dots.
+    for depth in range(len(keys) - 1):
+        key, pairs = ".".join(keys[depth:]), zip(values, members_by_keys[keys[:depth]], strict=True)
+        values = [members.get(key) if value is None else value for value, members in pairs]
+    return values
 
 
 def _encode_values(values: Iterable[Any]) -> pa.Array:

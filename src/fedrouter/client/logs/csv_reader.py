@@ -68,13 +68,18 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
     )
 
     def create_batch(
-        unterminated_row: int, is_cut: bool, batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]
-    ) -> RawBatch:
+        unterminated_row: int, is_cut: bool, has_regular_rows: bool, batch: pa.RecordBatch, numbers: NDArray[np.int64],
+        texts: dict[int, str],
+    ) -> RawBatch:  # fmt: skip
         repaired_rows, unreadable_rows = {}, {}
-        for number, text in texts.items():
-            cells = _split_row(text, delimiter)
-            # Exporters omit trailing empty cells, or end each row with a delimiter.
-            if cells and min_field_count <= len(cells) and not any(cells[len(names) :]) and text.count('"') % 2 == 0:
+        rows = [(number, text, _split_row(text, delimiter)) for number, text in texts.items()]
+        # Exporters omit trailing empty cells, or end each row with a delimiter. If the last column is optional, a
+        # row that is longer than the others may instead have an unquoted delimiter, which shifts its cells.
+        long_counts = [len(cells) for *_, cells in rows if len(cells) > len(names) and any(cells)]
+        max_field_count = len(names) if has_regular_rows else min(long_counts, default=len(names))
+        for number, text, cells in rows:
+            is_shifted = any(cells[len(names) :]) or (len(cells) > max_field_count and min_field_count < len(names))
+            if min_field_count <= len(cells) and not is_shifted and text.count('"') % 2 == 0:
                 repaired_rows[number] = {name: cell or None for name, cell in zip(names, cells, strict=False)}
             elif text.strip(f'{_DELIMITERS}" \r\n\x1a'):
                 is_incomplete = number == unterminated_row and len(cells) <= len(names)
@@ -83,8 +88,7 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
             batch = pa.concat_batches([batch, pa.RecordBatch.from_pylist(list(repaired_rows.values()), batch.schema)])
             numbers, order = np.unique(np.append(numbers, list(repaired_rows)), return_index=True)
             batch = batch.take(order)
-        is_filled = np.any([column.is_valid().to_numpy(zero_copy_only=False) for column in batch.columns], axis=0)
-        is_data = is_filled & (numbers > header_index + 1)
+        is_data = _find_data_rows(batch, numbers, header_index)
         if is_cut and unterminated_row in numbers:
             is_data &= numbers != unterminated_row
             unreadable_rows[unterminated_row] = Problem.INCOMPLETE_LINE
@@ -100,12 +104,18 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
     file.reconfigure(errors="replace")
     for _ in range(header_index):
         file.readline()
-    scanner = QuoteScanner(path, file, delimiter, header_index + 1)
+    scanner, has_regular_rows = QuoteScanner(path, file, delimiter, header_index + 1), False
     for block in _read_blocks(parsed, encoding, (header_index, delimiter, names), request.select_columns(names)):
         last_number = int(max([*block[1][-1:], *block[2]], default=0))
         unterminated_row = last_number if scanner.check_rows(last_number) else 0
+        has_regular_rows |= bool((_find_data_rows(*block[:2], header_index) & (block[1] != unterminated_row)).any())
         for part in _split_block(*block):
-            yield partial(create_batch, unterminated_row, scanner.is_inside_quotes, *part)
+            yield partial(create_batch, unterminated_row, scanner.is_inside_quotes, has_regular_rows, *part)
+
+
+def _find_data_rows(batch: pa.RecordBatch, numbers: NDArray[np.int64], header_index: int) -> NDArray[np.bool_]:
+    is_filled = np.any([column.is_valid().to_numpy(zero_copy_only=False) for column in batch.columns], axis=0)
+    return np.asarray(is_filled & (numbers > header_index + 1))
 
 
 def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[int, str]) -> Iterator[_Block]:

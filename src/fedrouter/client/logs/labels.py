@@ -122,7 +122,7 @@ def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
         value = decode_json_cell(value)
         if isinstance(value, dict):
             pending += [
-                (_get_role(str(key)) or _inherit_role(role, str(key), member), member)
+                (_get_member_role(role, str(key), member), member)
                 for key, member in value.items()
                 if key not in _CONTENT_KEYS
             ]
@@ -132,6 +132,12 @@ def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
             yield role, text
             if role == "possible" and (tag := _TAG_PATTERN.fullmatch(text)):
                 yield _get_role(tag[1]) or role, tag[2].strip()
+
+
+def _get_member_role(role: str | None, key: str, member: Any) -> str | None:
+    """Langfuse flattens an object, so that `client.name` is the member `name` of `client`."""
+    parent_key, _, name = key.rpartition(".")
+    return _get_role(key) or _inherit_role(role, key, member) or _inherit_role(_get_role(parent_key), name, member)
 
 
 def _inherit_role(role: str | None, key: str, member: Any) -> str | None:

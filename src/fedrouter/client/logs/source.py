@@ -468,11 +468,11 @@ class FileLog:
                 score_paths = score_paths or langfuse.find_tables(paths, "scores") or [paths[0] / "scores"]
             trace_paths = langfuse.find_tables(paths, "traces")
             paths = [table for path in paths for table in langfuse.find_observations(path)]
-        feedback_files, main_files, trace_files = (
+        feedback_files, main_files, trace_files, all_files = (
             {file.resolve(): file for path in group for file in readers.find_files(path)}
-            for group in (filter(Path.exists, config.feedback_paths), paths, trace_paths)
+            for group in (filter(Path.exists, config.feedback_paths), paths, trace_paths, self._paths)
         )
-        feedback_files |= {key: file for key, file in main_files.items() if is_feedback_file(file)}
+        feedback_files |= {key: file for key, file in (all_files | main_files).items() if is_feedback_file(file)}
         if not main_files and not feedback_files:
             raise InvalidLogError(f"{name} contains no Parquet, CSV or JSON Lines file")
         self._ignored_files = [file for path in filter(Path.is_dir, paths) for file in readers.list_directory(path)[1]]
