@@ -7,7 +7,7 @@ won 2 of 4 topics. The same counts in the totals were capped at 400.
 
 **Cause.** The builder measured a firm's claim by its totals, which omit pooled and expired sums, and then used all sums.
 
-**Fix.** The claim is the count of all the evaluations that the builder uses, or of the queries if that is larger.
+**Fix.** `Summary.summarized_weight` counts those sums too. A round's coverage uses the same number.
 
 **Cost.** Repeated expired sums now count toward the cap, which is four times the registered weight, or four times the median firm's ratio to it. Tables in which no firm reaches it are unchanged.
 

@@ -69,6 +69,7 @@ def stack_summaries(
     indices_by_name = {model.name: index for index, model in enumerate(models)}
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
 
+    credits = _compute_credits(ordered, sample_weights)[firms]
     token_costs = np.array([model.input_price or np.nan for model in models]) / 1e6
     starts = firms.searchsorted(range(len(ordered) + 1))
 
@@ -77,24 +78,19 @@ def stack_summaries(
         parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name)))
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
-        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), token_costs)
+        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), credits, token_costs)
 
     batches = list(executor.map(convert_batch, range(0, len(ordered), _BATCH_FIRM_COUNT)))
     columns = executor.map(np.concatenate, ([batch[name] for batch in batches] for name in batches[0]))
     cells = dict(zip(batches[0], columns, strict=True))
     if len(cells["cell_counts"]) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
-    firm_ids, sizes = tuple(summary.firm_id for summary in ordered), np.concatenate([entry.sizes for entry in ordered])
-    cell_firms = firms[cells["cell_centroids"]]
-    claimed_counts = np.maximum(np.bincount(firms, sizes), np.bincount(cell_firms, cells["cell_counts"], len(ordered)))
-    credits = _compute_credits(firm_ids, claimed_counts, sample_weights)
-    cells["cell_counts"] = cells["cell_counts"] * credits[cell_firms]
     return Evidence(
-        firm_ids=firm_ids,
+        firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
         embedding_space=ordered[0].embedding_space,
         centroids=centroids,
-        sizes=sizes * credits[firms],
+        sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
         **cells,
     )
@@ -112,14 +108,16 @@ def _list_pool_entries(summary: Summary, first_centroid: int, indices_by_name: M
     return (entries if (indices >= 0).all() else entries[indices >= 0]).tobytes()
 
 
-def _convert_entries(entries: NDArray[Any], token_costs: NDArray[Any]) -> dict[str, NDArray[Any]]:
-    """Return the cell arrays of Evidence, with the counts as claimed. `token_costs` are per model."""
+def _convert_entries(
+    entries: NDArray[Any], credits: NDArray[Any], token_costs: NDArray[Any]
+) -> dict[str, NDArray[Any]]:
+    """Return the cell arrays of Evidence. `credits` are per centroid, and `token_costs` per model."""
     centroids, models = entries["centroid"].astype(np.intp), entries["model"].astype(np.intp)
     means = {name: entries[name] / entries["count"] for name in SUM_FIELDS}
     return {
         "cell_centroids": centroids,
         "cell_models": models,
-        "cell_counts": entries["count"].copy(),
+        "cell_counts": entries["count"] * credits[centroids],
         "cell_quality": np.minimum(means["quality"], 1),
         "cell_costs": means["cost"],
         "cell_input_tokens": np.minimum((means["cost"] - means["net_cost"]) / token_costs[models], MAX_INPUT_TOKENS),
@@ -196,10 +194,12 @@ def _sort_summaries(summaries: Iterable[Summary]) -> list[Summary]:
     return entries
 
 
-def _compute_credits(
-    firm_ids: Sequence[str], claimed_counts: NDArray[Any], sample_weights: Mapping[str, int]
-) -> NDArray[np.float64]:
+def _compute_credits(summaries: Sequence[Summary], sample_weights: Mapping[str, int]) -> NDArray[np.float64]:
     """Return the factor, at most 1, on each firm's sizes and counts. It limits claims far above the registration."""
-    weights = [sample_weights.get(firm_id, count) for firm_id, count in zip(firm_ids, claimed_counts, strict=True)]
-    claims = claimed_counts / np.maximum(weights, 1)
+    claims = np.array(
+        [
+            entry.summarized_weight / max(sample_weights.get(entry.firm_id, entry.summarized_weight), 1)
+            for entry in summaries
+        ]
+    )
     return np.asarray(np.minimum(1, _MAX_CLAIM_RATIO * max(1.0, float(np.median(claims))) / claims))
