@@ -3,6 +3,7 @@
 import errno
 import os
 import shutil
+import sqlite3
 import tempfile
 from concurrent.futures import ThreadPoolExecutor, wait
 from contextlib import closing
@@ -23,6 +24,7 @@ from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure import ErasureRequest, erase_node_records
+from fedrouter.router.feedback import files as feedback_files
 from fedrouter.router.feedback.keys import load_keys
 from fedrouter.router.state import block_list, shared_state, synchronizer
 from tests.support.cluster import wait_until
@@ -165,6 +167,24 @@ def test_node_stores_nothing_into_a_mapping_that_its_disk_refuses(publisher, ope
         wait_until(lambda: get_models(router) == {"a", "b"})
         assert (router.table.version, (directory / "state").read_bytes()) == (5, content)
     wait_until(lambda: router.table.version == 6)
+
+
+@pytest.mark.parametrize("earlier_process", [None, "stopped", "running"])
+def test_feedback_index_is_not_mapped_into_memory(open_router, directory, earlier_process):
+    """SQLite maps the index of a write-ahead log, which release 0.3.3 used, and stores into it even on closing."""
+    decision_ids = (router := open_router()).route_batch(EMBEDDINGS).decision_ids
+    router.record_feedback(decision_ids[0], 1, 0)
+    if earlier_process:
+        feedback_files._close_indexes()
+        with closing(sqlite3.connect(next(directory.glob("feedback-index/*.sqlite")))) as connection:
+            connection.executescript("PRAGMA journal_mode = WAL; SELECT * FROM offsets")
+            if earlier_process == "running":
+                router.record_feedback(decision_ids[1], 1, 0)
+                feedback_files._close_indexes()
+    for decision_id in decision_ids:
+        router.record_feedback(decision_id, 1, 0)
+    assert len(read_feedback_rows(directory)) == len(decision_ids)
+    assert str(directory / "feedback-index") not in Path("/proc/self/maps").read_text()
 
 
 def test_node_restarts_on_a_disk_that_refuses_overwrites(publisher, open_router, directory):

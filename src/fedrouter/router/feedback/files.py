@@ -172,7 +172,7 @@ def _open_index(path: str) -> FeedbackIndex:
 
 def _delete_index(path: str) -> None:
     _close_index(path)
-    for suffix in ("-wal", "-shm", ""):
+    for suffix in ("-journal", "-wal", "-shm", ""):
         with contextlib.suppress(FileNotFoundError):
             os.unlink(path + suffix)
 

@@ -7,6 +7,7 @@ each hit is checked against that file, and it is built again if it is missing or
 
 import os
 import sqlite3
+from contextlib import suppress
 from io import FileIO
 
 import msgspec
@@ -20,7 +21,6 @@ _MAX_ROW_SIZE = 32 << 10
 _READ_SIZE = 64 << 10
 _TAIL_SIZE = 256
 _SCHEMA = """
-PRAGMA journal_mode = WAL;
 PRAGMA synchronous = NORMAL;
 CREATE TABLE IF NOT EXISTS offsets (key TEXT PRIMARY KEY, offset INTEGER) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS progress AS SELECT 0 AS indexed_size, x'' AS tail_digest;
@@ -61,6 +61,10 @@ class FeedbackIndex:
             create_private_directory(os.path.dirname(path))
             open_private_file(path).close()
         self._connection = sqlite3.connect(path, check_same_thread=False)
+        # A write-ahead log is used through a mapping, which raises SIGBUS on a full copy-on-write disk.
+        # A running process of release 0.3.3 or earlier can keep the file in that mode.
+        with suppress(sqlite3.OperationalError):
+            self._connection.execute("PRAGMA journal_mode = DELETE")
         self._connection.executescript(_SCHEMA)
         self._recent_offsets: dict[str, int] = {}
         self.size, self._tail_digest = 0, b""
