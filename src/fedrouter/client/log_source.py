@@ -44,7 +44,8 @@ class LogBatch:
     text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
     # Only from `read_segments`: ascending row indices, and the hashes of further values that may be their labels.
     possible_labels: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
-    # Only from `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
+    # From `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
+    # From `read_segments`: [n, dimension], zero unless an earlier release embedded another text of the row.
     previous_embeddings: NDArray[np.float32] | None = None
 
 

@@ -8,13 +8,17 @@ import pyarrow as pa
 import pytest
 
 from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.texts import extract_texts
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.errors import InvalidLogError
 from tests.support.embedder import get_test_spec
-from tests.support.logs import create_text_frame, serve_embeddings
+from tests.support.logs import create_text_frame, serve_embeddings, write_config
 
 QUESTION = """Is the "tenant's" notice\nvalid?"""
 MESSAGES = [{"role": "system", "content": "Be brief.", "name": None}, {"content": QUESTION, "role": "user"}]
@@ -65,3 +69,46 @@ def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_pat
         patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
         evaluation_count = count_evaluations(200)
     assert count_evaluations(201) >= evaluation_count
+
+
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(tmp_path, monkeypatch, is_hosted):
+    def count_evaluations(rows):
+        rows.to_csv(tmp_path / "log.csv", index=False)
+        log = open_source(tmp_path / "log.csv", config_path, LedgerStore(tmp_path / "state"))
+        log.set_default_embedder(get_test_spec())
+        options = {"state_directory": tmp_path / "state", "settings": ReleaseSettings(max_centroid_count=1)}
+        return summarize_log(log, firm_id="f", models=["small"], **options).counts.sum()
+
+    frame = create_text_frame(600)
+    questions = [" ".join([text] * 3) for text in frame["query"]]
+    frame["query"] = [[MESSAGES[0], {"role": "user", "content": text}] for text in questions]
+    with serve_embeddings() as server:
+        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        config_path = write_config(tmp_path, config) if is_hosted else None
+        with monkeypatch.context() as patch:
+            patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
+            assert count_evaluations(frame[:200]) == 200
+        server.inputs.clear()
+        assert count_evaluations(frame[:400].sample(frac=1, random_state=0)) == 200
+        assert count_evaluations(frame[200:]) == 400
+        assert set(server.inputs) == set(questions if is_hosted else ())
+
+
+def test_messages_that_an_earlier_release_erased_whole_are_not_embedded_again(tmp_path, monkeypatch):
+    def summarize_rows(client):
+        frame.assign(client=[client] + ["Beta"] * 99).to_csv(tmp_path / "log.csv", index=False)
+        summarize_log(tmp_path / "log.csv", firm_id="f", models=["small"], **options)
+
+    frame = create_text_frame(100)
+    frame["query"] = [MESSAGES, *frame["query"][1:]]
+    with serve_embeddings() as server:
+        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
+        with monkeypatch.context() as patch:
+            patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
+            summarize_rows("Acme")
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        server.inputs.clear()
+        summarize_rows(None)
+        assert not server.inputs

@@ -40,6 +40,8 @@ class CachedTexts:
                 if batch.row_numbers[row] != batch.unterminated_row
             )
             self._erased_texts.update(filter(self.has_erased_hash, batch.texts.values()))
+            python_rows = [row for row, cell in batch.python_cells.items() if self.has_erased_hash(cell)]
+            self._erased_texts.update(batch.texts[row] for row in python_rows if row in batch.texts)
 
     def has_erased_hash(self, text: str) -> bool:
         """Return whether the ledger has `text` as an erased one."""

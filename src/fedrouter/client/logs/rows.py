@@ -20,7 +20,7 @@ from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.optional_columns import convert_optional_columns, find_unpriced_reasoning
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts
+from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts, find_python_cells
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
@@ -38,6 +38,7 @@ class ConvertedBatch:
     """Every row of a RawBatch, usable or not.
 
     `texts` holds, by row, the queries without a vector in the log. Only an inline embedder has filled in theirs.
+    `python_cells` holds the result of `find_python_cells`.
     `name_counts` counts the rows that passed the filters by their logged model name and its `resolve_name`.
     """
 
@@ -55,6 +56,7 @@ class ConvertedBatch:
     matched_exclusions: set[int]
     possible_labels: Labels
     unterminated_row: int
+    python_cells: dict[int, str]
 
     def list_identifiers(self) -> Labels:
         """Return every query ID, client and matter."""
@@ -201,6 +203,7 @@ class RowConverter:
             self.excluded_hashes.intersection(labels.possible.hashes.tolist()),
             labels.possible,
             batch.unterminated_row,
+            find_python_cells(batch.get_cells("query"), texts),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:

@@ -257,11 +257,23 @@ class FileLog:
                 text_hashes = np.zeros(len(batch.problems), np.uint64)
                 text_hashes[list(batch.texts)] = list(map(hash_text, batch.texts.values()))
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, text_hashes=text_hashes))
+            if batch.python_cells:
+                vectors = self._embed_python_cells(batch, embedding_space)
+                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
             if self.cached_texts:
                 self._unembedded_rows.append(batch.list_unembedded_rows())
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
+
+    def _embed_python_cells(self, batch: ConvertedBatch, space: EmbeddingSpace) -> NDArray[np.float32]:
+        """Return the vectors that releases up to 0.3.2 gave the rows. Only an inline embedder gets the cells."""
+        vectors, cells = np.zeros_like(batch.rows.embeddings), list(batch.python_cells.values())
+        if self.embedder and self.embedder.is_inline:
+            vectors[list(batch.python_cells)] = embed_distinct_texts(self.embedder, cells)
+        elif directory := self.config.cache_directory or self._cache_directory:
+            vectors[list(batch.python_cells)] = read_cached_texts(directory, space, cells)
+        return vectors
 
     def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
         """Yield the embeddings of the excluded rows. Their text reaches only an inline embedder."""

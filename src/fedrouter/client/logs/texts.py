@@ -6,6 +6,7 @@ import re
 import msgspec
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import decode_json_cell, list_values
@@ -44,6 +45,17 @@ def extract_texts(
         else:
             texts[row] = text
     return texts
+
+
+def find_python_cells(cells: pa.Array, texts: dict[int, str]) -> dict[int, str]:
+    """Return the cells from which `extract_texts` read `texts` as Python text. Release 0.3.2 embedded them whole."""
+    if not texts or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
+        return {}
+    rows = np.fromiter(texts, np.intp)
+    text = cells.take(rows).cast(pa.string())
+    is_candidate = pc.match_substring_regex(text, r"^\s*[\[(]?\s*\{\s*'")
+    pairs = zip(rows[np.asarray(is_candidate)].tolist(), text.filter(is_candidate).to_pylist(), strict=True)
+    return {row: cell.strip() for row, cell in pairs if cell.strip() != texts[row]}
 
 
 def _decode_python_text(cell: str) -> object:

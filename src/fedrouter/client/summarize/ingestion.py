@@ -5,14 +5,15 @@ import gc
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from functools import cache
+from functools import cache, cached_property
 from typing import Any
 
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
-from fedrouter.client.identity.encoding import compute_origin, encode_rows
+from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
+from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
@@ -25,7 +26,7 @@ from fedrouter.client.ledger.registration import (
     register_rows,
     select_candidates,
 )
-from fedrouter.client.ledger.state import BarCause, GrowableArray, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, BarCause, GrowableArray, Ledger
 from fedrouter.client.ledger.undated_rows import date_rows_by_cost
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
@@ -155,7 +156,7 @@ class _Ingestion:
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
-        self._copies = FeedbackCopies(ledger)
+        self._copies, self._known_query_count = FeedbackCopies(ledger), ledger.queries.count
         self._clusters = ClusterSet(ledger, settings, executor)
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
@@ -216,7 +217,7 @@ class _Ingestion:
         query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
         is_new = self._append_rows(window, query_indices)
         self._append_identifiers(window, query_indices, is_new)
-        known_rows = np.flatnonzero(query_indices < len(self._newest_times_seconds))
+        known_rows = np.flatnonzero(query_indices < self._known_query_count)
         times_ms = window.timestamps_ms[known_rows]
         times_seconds = np.clip(np.where(times_ms < 0, self._now_ms, times_ms) // 1000, 1, 2**32 - 1)
         np.maximum.at(self._newest_times_seconds, query_indices[known_rows], times_seconds.astype(np.uint32))
@@ -226,7 +227,26 @@ class _Ingestion:
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
             ledger.bar_queries(barred_queries, BarCause.LEDGER_RESET)
         ledger.bar_queries(self._copies.find_copies(query_indices[is_new]), BarCause.RELOCATED)
+        if window.previous_embeddings is not None and self._known_query_count:
+            self._bar_reembedded_queries(window.previous_embeddings, query_indices)
         return select_candidates(ledger, query_indices, is_new)
+
+    def _bar_reembedded_queries(self, previous_embeddings: Array, query_indices: Array) -> None:
+        """Bar each new query with a row whose previous embedding has the signature of a query of the pass before."""
+        ledger = self._ledger
+        if len(rows := np.flatnonzero((query_indices >= self._known_query_count) & previous_embeddings.any(axis=1))):
+            signatures = compute_signatures(previous_embeddings[rows], ledger.origin.values)
+            # Under a long system prompt, the whole cells of different questions are near each other.
+            matches = self._previous_queries.find_nearest_queries(signatures, max_distance=0)
+            ledger.bar_queries(query_indices[rows[matches != NO_INDEX]], BarCause.RELOCATED)
+
+    @cached_property
+    def _previous_queries(self) -> MissingQueries:
+        """A search among the queries that had a row in the pass before."""
+        evaluations, is_selected = self._ledger.evaluations.values, np.zeros(self._ledger.queries.count, np.bool_)
+        is_selected[evaluations["query"][evaluations["absent_pass_count"] == 0]] = True
+        count = self._known_query_count
+        return MissingQueries(self._ledger.signatures.values[:count], is_selected[:count], None)
 
     def finish_pass(self) -> None:
         ledger = self._ledger

@@ -32,6 +32,7 @@ class Window(NamedTuple):
     text_hashes: Array | None
     possible_label_rows: Array
     possible_label_hashes: Array
+    previous_embeddings: Array | None
 
 
 def get_window_row_count(dimension: int) -> int:
@@ -83,6 +84,20 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_hashes("matter_hashes"),
         join_hashes("text_hashes"),
         *_join_possible_labels(parts),
+        _join_previous_embeddings(parts),
+    )
+
+
+def _join_previous_embeddings(parts: list[tuple[LogBatch, slice]]) -> Array | None:
+    if all(batch.previous_embeddings is None for batch, _ in parts):
+        return None
+    return np.concatenate(
+        [
+            np.zeros_like(batch.embeddings[rows])
+            if batch.previous_embeddings is None
+            else batch.previous_embeddings[rows]
+            for batch, rows in parts
+        ]
     )
 
 
