@@ -60,4 +60,5 @@ logs can be equal too, so waiting does not help. The client withholds both, and 
 so lifting it could undo a later erasure.
 
 **Test.** The tests of checklists, rounded costs and redacted copies in `tests/unit/client/test_relocated_rows.py`, and `test_withheld_counts.py`.
-`test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` and four similar tests are expected to fail.
+`test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released` is expected to fail, as are `test_second_matter_of_a_checklist_with_fixed_costs_is_released`,
+`test_checklist_with_fixed_costs_and_no_question_numbers_is_released`, `test_checklist_without_labels_or_timestamps_is_released_from_its_third_matter` and `test_rotated_checklist_with_labels_and_timestamps_is_released`.

@@ -44,4 +44,5 @@ that number and an opaque digest of the ledger.
 Treating every skipped number as an erasure would end the leak, but any failed upload would then take the firm's regions from the absent firms. Waiting brings no further information.
 Refusing such clients would break the upgrade in any order, and can put a round below its coverage. A coordinator of 0.3.1 runs released code, which no change reaches.
 
-**Tests.** `tests/integration/test_withdrawals.py`, and those on erasure in `tests/unit/policy/test_carry_over.py`.
+**Tests.** `tests/integration/test_withdrawals.py`, and those on erasure in `tests/unit/policy/test_carry_over.py`. For a client up to 0.3.1,
+`test_erasure_that_late_rows_of_the_same_period_offset_ends_the_carry_over` and `test_failed_upload_of_a_rotated_log_does_not_end_the_carry_over` are expected to fail.

@@ -18,7 +18,7 @@ beyond the limit.
 
 **What no rule can fix.** Copies at cosine 0.99 to a query are at 0.98 to each other. Draw a compact topic's distinct queries from the same
 distribution, and the two logs are equal, but one must be withheld and the other released. Withholding both drops such a topic
-for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. The test is an
+for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. `test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries` is an
 expected failure in `tests/unit/client/test_known_leaks.py`.
 
 **Failed attempt.** We raised the signature distance up to which members of a cell are copies. Any limit that stops them drops ordinary topics:
