@@ -12,4 +12,6 @@
 
 **Review.** An independent tester (a model) restored a backup as a test, and the admin's copy carried the new entry to production, which raised the alarm. That copy no longer holds it (`test_recovery_of_a_tested_backup_raises_no_alarm_in_production`).
 
+**A lost source.** An independent tester (a model) published a round after the backup, and then restored and recovered twice. The first recovery's source was thus lost too. Following the entry raised 404, so no node could return its table, and none got another until the next round: a retired model was still chosen. The search now ends at a missing table, and the returned one ranks by its own version (`test_table_of_a_lost_recovery_returns_without_its_source`).
+
 **Tests.** `test_table_of_an_earlier_recovery_does_not_outrank_a_later_round` and the two after it, in `tests/unit/coordinator/test_lost_history.py`.

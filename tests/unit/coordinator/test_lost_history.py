@@ -34,7 +34,7 @@ from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.signatures import generate_successor_key
 from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.builder.succession.withdrawals import find_erased_regions
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller, run_coordinator
@@ -527,6 +527,30 @@ def test_only_a_republish_after_a_lost_recovery_outranks_a_later_round(driver, r
     return_table(driver, second, version)
     header = second.read_table(second.list_tables()[0].version)[0].header
     assert (header.manifest_digest == NEW_DIGEST) != is_republished
+
+
+def test_table_of_a_lost_recovery_returns_without_its_source(driver, restore_store):
+    version = publish_other_manifest(driver)
+    first, second = restore_store(), restore_store()
+    return_table(driver, first, version)
+    recovery_version = first.run(recover_store, api.Request()).table_version
+    return_copy(first, second, "node")
+    return_table(first, second, recovery_version)
+    header = second.read_table(second.run(recover_store, api.Request()).table_version)[0].header
+    assert header.manifest_digest == NEW_DIGEST
+
+
+@pytest.mark.parametrize("max_round_count", [1, 2])
+def test_adoption_reads_only_the_manifests_of_the_latest_rounds(driver, monkeypatch, max_round_count):
+    monkeypatch.setattr(f"{run_adoption.__module__}._MAX_COMPARED_ROUND_COUNT", max_round_count)
+    driver.add_firms(x=100)
+    round_ids = [driver.publish_round().round_id for _ in range(2)]
+    digest, version = driver.run(get_manifest, api.RoundSelector(round_ids[0])).manifest_digest, driver.now_ms + 1000
+    content = change_table(create_table_data(), version=version, manifest_digest=digest).to_bytes(
+        driver.store.private_key
+    )
+    driver.run(adopt_table, *decode_table(content), content)
+    assert driver.list_tables()[0].round_id == round_ids[-max_round_count]
 
 
 def test_lost_recovery_that_returns_late_refuses_no_round(restore_store):

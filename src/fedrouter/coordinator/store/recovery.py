@@ -61,6 +61,8 @@ UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest
 _MAX_SHORT_ADOPTION_SIZE = 50
 LONG_ADOPTION_EVIDENCE = f"it has lost over {_MAX_SHORT_ADOPTION_SIZE} changes"
 _MAX_LISTED_NODE_COUNT = 20
+# The manifest of 400 firms takes 1.5 ms. A node gets no table until its own is adopted, so that must never time out.
+_MAX_COMPARED_ROUND_COUNT = 400
 # A change takes about 5 round trips to the database.
 _TIMEOUT_SECONDS_PER_CHANGE = 0.25
 _LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
@@ -268,7 +270,7 @@ def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, co
     if can_adopt_table(transaction, proof):
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
         earlier_round_id = select(func.max(rounds.c.round_id)).where(rounds.c.round_id < proof.version)
-        round_id = find_manifest_round(transaction, data.header.manifest_digest)
+        round_id = find_manifest_round(transaction, data.header.manifest_digest, _MAX_COMPARED_ROUND_COUNT)
         round_id = round_id or transaction.execute(earlier_round_id).scalar() or 0
         insert_table(transaction, data, content, round_id, "adopted")
         _check_lost_rotation(transaction, data.header.key_chain)

@@ -203,10 +203,13 @@ def get_manifest(transaction: Transaction, request: RoundSelector) -> Manifest:
     return Manifest(round_id, round_logic.compute_manifest_digest(round_id, uploads), uploads)
 
 
-def find_manifest_round(transaction: Transaction, manifest_digest: str) -> int | None:
-    """Return the ID of the published round that has `manifest_digest`. It takes one query for any number of rounds."""
+def find_manifest_round(
+    transaction: Transaction, manifest_digest: str, max_round_count: int | None = None
+) -> int | None:
+    """Return the ID of the round that has `manifest_digest`, among the latest `max_round_count` published ones."""
     columns = [participants.c[name] for name in ("round_id", *Participant.__struct_fields__)]
     published_ids = select(rounds.c.round_id).filter_by(state="published")
+    published_ids = published_ids.order_by(rounds.c.round_id.desc()).limit(max_round_count)
     query = select(*columns).where(
         participants.c.round_id.in_(published_ids), participants.c.upload_digest.is_not(None)
     )

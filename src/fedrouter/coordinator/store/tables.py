@@ -98,7 +98,8 @@ def find_latest_origin(transaction: Transaction, condition: ColumnElement[bool])
 
 def _find_origin_version(transaction: Transaction, version: int) -> int:
     """Return the earliest stored ancestor with the estimates of `version`, whose cause an adoption may have lost."""
-    with suppress(InvalidTableError, SignatureError):  # A damaged ancestor must not prevent a recovery.
+    # A damaged ancestor, or a lost recovery's source that is lost too, must not prevent an adoption or a recovery.
+    with suppress(InvalidTableError, SignatureError, NotFoundError):
         while (record := find_table_record(transaction, version)) and not record.cause.startswith(
             ("round", "republish ")
         ):
