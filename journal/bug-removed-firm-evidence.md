@@ -23,4 +23,8 @@
 
 **Open.** If another lost publication precedes the returned table, it stays barred. The histories "removal, round, pool change" and "round, removal, pool change" can leave the same change log and a table with the same version, an unknown parent and an unknown manifest. The second must be refused (`test_returned_table_of_a_round_before_the_removal_stays_barred`), so the first is too; it is the strict `xfail` case of `test_returned_table_from_after_a_removal_can_be_republished`. The round's ID in the table would decide it. That was not built: it needs a new format, and nodes of earlier releases drop unknown fields, so they would download every pool change in full.
 
+**Failed attempt.** After any removal, each round logged its manifest digest as a setting, which dated a returned table. That passed the `xfail`, but made two cases worse in tests on a store. An entry that returned after `recover` refused the open round, and a round on a backup that was only being tested raised the alarm in production. This release could exempt the key, but coordinators of earlier releases could not, and every member's change log would grow with each round. It was not kept. The open case is a refusal and loses nothing: `recover` puts that table's estimates in force, and only a later rollback to them is barred.
+
+**Cost of the comparison.** It runs only for a republish of a returned table, and holds the exclusive lock for 0.4 to 0.6 s after 365 rounds of 400 firms, and 5 to 6 s after 3,650, on either store. Uploads wait or retry meanwhile.
+
 **Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.

@@ -17,6 +17,6 @@
 
 **Cost.** After a restore to a time before a rotation, a member who holds the leaked earlier key can forge a change until a copy returns the rotation or the key is rotated again.
 
-**What no fix can reach.** The operator restores, recovers and rotates the key, and only then a client, or a node that the store does not list or that the operator chose to ignore, returns a change that the old key has signed and no admin copy holds. In one history the change is genuine. In another the old key leaked and the member wrote the same bytes itself. The store sees the same in both, and the rotation exists to refuse the second. Accepting only the changes that restrict access does not help: a leaked backup holds the key and every token's digest, so any member with it could remove all other firms and delete their uploads. Waiting for every client would let one absent firm prevent the response to a leak.
+**What no fix can reach.** The operator restores, recovers and rotates the key, and only then a client, or a node that the store does not list or that the operator chose to ignore, returns a change that the old key has signed and no admin copy holds. In one history the change is genuine. In another the old key leaked and the member wrote the same bytes itself. The store sees the same in both, and the rotation exists to refuse the second. Accepting only the changes that restrict access does not help: a leaked backup holds the key and every token's digest, so any member with it could remove all other firms and delete their uploads. Waiting for every client would let one absent firm prevent the response to a leak. The same holds for a change whose version is below the rotation's, because the forger chooses the version, and for one that several members return, because a genuine change may have one holder and a forged one several. A new secret would not help either: the store has lost all that it wrote after the backup, and the leak gives away all that it wrote before. Only the operator can tell the two histories apart, by repeating the change.
 
 **Tests.** `test_changes_from_before_a_lost_key_rotation_return` and the five after it, in `tests/unit/coordinator/test_lost_history.py`, on both stores. `test_change_that_only_a_client_holds_returns_after_a_rotation_on_the_restored_store` is a strict `xfail`.

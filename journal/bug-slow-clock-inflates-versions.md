@@ -10,8 +10,9 @@
 |---|---|
 | The stored time of the last version never falls | Does not fix it, and a restored store reuses a version in 1 of the 3 cases of `test_unnoticed_restore_publishes_above_lost_versions_after_a_clock_step` |
 | That, and no growth until the clock has passed that time | Fixes it, but 2 of those 3 cases fail |
+| Within one boot, the elapsed time comes from the monotonic clock | On a store with simulated clocks, it fixes the case unless the correction comes with a reboot. But with versions ahead of the clock, a machine that resumes from a memory snapshot then publishes below a lost version, which it does not otherwise |
 
-The wall clock gives the same readings in two histories: it was behind and has been corrected, or it was ahead, was corrected, and an hour has passed. The second needs the growth. A monotonic clock could tell them apart within one boot, and the PostgreSQL server's clock among several machines; neither was built.
+The wall clock gives the same readings in two histories: it was behind and has been corrected, or it was ahead, was corrected, and an hour has passed. The second needs the growth. The monotonic clock only moves the ambiguity. An hour on the wall clock and a second on the monotonic one is a correction, or else the resume of a snapshot that is an hour old, and again the second needs the growth. A PostgreSQL server's clock can be the wrong one too, and SQLite has none. A slower growth would shorten the error, but a restored store would then fall behind the versions that an earlier release has issued.
 
 **What limits it.** One node that holds the lost table raises the alarm. The versions are level with the clock again after the length of the step.
 
