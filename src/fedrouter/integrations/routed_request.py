@@ -80,7 +80,8 @@ class RoutedRequest:
         self._filter_refusal_count = 0
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_stored_turns:
-            profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
+            stored_tokens = max(self._previous_turn.token_count - profile.repeated_tokens, 0)
+            profile = replace(profile, input_tokens=profile.input_tokens + stored_tokens)
         elif self._previous_turn is not None and profile.has_stored_items:
             profile = replace(profile, input_tokens=max(profile.input_tokens, self._previous_turn.token_count))
         if options.input_tokens is not None:

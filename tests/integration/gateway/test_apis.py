@@ -173,6 +173,16 @@ def test_stored_response_continues_on_its_model_and_counts_toward_the_size(gatew
     assert (second.model, second.fedrouter["input_tokens"]) == (services.models[3], 1002)
 
 
+def test_instructions_and_tools_count_once_in_a_chain_of_stored_responses(gateway, upstream):
+    fields = {"instructions": "word " * 800, "tools": [{"type": "function", "name": "x" * 369}], "input": "Continue"}
+    token_counts = []
+    for _ in range(4):
+        reply = gateway.client.responses.create(model="auto", **fields)
+        token_counts.append(reply.fedrouter["input_tokens"])
+        fields["previous_response_id"] = reply.id
+    assert token_counts == [1102, 1104, 1106, 1108]
+
+
 @pytest.mark.parametrize("api", ["responses", "messages"])
 def test_upstream_without_the_api_loses_only_that_traffic(upstream, services, fetch_decision, api):
     upstream.handlers[services.models[0]] = reply_with_error(404)

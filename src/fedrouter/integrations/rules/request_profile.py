@@ -42,7 +42,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     `features` names the API, the parameters, the roles and the kinds of content. `earlier_keys` identify the
     conversation's previous request, most specific first, and the next request will have `key` among them.
     `has_stored_turns` means that the request refers to earlier turns that only the provider holds, and
-    `has_stored_items` that some of its messages are references to such items.
+    `has_stored_items` that some of its messages are references to such items. With stored turns, `repeated_tokens` is
+    the part of `input_tokens` that each request repeats: instructions, tools and the format.
     """
 
     input_tokens: int
@@ -54,6 +55,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     has_stored_turns: bool
     has_stored_items: bool
     answer_count: int
+    repeated_tokens: int
 
 
 class _ContentReader:
@@ -111,6 +113,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             reader.extra_size += len(msgspec.json.encode(value, enc_hook=str))
             reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
 
+    repeated_size = len("".join(reader.texts).encode(errors="replace")) + reader.extra_size if stored_ids else 0
     messages = fields.get(api.messages_field)
     messages = messages if isinstance(messages, list) else [messages]
     messages, prefill = _split_prefill(messages)
@@ -136,6 +139,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     return RequestProfile(
         max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
+        repeated_size // BYTES_PER_TOKEN,
     )  # fmt: skip
 
 
