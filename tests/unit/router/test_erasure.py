@@ -217,11 +217,25 @@ def send_grade_with_clock_ahead(router, patch, day_count, running_day_count=0):
     return len(read_feedback_rows(router.data_directory))
 
 
+def send_grades_with_both_clocks(publisher, router, patch, steps):
+    """Each step has the coordinator's offset in days, and the node's arguments of `send_grade_with_clock_ahead`."""
+    for coordinator_day_count, *arguments in steps:
+        publisher.clock_offset_seconds = coordinator_day_count * 86400
+        publisher.wait_for_polls(3)
+        yield send_grade_with_clock_ahead(router, patch, *arguments)
+
+
 def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, publisher, monkeypatch):
     publisher.publish_table(5)
-    publisher.clock_offset_seconds = 42 * 86400  # Its clock confirms every step.
     router, steps = open_router(feedback_retention_days=30), [(0, 0), (32, 0), (33, 0), (2, 2), (40, 3), (42, 5)]
-    assert [send_grade_with_clock_ahead(router, monkeypatch, *step) for step in steps] == [1, 2, 3, 4, 5, 4]
+    steps = [(step[0], *step) for step in steps]  # The coordinator's clock confirms every step.
+    assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == [1, 2, 3, 4, 5, 4]
+
+
+def test_feedback_from_a_clock_that_was_behind_is_kept_for_the_whole_retention(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    router, steps = open_router(feedback_retention_days=7), [(10, 0, 0), (10, 10, 10), (30, 30, 30)]
+    assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == [1, 2, 1]
 
 
 @pytest.mark.parametrize("is_new_program", [False, True])

@@ -19,7 +19,7 @@ from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import flush_file, hold_lock, open_private_file, try_lock_file
-from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.router.state.retention_clock import get_retention_time, raise_modification_time
 
 _MAX_OPEN_INDEX_COUNT = 40
 
@@ -125,7 +125,10 @@ class FeedbackFiles:
             elif not _is_repeat(row, stored_row):
                 message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
                 errors[row_index] = ConflictError(message)
-        _write_content(file, size, memoryview(content))
+        try:
+            _write_content(file, size, memoryview(content))
+        finally:
+            raise_modification_time(file, self._directory.parent)
         index.add_offsets(file, offsets, size + len(content))
         return errors
 

@@ -1,6 +1,9 @@
 """The time by which stored rows expire."""
 
+import os
 import time
+from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 
 from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
@@ -37,3 +40,12 @@ def get_retention_time(data_directory: Path) -> float:
     """At a start, only a second clock can tell a clock that is ahead from downtime."""
     time_ms, now = read_stored_word(data_directory, COORDINATOR_TIME_MS), RETENTION_CLOCK.get_time()
     return now if time_ms is None else min(now, time_ms / 1000)
+
+
+def raise_modification_time(file: FileIO, data_directory: Path) -> None:
+    """Call this after a write. Otherwise `file` would expire early once a clock that is behind is corrected."""
+    with suppress(OSError):
+        seconds = (read_stored_word(data_directory, COORDINATOR_TIME_MS) or 0) / 1000
+        if seconds > os.fstat(file.fileno()).st_mtime + _MAX_STEP_SECONDS:
+            os.utime(file.fileno(), (seconds, seconds))
+            os.fsync(file.fileno())
