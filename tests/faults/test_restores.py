@@ -25,6 +25,7 @@ from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.router.state.block_list import change_blocked_models
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment, erase_third_floors, is_ready, step_clocks
 from tests.support.cluster import run_command, wait_until
@@ -130,6 +131,29 @@ def test_block_survives_a_reboot_on_an_old_disk(federation, tmp_path):
     assert "large" not in (decision.model, *decision.fallback_models)
     run_command("router", "unblock", "large", "--data-directory", directory)
     assert federation.route_query().model == "large"
+
+
+@pytest.mark.parametrize("is_blocked_again", [False, True])
+def test_restored_node_keeps_only_a_new_block_against_an_unblock_with_a_later_time(
+    federation, tmp_path, monkeypatch, is_blocked_again
+):
+    directory = Path(federation.control.get_info("router-0").data_directory)
+
+    def change_blocks(**models):
+        change_blocked_models(directory, **models)
+        wait_until(lambda: json.loads((directory / "blocked-models.json").read_text())["is_backed_up"])
+
+    change_blocks(added_models=["large"])
+    federation.control.copy_disk("router-0")
+    with monkeypatch.context() as patch:
+        patch.setattr("fedrouter.router.state.block_list.get_time_ms", lambda: int(1000 * (time.time() + 3600)))
+        change_blocks(removed_models=["large"])
+    stop_node_and_restore_its_disk(federation, tmp_path)
+    if is_blocked_again:
+        change_blocked_models(directory, added_models=["large"])
+    federation.control.start("router-0")
+    federation.wait_until_served(federation.admin.list_tables()[0].version)
+    assert (federation.route_query().model == "large") != is_blocked_again
 
 
 def download_table(credentials, version, retry_seconds):

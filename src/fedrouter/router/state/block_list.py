@@ -1,8 +1,9 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
 The follower keeps one copy beside the second floor and one at the coordinator. For each model, the latest change in any
-copy counts, so a restore lifts no block, and a change may start from an outdated copy. A change writes both files on
-the node, so either can replace a damaged other one.
+copy counts, so a restore lifts no block, and a change may start from an outdated copy. But the coordinator's copy lifts
+no block of a list that it has yet to confirm. A change writes both files on the node, so either can replace a damaged
+other one.
 
 A process of release 0.2 may share the data directory, and refuses every request once a file has format version 2. So a
 file of version 1 is converted only by a change, and not while such a process is the follower.
@@ -88,6 +89,10 @@ class BlockList:
             files = _read_files(self._paths)
             local_blocks = merge_blocks(*(file.blocks for file in files if file))
             blocks = merge_blocks(local_blocks, backed_up_blocks or {})
+            if _BlockFile(local_blocks) in files and _BlockFile(local_blocks, True) not in files:
+                # The coordinator's unblock may only seem later, if the clock was wrong on a restored node.
+                for model in _get_blocked_models(local_blocks) - _get_blocked_models(blocks):
+                    blocks[model] = Block(blocks[model].change_time_ms + 1, is_blocked=True)
             new_file = next(filter(None, files))
             if isinstance(new_file, _BlockFile) or new_file.blocks != blocks:
                 new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)

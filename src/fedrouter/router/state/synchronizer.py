@@ -131,10 +131,11 @@ class Synchronizer:
     def back_up_blocks(self) -> None:
         """Give the coordinator the node's blocks. Another thread may be inside `poll_coordinator`."""
         blocks = self.block_list.read_blocks()
-        for node_id in {self._node_id, self._derived_id}:
-            self._send_poll(self._trusted.proof, blocks, 0.0, node_id)
+        reply = decode_poll_reply(self._send_poll(self._trusted.proof, blocks, 0.0))
+        if self._derived_id != self._node_id:
+            self._send_poll(self._trusted.proof, blocks, 0.0, self._derived_id)
         with self._lock_changes():
-            self.block_list.update_copies(blocks)
+            self.block_list.update_copies((reply.blocks if isinstance(reply, PollReply) else None) or blocks)
 
     def _update_coordinator_time(self, response: httpx.Response | None) -> None:
         """Without `response`, add the time since the last call, so that rows also expire during an outage."""
