@@ -101,6 +101,11 @@ def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
     return create_remote_error(http_status, detail.code, detail.message)
 
 
+def is_proxy_outage(http_status: int, error: FedRouterError) -> bool:
+    """Only fedrouter's own refusal is final. A proxy without a backend may answer with any status but 413."""
+    return error.code == "http_error" and http_status != 413
+
+
 def _create_transport(url: str, context: ssl.SSLContext) -> httpx.HTTPTransport:
     """Use the environment's proxy, except for plain HTTP, which is for loopback only."""
     proxies, address = urllib.request.getproxies(), httpx.URL(url)
@@ -265,9 +270,7 @@ class CoordinatorConnection:
             if response.is_success and not response.headers.get("content-type", "").startswith("text/html"):
                 return response
             refusal = decode_error_reply(response.status_code, response.content)
-            # Only a coordinator's refusal is final. A proxy without a backend may answer with any status but 413.
-            is_from_proxy = refusal.code == "http_error" and response.status_code != 413
-            return RetryLaterError(f"{url}: {refusal}") if is_from_proxy else refusal
+            return RetryLaterError(f"{url}: {refusal}") if is_proxy_outage(response.status_code, refusal) else refusal
 
         is_ready = self._record_silence if is_poll else self._is_ready
         attempts = _Attempts(send_attempt, is_ready if len(self._urls) > 1 else None)

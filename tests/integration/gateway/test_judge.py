@@ -7,7 +7,11 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedrouter.client.logs.config import Exclusions
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import DEFAULT_RUBRIC
+from fedrouter.integrations.gateway.settings import JudgeSettings
+from fedrouter.integrations.grading.judge import Judge
 from fedrouter.integrations.usage.report import create_report
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
@@ -174,3 +178,26 @@ def test_judge_outside_the_pool_can_be_blocked(judged_gateway, upstream):
     wait_until(lambda: count_outcomes(judged_gateway, "skipped") > skipped_count)
     assert "judge" not in upstream.requested_models
     assert "judge" not in run_command("router", "unblock", "judge", option).stdout
+
+
+def test_exclusions_are_hashed_once_for_each_content_of_the_log_config(tmp_path, monkeypatch):
+    def may_send_text(client):
+        request = SimpleNamespace(
+            model="auto", options=SimpleNamespace(client=client, matter=None, allowed_models=None)
+        )
+        return Judge._may_send_text(judge, SimpleNamespace(request=request))
+
+    calls, list_hashes = [], Exclusions.list_hashes
+    monkeypatch.setattr(Exclusions, "list_hashes", lambda self: calls.append(self) or list_hashes(self))
+    judge = SimpleNamespace(
+        _settings=JudgeSettings(model="judge", log_config=(path := tmp_path / "log.toml")),
+        _block_list=SimpleNamespace(get_models=set),
+        _erased_identifiers=SimpleNamespace(get_hashes=set),
+    )
+    for excluded_client in ("Acme", "Beta"):
+        path.write_text(f'exclude.clients = ["{excluded_client}"]')
+        assert [client for client in ("Acme", "Beta") if not may_send_text(client)] == [excluded_client]
+    assert len(calls) == 2
+    path.unlink()
+    with pytest.raises(InvalidInputError, match="cannot read log config"):
+        may_send_text("Acme")

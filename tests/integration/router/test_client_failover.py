@@ -88,3 +88,16 @@ def test_infinite_timeout_outlasts_a_pause(lagging_node):
     threading.Timer(0.5, lagging_node.send_signal, (signal.SIGCONT,)).start()
     with fedrouter.RouterClient(lagging_node.url, TOKEN, timeout_seconds=math.inf) as client:
         assert client.get_table_info().table_version == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="send_blend gives each node its own timeout")
+def test_timeout_bounds_sending_a_blend_to_nodes_that_are_down():
+    with socket.socket() as first, socket.socket() as second:
+        for listener in (first, second):
+            listener.bind(("127.0.0.1", 0))
+        urls = [f"http://127.0.0.1:{listener.getsockname()[1]}" for listener in (first, second)]
+        with fedrouter.RouterClient(urls, TOKEN, timeout_seconds=0.5) as client:
+            start_time = time.monotonic()
+            with pytest.raises(RetryLaterError, match="2 of 2 nodes"):
+                client.send_blend(b"blend")
+            assert time.monotonic() - start_time < 0.9

@@ -31,7 +31,14 @@ from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import Prices, UsageStore, erase_usage, find_usage_record, read_spend
+from fedrouter.integrations.usage.store import (
+    Prices,
+    UsageStore,
+    erase_usage,
+    find_usage_record,
+    open_usage_store,
+    read_spend,
+)
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import open_private_file
@@ -361,3 +368,32 @@ def test_higher_budget_or_new_month_resets_the_integrator(budget, now, request_c
         state = update_budget_state(state, 100, FEBRUARY - 200 + count, count, count)
     assert state.relative_weight > 2 * initial_weight
     assert update_budget_state(state, budget, now, request_count, spend).relative_weight == initial_weight
+
+
+def test_request_with_a_future_time_does_not_keep_later_requests(tmp_path, monkeypatch):
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
+    write_records(tmp_path, [replace(RECORDS[0], time=FEBRUARY + 365 * 86_400)])
+    write_records(tmp_path, [replace(RECORDS[0], decision_id=f"e-{index}", time=FEBRUARY) for index in range(1500)])
+    for index in range(2):
+        write_records(tmp_path, [replace(RECORDS[0], decision_id=f"f-{index}", time=FEBRUARY + 40 * 86_400)])
+    assert find_usage_record(tmp_path, "e-1499") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new request deletes expired ones")
+def test_requests_expire_without_a_new_request(directory, monkeypatch):
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
+    UsageRecorder(directory, None).close()
+    assert find_usage_record(directory, "d-0") is None
+
+
+def test_budget_weight_follows_idle_days(tmp_path):
+    def get_weight(day):
+        with open_usage_store(tmp_path) as store:
+            return store.update_budget(15, FEBRUARY + day * 86_400).get_cost_weight(15)
+
+    write_records(tmp_path, [])
+    assert get_weight(0) == 0
+    records = [UsageRecord(f"d-{index}", FEBRUARY, "small", "", "", 1, 0, 1, 0.0075, False) for index in range(100)]
+    write_records(tmp_path, records)
+    assert get_weight(0) > 100
+    assert get_weight(20) == 0

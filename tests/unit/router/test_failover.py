@@ -16,7 +16,7 @@ REFUSED, SILENT = "refused", "silent"
 
 
 class Simulation:
-    """A node's behavior is a table version, REFUSED, SILENT, or an error as (status, code)."""
+    """A node's behavior is a table version, REFUSED, SILENT, or an error as (status, code). A proxy has no code."""
 
     def __init__(self, *behaviors):
         self.behaviors = list(behaviors)
@@ -41,7 +41,7 @@ class Simulation:
                 call.record_failure(node, ConnectionRefusedError(), False, self.now)
             elif isinstance(behavior, tuple):
                 body = msgspec.json.encode({"error": {"code": behavior[1], "message": behavior[1]}})
-                call.record_reply(node, behavior[0], body, self.now)
+                call.record_reply(node, behavior[0], body if behavior[1] else b"<html>", self.now)
             elif behavior != SILENT:
                 call.record_reply(node, 200, msgspec.json.encode(Decision("a", [], behavior, 0, 0, 0)), self.now)
         return call.reply
@@ -294,3 +294,17 @@ def test_hedges_do_not_prolong_the_backlog_of_a_pause(pause_seconds):
             if tick % 4 == 0 and queue and not is_paused and (call := queue.pop(0)).reply is None:
                 call.record_reply(node, 200, body, now)
     assert sum(map(len, queues.values())) < 50
+
+
+@pytest.mark.parametrize("http_status", [302, 400, 404, 421])
+def test_reply_of_a_proxy_without_a_node_is_an_outage(http_status):
+    simulation = Simulation((http_status, None), 5)
+    assert simulation.get_versions(100) == {5}
+    assert simulation.attempt_counts[0] < 5
+
+
+def test_body_that_a_proxy_refuses_as_too_large_is_not_repeated():
+    simulation = Simulation((413, None), (413, None))
+    with pytest.raises(FedRouterError, match="http_status=413"):
+        simulation.send_request()
+    assert sum(simulation.attempt_counts) == 1

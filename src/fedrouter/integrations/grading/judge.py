@@ -55,6 +55,13 @@ def load_exclusions(settings: JudgeSettings) -> Exclusions:
     return Exclusions() if settings.log_config is None else load_log_config(settings.log_config).exclude
 
 
+@functools.lru_cache(maxsize=1)
+def _load_hashed_exclusions(settings: JudgeSettings, content: bytes) -> tuple[Exclusions, frozenset[int]]:
+    """`content`, that of the log config, is the cache's key. Thousands of exclusions would block the event loop."""
+    exclusions = load_exclusions(settings)
+    return exclusions, frozenset(exclusions.list_hashes())
+
+
 class Judge:
     def __init__(
         self, settings: JudgeSettings, upstream: Upstream, router: TextRouter, node_settings: NodeSettings,
@@ -106,7 +113,11 @@ class Judge:
 
     def _may_send_text(self, exchange: FinishedExchange) -> bool:
         """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
-        model, options, exclusions = self._settings.model, exchange.request.options, load_exclusions(self._settings)
+        model, options, path = self._settings.model, exchange.request.options, self._settings.log_config
+        try:
+            exclusions, excluded_hashes = _load_hashed_exclusions(self._settings, path.read_bytes() if path else b"")
+        except OSError as error:
+            raise InvalidInputError(f"cannot read log config: {error}") from error
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
         hashes = {kind: hash_label_entries(kind, label) for kind, label in labels.items()}
         possible_hashes = (
@@ -125,7 +136,7 @@ class Judge:
             and (options.allowed_models is None or model in options.allowed_models)
             and model not in self._block_list.get_models()
             and all(map(self._erased_identifiers.get_hashes().isdisjoint, hashes.values()))
-            and set(exclusions.list_hashes()).isdisjoint(possible_hashes)
+            and excluded_hashes.isdisjoint(possible_hashes)
             and (exclusions.unlabeled_rows == "keep" or labeled_kinds.issuperset(exclusions.get_labels()))
         )
 

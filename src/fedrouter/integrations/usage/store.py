@@ -36,6 +36,8 @@ LOCK_TIMEOUT_SECONDS = 30.0
 _READ_TIMEOUT_SECONDS = 0.05
 _DATABASE_NAME, _SNAPSHOT_NAME = "usage.sqlite3", "spend-snapshot.v1.json"
 _MIN_EXPIRED_ROW_COUNT = 1000
+# The plan also changes while no request arrives. Each update is a write to the disk.
+_MAX_BUDGET_AGE_SECONDS = 600
 
 _SUM_COLUMNS = ("request_count", "estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
 _ADD_TO_TOTALS = "ON CONFLICT DO UPDATE SET " + ", ".join(f"{name} = {name} + excluded.{name}" for name in _SUM_COLUMNS)
@@ -134,7 +136,8 @@ class UsageStore:
         state, month = msgspec.json.decode(self._get_document("budget"), type=BudgetState), get_month(now)
         row = self._execute("SELECT request_count, cost FROM months WHERE month = ?", (month,)).fetchone()
         request_count, spend = row or (0, 0.0)
-        if (month, request_count, budget) != (state.month, state.request_count, state.budget):
+        is_stale = now > state.update_time + _MAX_BUDGET_AGE_SECONDS
+        if is_stale or (month, request_count, budget) != (state.month, state.request_count, state.budget):
             state = update_budget_state(state, budget, now, request_count, spend)
             self._set_document("budget", state)
         return state
@@ -173,9 +176,11 @@ class UsageStore:
             records = [remove_erased_labels(record, self._erased_hashes) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
         now = min(records[0].time, get_retention_time(self._data_directory))
+        # The range skips the rows of a clock that was ahead, which would otherwise keep all later rows.
+        first_row = "SELECT rowid FROM requests WHERE time <= ? ORDER BY rowid LIMIT 1"
         self._execute(
-            "DELETE FROM requests WHERE rowid < (SELECT min(rowid) FROM requests) + ? AND time < ?",
-            (2 * len(records) + _MIN_EXPIRED_ROW_COUNT, now - RETENTION_SECONDS),
+            f"DELETE FROM requests WHERE rowid < ({first_row}) + ? AND time < ?",
+            (records[0].time, 2 * len(records) + _MIN_EXPIRED_ROW_COUNT, now - RETENTION_SECONDS),
         )
 
     def _get_document(self, name: str) -> str:

@@ -5,7 +5,7 @@ from typing import Generic, TypeVar
 import msgspec
 
 from fedrouter.errors import AuthenticationError, FedRouterError, RetryLaterError
-from fedrouter.http.transport import decode_error_reply
+from fedrouter.http.transport import decode_error_reply, is_proxy_outage
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.wire import Request
 
@@ -112,7 +112,10 @@ class Call(Generic[ReplyT]):
     def record_reply(self, node: Node, http_status: int, body: bytes, now: float) -> None:
         """Raises the error of a request that no node would accept."""
         if http_status != 200:
-            self._record_error(node, decode_error_reply(http_status, body), now)
+            refusal = decode_error_reply(http_status, body)
+            if is_proxy_outage(http_status, refusal) and not isinstance(refusal, RetryLaterError | AuthenticationError):
+                refusal = RetryLaterError(f"{node.url}: {refusal}")
+            self._record_error(node, refusal, now)
             return
         try:
             reply = self.request.decoder.decode(body)
