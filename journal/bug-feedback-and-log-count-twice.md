@@ -16,7 +16,7 @@ Its index is kept in parts of doubling size, so a pass does not sort all signatu
 the uploads. An erasure, and an exclusion of uploaded rows, now cover both records. Repeat an earlier erasure to apply that. That search also [took other clients' requests](bug-erasure-takes-similar-requests.md).
 
 **Logged rows with a `table_version`.** Another tester (a model) copied that field into the log, as the docs ask. Both records were then routed, so 15 of 3,000 requests were released twice, and 8 of 8 erasures missed the feedback's sums.
-Routed evaluations are now also searched among each other, within the 8 bits that quantization changed at most in 200,000 trials. The wider limit would withhold more of a node's own similar requests. Each pass with new routed rows now sorts the signatures of their models' routed evaluations.
+Routed evaluations are now also searched among each other, within the 8 bits that quantization changed at most in 200,000 trials. The wider limit would withhold more of a node's own similar requests. Each pass with new routed rows now sorts the signatures of their models' routed evaluations: a first pass over 380,000 routed rows took 3.7 to 4.1 s on a shared machine, against 3.0 to 3.2 s.
 The test is `test_request_that_is_both_feedback_and_a_routed_row_is_released_once_and_erased_whole`.
 
 **Cost.** A copy is barred as a query. If a later window evaluates it on another model, that evaluation is withheld too, as it already was in a later round.

@@ -119,6 +119,34 @@ def test_age_limit_reaches_the_embeddings_of_rows_that_got_their_timestamps_late
     assert summary.sizes.sum() == summary.counts.sum() == 400
 
 
+def test_archive_with_old_repeats_does_not_age_the_queries_of_another_file(tmp_path):
+    def count_queries(*names):
+        for name, frame in frames.items():
+            (directory / name).unlink(missing_ok=True)
+            if name in names:
+                frame.to_parquet(directory / name)
+        options = {"state_directory": tmp_path / "state", "settings": ReleaseSettings(max_age_days=30)}
+        return summarize_log(directory, firm_id="f", models=MODELS, **options).sizes.sum()
+
+    def create_file_frame(rows, model, age_days):
+        columns = {"model": model, "quality": rows.quality, "cost": rows.cost}
+        timestamp = get_time_ms() - age_days * 86_400_000
+        return pd.DataFrame(columns | {"embedding": list(rows.embedding), "timestamp": timestamp})
+
+    (directory := tmp_path / "logs").mkdir()
+    frames = {
+        "current.parquet": create_file_frame(ROWS, "small", 1),
+        "archive.parquet": create_file_frame(ROWS[::5], "large", 100),
+        "other.parquet": create_file_frame(create_rows(100, seed=2, topics=[1]), "small", 1),
+    }
+    query_count = count_queries("current.parquet", "other.parquet")
+    assert count_queries(*frames) == query_count
+    count_queries("archive.parquet", "other.parquet")
+    frames["archive.parquet"] = frames["archive.parquet"][1:]
+    assert count_queries("archive.parquet", "other.parquet") <= 100
+    assert count_queries(*frames) == query_count
+
+
 def test_age_limit_keeps_the_embedding_of_a_recent_row_with_an_old_repeat():
     old_rows = ROWS[::5].replace_columns(timestamp=get_time_ms() - 100 * 86_400_000, model="large")
     rows, ledger = ROWS.replace_columns(timestamp=get_time_ms()) + old_rows, Ledger()

@@ -155,6 +155,7 @@ class _Ingestion:
         self._dimension = ledger.group_means.buffer.shape[1]
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
+        self._has_kept_row = ~is_missing
         self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
         self._copies, self._known_query_count = FeedbackCopies(ledger), ledger.queries.count
         self._clusters = ClusterSet(ledger, settings, executor)
@@ -252,10 +253,7 @@ class _Ingestion:
         ledger = self._ledger
         # Its table is the largest array that the rest of the pass does not need.
         del self._index, self._copies
-        # A query that was first read without a timestamp has the time of that pass.
-        newest_times = self._newest_times_seconds
-        times_seconds = ledger.queries.values["time_seconds"][: len(newest_times)]
-        np.copyto(times_seconds, newest_times, where=(newest_times > 0) & (newest_times < times_seconds))
+        self._update_query_times()
         for model, parts in self._undated_rows.items():
             date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:
@@ -270,6 +268,21 @@ class _Ingestion:
             is_repeated[np.concatenate(self._repeated_queries)] = True
             for identifiers in (ledger.query_ids, ledger.clients_and_matters, ledger.possible_labels):
                 _remove_duplicate_identifiers(identifiers, is_repeated)
+
+    def _update_query_times(self) -> None:
+        """Give a known query the time of its newest row, if that is before the time at which it was first read.
+
+        A first row without a timestamp had the time of its pass. A kept row may be newer than those of this pass.
+        """
+        evaluations, newest_times = self._ledger.evaluations.values, self._newest_times_seconds
+        times = self._ledger.queries.values["time_seconds"][: self._known_query_count]
+        np.minimum(times, newest_times, out=times, where=(newest_times > 0) & ~self._has_kept_row)
+        if (is_newer := newest_times > times).any():
+            # The newer row of a query may return after a pass that lacked it.
+            is_newer = np.pad(is_newer, (0, self._ledger.queries.count - len(times)))
+            first = evaluations[is_newer[evaluations["query"]] & (evaluations["previous"] == NO_INDEX)]
+            queries = first["query"]
+            times[queries] = np.maximum(times[queries], np.minimum(newest_times[queries], first["time_ms"] // 1000))
 
     def _append_rows(self, window: Window, query_indices: Array) -> Array:
         ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
