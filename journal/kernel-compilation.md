@@ -41,3 +41,19 @@ The table's four kernels take 9 to 11 s to compile. While a thread compiles them
 tables, byte for byte, so the switch does not show in the audit log. With an empty cache, a new process made its
 first decision through `Router` after 1.4 to 1.8 s in three runs. A bare `load_table` starts no such thread, because a
 simulation gains more from waiting for the kernels.
+
+## A heavy load during the first start
+
+A review (by a model) asked whether calls are lost while a server compiles. These runs had one worker on one core of a busy machine, an empty cache, and 50 s of open-loop load from
+`AsyncRouterClient`.
+
+| Load | The compiling node alone | Beside a compiled node |
+|---|---|---|
+| 30 calls a second | No failure | Not run |
+| 500 calls a second | 3,803 of 25,000 timed out, and calls were slow for 21 s. None with a filled cache | No failure |
+| One batch of 4,096 rows a second | 45 of 50 timed out | No failure |
+
+That is overload, and no worker missed its heartbeat. Answering 503 until the kernels are ready would fail the light load too, so nothing was changed.
+
+A disk that took 40 s to read the embedder's files killed no worker at a start, because the follower reads them into the page cache first. A replacement worker with an evicted cache was killed for its
+heartbeat, but each successor found the pages read so far, and the node answered after the same 40 s.

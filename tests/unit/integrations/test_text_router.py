@@ -10,9 +10,11 @@ from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
+from fedrouter import summarize_log
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
@@ -158,6 +160,29 @@ def test_feedback_on_a_model_without_prices_does_not_repeat_the_tables_cost(open
     grade_answer(text_router := open_text_router(None), "a")
     (row,) = read_feedback_rows(text_router.node.data_directory)
     assert row["cost"] != pytest.approx(row["expected_cost"])
+
+
+_LATE_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not name its prices")
+
+
+@pytest.mark.parametrize("is_entered_late", [False, pytest.param(True, marks=_LATE_PRICE_MARK)])
+def test_feedback_at_list_prices_does_not_undo_a_price_change(publisher, open_router, tmp_path, is_entered_late):
+    async def embed_request(messages):
+        return next(embeddings)
+
+    old_model = ModelSpec("a", input_price=4, output_price=4)
+    new_model = replace(old_model, price_changes=(PriceChange(0, 0.25),))
+    space = publisher.publish_table(1, models=[old_model if is_entered_late else new_model]).embedding_space
+    embedder = SimpleNamespace(embedding_space=space, is_inline=False, embed_request=embed_request)
+    text_router = TextRouter(open_router(), embedder, {"a": ModelSettings()}, RoutingSettings())
+    embeddings = iter(create_embeddings(40))
+    for _ in range(40):
+        grade_answer(text_router, "a")
+    summary = summarize_log(
+        tmp_path / "data/feedback", firm_id="firm", models=[new_model], state_directory=tmp_path / "state"
+    )
+    # A summary states costs at the prices at registration, and each request has 750 tokens.
+    assert summary.cost_sums.sum() / summary.counts.sum() == pytest.approx(750 * 4 / 1e6, rel=0.01)
 
 
 @pytest.mark.parametrize("is_blocked", [False, True])

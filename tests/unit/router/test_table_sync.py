@@ -308,6 +308,15 @@ def test_routers_of_one_directory_share_the_version_and_hand_over_the_sync(publi
         first.route(EMBEDDING)
 
 
+@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the holder of the lock follows the coordinator")
+def test_router_follows_new_tables_while_another_of_its_directory_is_paused(publisher, open_router):
+    publisher.publish_table(5)
+    first, second = open_router(), open_router()
+    with first._member.follower._mutex:
+        publisher.publish_table(6)
+        wait_until(lambda: get_version(second) == 6, timeout_seconds=20)
+
+
 def test_forked_child_has_its_own_decision_ids(publisher, open_router):
     publisher.publish_table(5)
     router = open_router()
