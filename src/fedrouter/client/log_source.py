@@ -47,6 +47,7 @@ class LogBatch:
     # From `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
     # From `read_segments`: [n, dimension], zero unless an earlier release embedded another text of the row.
     previous_embeddings: NDArray[np.float32] | None = None
+    is_feedback: NDArray[np.bool_] | None = None  # [n]; only from `read_segments`, for the rows of a node's feedback.
 
 
 def hash_text(text: str) -> int:

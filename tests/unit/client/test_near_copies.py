@@ -15,6 +15,7 @@ from fedrouter.client.summarize import windows
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.reference import quantize_embeddings
 from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
+from tests.support.logs import write_config
 
 COSINES = [0.995, 0.999, 0.9999]
 
@@ -137,16 +138,34 @@ def test_erasure_of_a_logged_row_covers_its_unlabeled_feedback(tmp_path, is_uplo
     assert summarize_log(log, **options).list_entries()["quality"].sum() == 0
 
 
+def summarize_routed_rows(directory, **rows_by_name):
+    """`log` is the firm's own log, and `feedback` a node's."""
+    (directory / "logs").mkdir()
+    for name, rows in rows_by_name.items():
+        rows.replace_columns(table_version=7).write_parquet(directory / "logs" / f"{name}.parquet")
+    options = {"state_directory": directory / "state", "settings": ReleaseSettings(max_centroid_count=1)}
+    config = write_config(directory, 'feedback_paths = ["logs/feedback.parquet"]')
+    return summarize_log(directory / "logs", firm_id="f", models=["small"], log_config=config, **options)
+
+
 def test_request_that_is_both_feedback_and_a_routed_row_is_released_once_and_erased_whole(tmp_path):
-    rows = create_rows(1500, topics=[0], models=["small"]).replace_columns(client="Acme", table_version=7)
+    rows = create_rows(1500, topics=[0], models=["small"]).replace_columns(client="Acme")
     feedback = rows.replace_columns(embedding=quantize_embeddings(rows.embedding), query_id="", client="")
-    options = {"firm_id": "f", "models": ["small"], "settings": ReleaseSettings(max_centroid_count=1)}
-    summary = summarize_log(feedback + rows, state_directory=tmp_path, **options)
+    summary = summarize_routed_rows(tmp_path, log=rows, feedback=feedback)
     assert summary.sizes.sum() == summary.counts.sum() == 1500
-    erase_rows(tmp_path, {"client": ["Acme"]})
-    queries = LedgerStore(tmp_path).load_ledger().queries.values
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
     assert len(queries) > 1500
     assert queries["is_barred"].all()
+
+
+@pytest.mark.parametrize("name", ["log", "feedback"])
+def test_similar_routed_requests_of_one_source_are_no_copies(tmp_path, name):
+    rows = create_rows(400, models=["small"]).replace_columns(quality=1, cost=0.01, query_id="")
+    summarize_routed_rows(tmp_path, **{name: rows + embed_again(rows, 0.997)})
+    queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
+    assert len(queries) > 500
+    assert not queries["is_barred"].any()
 
 
 def summarize_requests_of_two_clients(state_directory):

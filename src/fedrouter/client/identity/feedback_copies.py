@@ -9,11 +9,13 @@ import numpy as np
 
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.ledger.corrections import compare_logged_values
-from fedrouter.client.ledger.state import NO_INDEX, Ledger
+from fedrouter.client.ledger.state import FEEDBACK_BIT, NO_INDEX, Ledger
 from fedrouter.numerics.arrays import Array
 
 # Quantizing an embedding to int8 changes up to about 2 bits on average. The query index allows 6.
 MAX_QUANTIZED_DISTANCE = 8
+# A logged row is routed if it has its decision's `table_version`. Two rows of one source are never a pair.
+_UNROUTED, _ROUTED, _FEEDBACK = range(_SOURCE_COUNT := 3)
 
 
 class FeedbackCopies:
@@ -36,20 +38,19 @@ class FeedbackCopies:
         evaluations, signatures = self._ledger.evaluations.values, self._ledger.signatures.values
         keys, pairs = _compute_keys(evaluations, indices), [np.empty((2, 0), np.intp)]
         for key in np.flatnonzero(np.bincount(keys)).tolist():
-            searches = [(*part, MAX_MISSING_DISTANCE) for part in self._update_parts(key ^ 1)]
-            if key & 1:
-                # A logged row can have its decision's `table_version` too.
-                searches += [(*part, MAX_QUANTIZED_DISTANCE) for part in self._update_parts(key)]
-            for other_indices, search, max_distance in searches:
-                own_indices = indices[keys == key]
-                own_signatures = signatures[evaluations["query"][own_indices]]
-                positions = np.minimum(np.searchsorted(other_indices, own_indices), len(other_indices) - 1)
-                own_positions = np.where(other_indices[positions] == own_indices, positions, NO_INDEX)
-                matches = search.find_nearest_queries(own_signatures, max_distance, own_positions)
-                is_matched = matches != NO_INDEX
-                own, others = evaluations[own_indices[is_matched]], evaluations[other_indices[matches[is_matched]]]
-                is_pair = np.logical_and(*compare_logged_values(own, others))
-                pairs.append(np.stack([own["query"], others["query"]])[:, is_pair])
+            own_indices, own_source = indices[keys == key], key % _SOURCE_COUNT
+            own_signatures = signatures[evaluations["query"][own_indices]]
+            for source in sorted({*range(_SOURCE_COUNT)} - {own_source}):
+                max_distance = MAX_MISSING_DISTANCE if _UNROUTED in (source, own_source) else MAX_QUANTIZED_DISTANCE
+                for other_indices, search in self._update_parts(key - own_source + source):
+                    matches = search.find_nearest_queries(own_signatures, max_distance)
+                    is_matched = matches != NO_INDEX
+                    matched_indices = other_indices[matches[is_matched]]
+                    own, others = evaluations[own_indices[is_matched]], evaluations[matched_indices]
+                    # A logged evaluation changes its key when its feedback is read.
+                    is_pair = _compute_keys(evaluations, matched_indices) != key
+                    is_pair &= np.logical_and(*compare_logged_values(own, others))
+                    pairs.append(np.stack([own["query"], others["query"]])[:, is_pair])
         return np.hstack(pairs)
 
     def _update_parts(self, key: int) -> list[tuple[Array, MissingQueries]]:
@@ -65,5 +66,7 @@ class FeedbackCopies:
 
 
 def _compute_keys(evaluations: Array, selection: Array | slice) -> Array:
-    """Return twice the model index of each selected evaluation, plus 1 if it is routed."""
-    return np.asarray(2 * evaluations["model"][selection].astype(np.int32) + (evaluations["is_routed"][selection] > 0))
+    """Return a key of the model and the source of each selected evaluation."""
+    sources = np.where(evaluations["label_kinds"][selection] & FEEDBACK_BIT, _FEEDBACK, _ROUTED)
+    sources[evaluations["is_routed"][selection] == 0] = _UNROUTED
+    return np.asarray(_SOURCE_COUNT * evaluations["model"][selection].astype(np.int32) + sources)

@@ -44,15 +44,9 @@ class MissingQueries:
             matches[unmatched] = self._match_reembedded_rows(signatures[unmatched])
         return matches
 
-    def find_nearest_queries(
-        self, signatures: NDArray[np.uint64], max_distance: int, own_queries: Array | None = None
-    ) -> NDArray[np.int32]:
-        """Return the nearest query within `max_distance` that shares a half word with each signature, or NO_INDEX.
-
-        A signature does not match its entry of `own_queries`.
-        """
+    def find_nearest_queries(self, signatures: NDArray[np.uint64], max_distance: int) -> NDArray[np.int32]:
+        """Return the nearest query within `max_distance` that shares a half word with each signature, or NO_INDEX."""
         matches = np.full(len(signatures), NO_INDEX, np.int32)
-        own_queries = matches.copy() if own_queries is None else own_queries.astype(np.int32)
         distances = np.full(len(signatures), max_distance + 1)
         for entries, half_words in zip(self._entries, signatures.view(np.uint32).T, strict=True):
             keys = half_words.astype(np.uint64) << _HALF_WORD_SIZE
@@ -60,7 +54,7 @@ class MissingQueries:
             order = np.argsort(keys)
             starts = np.empty_like(order)
             starts[order] = np.searchsorted(entries, keys[order])
-            _update_matches(entries, keys, starts, self._known, signatures, own_queries, (matches, distances))
+            _update_matches(entries, keys, starts, self._known, signatures, matches, distances)
         return matches
 
     def _match_reembedded_rows(self, signatures: NDArray[np.uint64]) -> Array:
@@ -88,20 +82,13 @@ class MissingQueries:
 
 @njit(cache=True, nogil=True)
 def _update_matches(
-    entries: Array,
-    keys: Array,
-    starts: Array,
-    known: Array,
-    signatures: Array,
-    own_queries: Array,
-    outputs: tuple[Array, Array],
+    entries: Array, keys: Array, starts: Array, known: Array, signatures: Array, matches: Array, distances: Array
 ) -> None:
-    matches, distances = outputs
     for row in range(len(keys)):
         for entry in entries[starts[row] : starts[row] + _MAX_CANDIDATE_COUNT]:
             if (entry ^ keys[row]) >> _HALF_WORD_SIZE:
                 break
             query = int(np.int64(entry ^ keys[row]))
             distance = compute_distance(known, query, signatures, row)
-            if distance < distances[row] and query != own_queries[row]:
+            if distance < distances[row]:
                 matches[row], distances[row] = query, distance

@@ -257,6 +257,9 @@ class FileLog:
                 text_hashes = np.zeros(len(batch.problems), np.uint64)
                 text_hashes[list(batch.texts)] = list(map(hash_text, batch.texts.values()))
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, text_hashes=text_hashes))
+            if index >= len(self._listed_parts[0].segments):
+                is_feedback = np.ones(len(batch.problems), np.bool_)
+                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, is_feedback=is_feedback))
             if batch.python_cells:
                 vectors = self._embed_python_cells(batch, embedding_space)
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))

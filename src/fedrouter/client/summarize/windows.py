@@ -26,6 +26,7 @@ class Window(NamedTuple):
     input_tokens: Array
     output_tokens: Array
     table_versions: Array
+    is_feedback: Array
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
@@ -79,6 +80,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("input_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
+        join_column("is_feedback", np.bool_),
         join_hashes("query_id_hashes"),
         join_hashes("client_hashes"),
         join_hashes("matter_hashes"),
