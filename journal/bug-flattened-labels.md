@@ -10,4 +10,7 @@ held all 100 excluded rows, and a hosted embedder got their texts. `erase --clie
 **Fix.** The last part also inherits the role of the part before it, as in a nested object, and a column also matches a key with dots. Both
 apply only where the earlier rules find nothing. It costs one more lookup per row for a column that is two or more levels deep.
 
-**Test.** `test_flattened_metadata_is_excluded`.
+**Regression.** A second tester (a model) showed that OpenTelemetry's `mcp.client.name` then counted as a label, so that `unlabeled_rows = "exclude"`
+let 100 unlabeled rows pass. Below another prefix than `metadata`, such a key is now only a possible label, which an exclusion still compares.
+
+**Tests.** `test_flattened_metadata_is_excluded` and `test_flattened_key_below_another_prefix_is_only_a_possible_label`.

@@ -7,10 +7,11 @@ All 100 were uploaded and sent to a hosted embedder, although `Smith, John` was 
 
 **Cause.** The reader took any empty extra cell for a trailing delimiter, also where the file's other rows had none.
 
-**Fix.** A row that is longer than the other rows is malformed, which stops the read. The first attempt applied that to every file,
+**Fix.** A row that is longer than most other rows is malformed, which stops the read. The first attempt applied that to every file,
 and refused an existing test's log. It now applies only if the last column is optional: otherwise the row would have no usable value there anyway.
+The second compared with any regular row. Another tester (a model) showed that one repeated header or line of totals then invalidated 400 rows with trailing delimiters.
 
-**Cost.** A file in which only some rows end with an extra delimiter is refused if its last column is optional. A file whose first 4 MiB
-have only such labels equals one with trailing delimiters, and is read that way.
+**Cost.** A file in which only some rows end with an extra delimiter is refused if its last column is optional. A file in which most rows
+have such labels resembles one with trailing delimiters, and is read that way.
 
-**Test.** `test_csv_row_with_an_unquoted_delimiter_in_its_label_is_refused`.
+**Tests.** `test_csv_row_with_an_unquoted_delimiter_in_its_label_is_refused` and `test_one_line_without_a_trailing_delimiter_invalidates_no_other`.

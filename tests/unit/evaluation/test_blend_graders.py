@@ -141,3 +141,21 @@ def test_top_grades_that_contradict_the_order_of_the_table_are_followed(blend_ro
     scores = np.random.default_rng(1).normal(np.where(rows.model == "a", 0.98, 0.93), 0.05).clip(0, 1)
     shifts = compute_shifts(blend_rows(rows.assign(quality=np.round(4 * scores) / 4)))
     assert shifts[0] - shifts[3] > 0.3
+
+
+def test_perfect_first_log_that_the_feedback_confirms_is_kept(blend_rows):
+    feedback = create_rows(200, seed=1, is_binary=True).assign(table_version=7)
+    feedback["quality"] = feedback.quality.where(feedback.model == "d", 1.0)
+    shifts = compute_shifts(blend_rows(create_rows(1200).query("model < 'c'").assign(quality=1.0), feedback))
+    assert shifts[:2].min() > 0.4
+
+
+def test_routed_model_that_fails_most_where_the_table_expects_most_is_no_inversion(blend_rows):
+    feedback = create_rows(12000, seed=1).query("model == 'd' or index < 200").assign(table_version=7)
+    expected = compute_estimates(TABLE, np.stack(feedback.embedding)).quality[:, 3]
+    feedback["quality"] = feedback.quality.where(feedback.model != "d", np.where(expected > QUALITY[3], 0.2, 0.4))
+    # Enough rows agree with the table that the blend as a whole does not seem inverted.
+    log = create_rows(12000).query("model != 'd'")
+    log["quality"] = np.clip(0.65 + 10 * (compute_estimates(TABLE, np.stack(log.embedding)).quality[:, 1] - 0.65), 0, 1)
+    blend = blend_rows(log, feedback)
+    assert blend.quality[blend.model_indices == 3].max() == pytest.approx(0.4)

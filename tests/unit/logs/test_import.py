@@ -284,3 +284,10 @@ def test_csv_row_with_an_unquoted_delimiter_in_its_label_is_refused(tmp_path, li
     assert read_clients('"Smith, John"') == {"excluded": 1}
     with pytest.raises(InvalidLogError, match=f"log.csv:{row_index + 2}: .* field count"):
         read_clients("Smith, John")
+
+
+@pytest.mark.parametrize("line", ["model,quality,cost,embedding,notes\n", "Total,,21,,\n"])
+def test_one_line_without_a_trailing_delimiter_invalidates_no_other(tmp_path, line):
+    lines = [f'a,1,{index + 1},"[1,2]",x,\n' for index in range(6)]
+    (path := tmp_path / "log.csv").write_text("".join(["model,quality,cost,embedding,notes\n", *lines, line]))
+    assert len(read_log(path, "", space=EmbeddingSpace(dimension=2))[0].cost) == 6

@@ -243,3 +243,10 @@ def test_feedback_that_is_linked_into_a_langfuse_export_is_read(tmp_path):
     (export / "feedback").symlink_to(tmp_path / "feedback")
     batch, problems = read_log(export, 'preset = "langfuse"', space=EmbeddingSpace(dimension=2))
     assert (batch.quality.tolist(), problems) == ([1.0, 0.25], {})
+
+
+def test_flattened_key_below_another_prefix_is_only_a_possible_label(tmp_path, read_export):
+    entries = {"mcp.client.name": "add-in"}, {"client": "Beta", "billing.client.name": "Acme"}, {"client": "Beta"}
+    rows = [create_observation(index, metadata=metadata) for index, metadata in enumerate(entries)]
+    config = 'preset = "langfuse"\nexclude.clients = ["Acme"]\nexclude.unlabeled_rows = "exclude"'
+    assert read_export(write_export(tmp_path, observations_v2=rows), config)[2] == ["question 2"]

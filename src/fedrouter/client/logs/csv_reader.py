@@ -68,15 +68,15 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
     )
 
     def create_batch(
-        unterminated_row: int, is_cut: bool, has_regular_rows: bool, batch: pa.RecordBatch, numbers: NDArray[np.int64],
+        unterminated_row: int, is_cut: bool, is_mostly_regular: bool, batch: pa.RecordBatch, numbers: NDArray[np.int64],
         texts: dict[int, str],
     ) -> RawBatch:  # fmt: skip
         repaired_rows, unreadable_rows = {}, {}
         rows = [(number, text, _split_row(text, delimiter)) for number, text in texts.items()]
         # Exporters omit trailing empty cells, or end each row with a delimiter. If the last column is optional, a
-        # row that is longer than the others may instead have an unquoted delimiter, which shifts its cells.
+        # row that is longer than most others may instead have an unquoted delimiter, which shifts its cells.
         long_counts = [len(cells) for *_, cells in rows if len(cells) > len(names) and any(cells)]
-        max_field_count = len(names) if has_regular_rows else min(long_counts, default=len(names))
+        max_field_count = len(names) if is_mostly_regular else min(long_counts, default=len(names))
         for number, text, cells in rows:
             is_shifted = any(cells[len(names) :]) or (len(cells) > max_field_count and min_field_count < len(names))
             if min_field_count <= len(cells) and not is_shifted and text.count('"') % 2 == 0:
@@ -104,13 +104,16 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
     file.reconfigure(errors="replace")
     for _ in range(header_index):
         file.readline()
-    scanner, has_regular_rows = QuoteScanner(path, file, delimiter, header_index + 1), False
+    scanner, regular_count, irregular_count = QuoteScanner(path, file, delimiter, header_index + 1), 0, 0
     for block in _read_blocks(parsed, encoding, (header_index, delimiter, names), request.select_columns(names)):
         last_number = int(max([*block[1][-1:], *block[2]], default=0))
         unterminated_row = last_number if scanner.check_rows(last_number) else 0
-        has_regular_rows |= bool((_find_data_rows(*block[:2], header_index) & (block[1] != unterminated_row)).any())
+        regular_count += int(_find_data_rows(*block[:2], header_index).sum())
+        irregular_count += len(block[2])
         for part in _split_block(*block):
-            yield partial(create_batch, unterminated_row, scanner.is_inside_quotes, has_regular_rows, *part)
+            yield partial(
+                create_batch, unterminated_row, scanner.is_inside_quotes, regular_count > irregular_count, *part
+            )
 
 
 def _find_data_rows(batch: pa.RecordBatch, numbers: NDArray[np.int64], header_index: int) -> NDArray[np.bool_]:

@@ -135,9 +135,15 @@ def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
 
 
 def _get_member_role(role: str | None, key: str, member: Any) -> str | None:
-    """Langfuse flattens an object, so that `client.name` is the member `name` of `client`."""
+    """Langfuse flattens an object, so that `client.name` is the member `name` of `client`.
+
+    Below another prefix than `metadata`, as in OpenTelemetry's `mcp.client.name`, that only may be a label.
+    """
     parent_key, _, name = key.rpartition(".")
-    return _get_role(key) or _inherit_role(role, key, member) or _inherit_role(_get_role(parent_key), name, member)
+    flattened_role = _inherit_role(_get_role(parent_key), name, member)
+    if flattened_role and "." in parent_key.rpartition("metadata.")[2]:
+        flattened_role = "possible"
+    return _get_role(key) or _inherit_role(role, key, member) or flattened_role
 
 
 def _inherit_role(role: str | None, key: str, member: Any) -> str | None:

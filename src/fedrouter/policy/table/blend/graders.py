@@ -30,6 +30,8 @@ logger = logging.getLogger(__name__)
 _MIN_ROW_COUNT = 30
 # Feedback with a constant score below this may show that the routed models fail.
 _MIN_ROUTED_PLACEHOLDER = 0.5
+# A constant score is real if more than this share of the same models' other rows have it too.
+_CONFIRMING_SHARE = 0.9
 # After a reversal, each model's mean score is within this of the table's, beyond the sampling error.
 _MAX_MEAN_ERROR = 0.1
 # Prior variances of the intercept and the slope of the scores against the table's predictions.
@@ -37,13 +39,16 @@ _LINE_VARIANCES = np.array([1.0, 1.0])
 
 
 def omit_placeholders(blend: Blend) -> Blend:
-    """Omit the routed rows, or the others, if they give several models one score throughout."""
+    """Omit the routed rows, or the others, if they give several models one score that the rest does not confirm."""
     for is_routed, min_score in ((True, _MIN_ROUTED_PLACEHOLDER), (False, 0)):
         is_selected = _find_routed_rows(blend) == is_routed
         scores = np.unique(blend.quality[is_selected])
         is_constant = len(scores) == 1 and _count_tried_models(blend.model_indices[is_selected]) >= 2
         # If all of a blend's scores are equal, a node ignores them and still uses the costs.
-        if is_constant and scores[0] >= min_score and (blend.quality != scores[0]).any():
+        if not is_constant or scores[0] < min_score or (blend.quality == scores[0]).all():
+            continue
+        other_scores = blend.quality[~is_selected & np.isin(blend.model_indices, blend.model_indices[is_selected])]
+        if (other_scores == scores[0]).sum() <= _CONFIRMING_SHARE * len(other_scores):
             logger.warning(
                 "the blend omits row_count=%d rows with is_routed=%s, because all have quality=%g",
                 is_selected.sum(), is_routed, scores[0],
@@ -85,9 +90,22 @@ def _count_tried_models(models: NDArray[np.integer]) -> int:
 
 
 def _is_inverted(rows: Predictions, preference_covariance: Floats) -> bool:
+    if _count_tried_models(rows.models) < 2:
+        return False
+    return (_has_inverted_means(rows) and has_negative_slope(rows)) or _has_mirrored_models(rows, preference_covariance)
+
+
+def _has_inverted_means(rows: Predictions) -> bool:
+    """Return whether a reversal moves the mean scores of two models clearly toward the table's, and none away."""
     observed, predicted = rows.observed_quality, rows.predicted_quality
-    has_inverted_mean = abs((1 - observed - predicted).sum()) < abs((observed - predicted).sum())
-    return (has_inverted_mean and has_negative_slope(rows)) or _has_mirrored_models(rows, preference_covariance)
+    errors, reversed_errors = (abs(np.bincount(rows.models, scores - predicted)) for scores in (observed, 1 - observed))
+    # A reversal doubles the effect of the sampling error. The limit is two standard errors.
+    limits = 4 * np.sqrt(_estimate_noise_variance(rows) * np.bincount(rows.models))
+    return bool((errors - reversed_errors > limits).sum() >= 2 and not (reversed_errors - errors > limits).any())
+
+
+def _estimate_noise_variance(rows: Predictions) -> float:
+    return float(np.square(center_by_model(rows)[1]).mean() + 1 / len(rows.models))
 
 
 def _has_mirrored_models(rows: Predictions, preference_covariance: Floats) -> bool:
@@ -98,8 +116,7 @@ def _has_mirrored_models(rows: Predictions, preference_covariance: Floats) -> bo
     if _count_tried_models(rows.models) < 3:
         return False
     predicted, observed, row_count = rows.predicted_quality, rows.observed_quality, len(rows.models)
-    noise_variance = np.square(center_by_model(rows)[1]).mean() + 1 / row_count
-    counts = np.bincount(rows.models)
+    noise_variance, counts = _estimate_noise_variance(rows), np.bincount(rows.models)
     max_errors = _MAX_MEAN_ERROR * counts + INVERSION_Z_SCORE * np.sqrt(noise_variance * counts)
     if (np.abs(np.bincount(rows.models, 1 - observed - predicted)) > max_errors).any():
         return False
