@@ -17,7 +17,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.files import BLEND_FILE_NAME
-from fedrouter.formats.identifiers import hash_label_entries
+from fedrouter.formats.identifiers import IdentifierKind, hash_label_entries
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, erase_usage, find_usage_record
 from fedrouter.router import erasure
 from fedrouter.router.audit.attempts import find_other_attempts
@@ -72,10 +72,12 @@ def find_erased_decisions(identifiers: Identifiers, data_directories: Sequence[P
 
     The ledger may have released such a decision before a grade labeled it, and the erasure deletes that grade.
     """
-    hashes = hash_identifiers(identifiers)
+    hashes, kinds = hash_identifiers(identifiers), _list_kinds(identifiers)
     hashes |= _find_label_lists(data_directories, hashes, dry_run=True)
     return {
-        directory: find_pending_decisions(directory, hashes).union(erasure.find_decision_hashes(directory, hashes))
+        directory: find_pending_decisions(directory, hashes).union(
+            erasure.find_decision_hashes(directory, hashes, kinds)
+        )
         for directory in data_directories
     }
 
@@ -95,7 +97,7 @@ def erase_copies(
     `unattributed` is "erase", "keep", or None to ask. Also return the number of `identifiers` that no record has.
     `erase_decisions` gets the ID hashes of the unattributed decisions before their records are erased.
     """
-    ledger, new_hashes = Ledger(), hash_identifiers(identifiers)
+    ledger, new_hashes, kinds = Ledger(), hash_identifiers(identifiers), _list_kinds(identifiers)
     new_hashes |= _find_label_lists(data_directories, new_hashes, dry_run)
     if state_directory:
         with (store := LedgerStore(state_directory)).hold_lock():
@@ -103,14 +105,12 @@ def erase_copies(
     queries = ErasedQueries(ledger, new_hashes)
     has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
     for directory in data_directories:
-        for embeddings in erasure.read_erased_embeddings(directory, new_hashes):
+        for embeddings in erasure.read_erased_embeddings(directory, new_hashes, kinds):
             queries.add_embeddings(embeddings)
             has_match = True
     # The records of an earlier erasure stay, because its repeat needs their decision IDs and embeddings.
-    hashes, kinds = frozenset(new_hashes), filter(identifiers.get, identifiers)
-    request = erasure.ErasureRequest(
-        hashes, queries.match_embeddings, frozenset(kinds), unattributed == "erase", has_match
-    )
+    hashes = frozenset(new_hashes)
+    request = erasure.ErasureRequest(hashes, queries.match_embeddings, kinds, unattributed == "erase", has_match)
     if unattributed == "erase" or (unattributed is None and not dry_run):
         preview = erasure.erase_node_records(data_directories, request, dry_run=True)
         if unattributed is None and preview.unattributed_decision_ids:
@@ -120,7 +120,8 @@ def erase_copies(
     matched_hashes: set[int] = set()
 
     def is_usage_erased(client: str | None, matter: str | None) -> bool:
-        record_hashes = hashes & hash_identifiers({"client": [client or ""], "matter": [matter or ""]})
+        labels = {"client": client, "matter": matter}
+        record_hashes = hashes & hash_identifiers({kind: [labels.get(kind) or ""] for kind in kinds})
         matched_hashes.update(record_hashes)
         return bool(record_hashes)
 
@@ -143,6 +144,10 @@ def erase_copies(
     return msgspec.convert(node_fields | counts, CopyReport), len(
         find_unmatched_identifiers(ledger, identifiers, matched_hashes)
     )
+
+
+def _list_kinds(identifiers: Identifiers) -> frozenset[IdentifierKind]:
+    return frozenset(filter(identifiers.get, identifiers))
 
 
 def _find_label_lists(data_directories: Sequence[Path], hashes: set[int], dry_run: bool) -> set[int]:

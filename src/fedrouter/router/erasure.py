@@ -96,6 +96,10 @@ class _Chunk(NamedTuple):
     embeddings: NDArray[np.float32]
     erase_record: Callable[[int], None]
 
+    def find_identifiers(self, hashes: Array, kinds: Collection[IdentifierKind]) -> NDArray[np.bool_]:
+        """Return which entries of `self.hashes` are among `hashes`. Short identifiers of two kinds can share a hash."""
+        return np.asarray(np.isin(self.hashes, hashes) & [kind in kinds for kind in _KINDS])
+
     def find_decisions(self) -> NDArray[np.bool_]:
         """Return which records have a decision's ID. A calibration row has the log's, which other queries may reuse."""
         return np.array([not value.startswith(HASH_PREFIX) for value in self.decision_ids])
@@ -110,20 +114,24 @@ def read_feedback_ids(data_directory: Path) -> set[str]:
     return {row.query_id for path in list_feedback_files(data_directory) for row, _, _ in _read_rows(path)}
 
 
-def read_erased_embeddings(data_directory: Path, hashes: Collection[int]) -> Iterator[NDArray[np.float32]]:
+def read_erased_embeddings(
+    data_directory: Path, hashes: Collection[int], kinds: Collection[IdentifierKind] = _KINDS
+) -> Iterator[NDArray[np.float32]]:
     """Yield the embeddings of the records that name one of `hashes`."""
     erased_hashes = np.array(list(hashes), np.uint64)
     for chunk in itertools.chain(_read_feedback(data_directory, False), _read_audit_log(data_directory, False)):
-        is_selected = np.isin(chunk.hashes, erased_hashes).any(axis=1) & chunk.embeddings.any(axis=1)
+        is_selected = chunk.find_identifiers(erased_hashes, kinds).any(axis=1) & chunk.embeddings.any(axis=1)
         if is_selected.any():
             yield chunk.embeddings[is_selected]
 
 
-def find_decision_hashes(data_directory: Path, hashes: Collection[int]) -> Iterator[int]:
+def find_decision_hashes(
+    data_directory: Path, hashes: Collection[int], kinds: Collection[IdentifierKind]
+) -> Iterator[int]:
     """Yield the hashes of the decision IDs of the records that name one of `hashes`."""
     erased_hashes = np.array(list(hashes), np.uint64)
     for chunk in itertools.chain(_read_feedback(data_directory, False), _read_audit_log(data_directory, False)):
-        is_selected = np.isin(chunk.hashes, erased_hashes).any(axis=1) & chunk.find_decisions()
+        is_selected = chunk.find_identifiers(erased_hashes, kinds).any(axis=1) & chunk.find_decisions()
         yield from chunk.hashes[is_selected, _KINDS.index("query_id")].tolist()
 
 
@@ -176,7 +184,7 @@ class _Erasure:
         """
         id_hashes: list[int] = []
         for chunk in feedback_chunks:
-            is_erased, is_decision = np.isin(chunk.hashes, self._hashes), chunk.find_decisions()
+            is_erased, is_decision = chunk.find_identifiers(self._hashes, self._request.kinds), chunk.find_decisions()
             id_hashes += chunk.hashes[is_erased.any(axis=1) & is_decision, _KINDS.index("query_id")].tolist()
             is_candidate = is_erased.any(axis=1) | self._request.match_embeddings(chunk.embeddings)
             for index in np.flatnonzero(is_candidate & is_decision):
@@ -190,7 +198,7 @@ class _Erasure:
         for index, decision_id in enumerate(chunk.decision_ids):
             if (labels := self._hashes_by_decision_id.get(decision_id)) is not None:
                 np.copyto(hashes[index], labels, where=hashes[index] == 0)
-        is_erased_hash = np.isin(hashes, self._hashes)
+        is_erased_hash = chunk._replace(hashes=hashes).find_identifiers(self._hashes, request.kinds)
         self.matched_hashes.update(hashes[is_erased_hash].tolist())
         is_attributed = is_erased_hash.any(axis=1)
         is_other = request.find_other_labels(hashes[:, _KINDS.index("client")], hashes[:, _KINDS.index("matter")])

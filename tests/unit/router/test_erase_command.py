@@ -76,6 +76,32 @@ def test_dry_run_changes_no_file_and_counts_spooled_usage(tmp_path):
     assert not any(b"M-3" in content for content in read_files().values())
 
 
+def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(open_router, publisher, tmp_path):
+    assert hash_identifier("client", "102") == hash_identifier("matter", "103")
+    publisher.publish_table(5)
+    router, directory, now = open_router(), tmp_path / "data", int(time.time())
+    (directory / DIRECTORY_NAME).mkdir()
+    for client, matter in (("102", "120"), ("109", "103")):
+        decision_id = router.route(EMBEDDING, client=client, matter=matter).decision_id
+        router.record_feedback(decision_id, 1, 0.01)
+        with open_usage_store(directory) as store:
+            store.insert_records([UsageRecord(decision_id, now, "small", client, matter, 10, 0, 10, 1.0, False)])
+    report = json.loads(run_command("client", "erase", "--data-directory", directory, "--client=102", "--json").stdout)
+    assert [report[f"{name}_count"] for name in ("feedback_row", "audit_record", "usage_record")] == [1, 1, 1]
+    assert [row["matter"] for row in read_feedback_rows(directory)] == ["103"]
+    [erasure] = json.loads((directory / "pending-erasures.json").read_text())["erasures"]
+    assert len(erasure["decision_hashes"]) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored hashes do not record their kind")
+def test_erasure_of_a_client_keeps_the_sums_of_a_matter_with_the_same_hash(tmp_path):
+    create_frame(100, 64).assign(client=["102", "109"] * 50, matter=["120", "103"] * 50).to_parquet(
+        path := tmp_path / "log.parquet"
+    )
+    fedrouter.summarize_log(path, firm_id="f", models=["a", "b", "c"], state_directory=tmp_path / "state")
+    assert erase_rows(tmp_path / "state", {"client": ["102"]}).query_count == 50
+
+
 def test_blend_loses_the_rows_of_erased_decisions(open_router, publisher, tmp_path):
     table = publisher.publish_table(5)
     router, path = open_router(), tmp_path / "firm.blend"
