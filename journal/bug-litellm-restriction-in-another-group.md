@@ -14,3 +14,6 @@ names that a program may log, such as `embedding_space` and `fedrouter_client`.
 **Cost.** One search of each unrouted call's fields. A program that uses one of the three names for its own metadata must rename it.
 
 **Test.** `test_misplaced_restriction_in_a_call_to_another_group_is_refused`, and `test_refusal_applies_to_chat_and_responses` on the proxy.
+
+**Found in the fix,** by a second tester (a model). A call that LiteLLM translates passes the hook again without its object, and the check then found the proxy's copy of it. A valid restricted call
+to `/v1/messages` for another group with a mapped model got 400. A call that has a decision now skips the check (`test_translated_call_to_another_group_keeps_a_valid_restriction`).

@@ -186,8 +186,10 @@ class RoutingPlugin(CustomLogger):
         if call.get("plugin_id", self.plugin_id) != self.plugin_id:
             return None
         if not (call.get("is_routed") or has_options(kwargs)):
-            with _convert_errors(model):
-                refuse_misplaced_restrictions(kwargs)
+            # A translated call passes here again without its object, but with the proxy's copies of the request.
+            if FIELD_NAME not in _get_signals(kwargs):
+                with _convert_errors(model):
+                    refuse_misplaced_restrictions(kwargs)
             return None
         pending, changes = self._find_attempt(kwargs), {}
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.

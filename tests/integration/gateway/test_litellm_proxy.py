@@ -36,8 +36,10 @@ MESSAGES = [{"role": "user", "content": MARKER}]
 @pytest.fixture(scope="module")
 def shared_proxy(services, tmp_path_factory):
     directory = tmp_path_factory.mktemp("litellm")
+    model_list = create_model_list(services.models, services.upstream.url)
+    model_list.append({"model_name": "direct", "litellm_params": dict(model_list[0]["litellm_params"])})
     write_litellm_config(
-        directory, create_model_list(services.models, services.upstream.url), embedder=services.embedder,
+        directory, model_list, embedder=services.embedder,
         credentials_path=str(services.federation.credentials_path), models=services.models, cost_weight=1e6,
         fallbacks=[{"auto": ["backup"]}],
     )  # fmt: skip
@@ -93,6 +95,15 @@ def test_refusal_leads_to_another_model(proxy, upstream, services, is_stream):
     )
     assert upstream.requested_models == list(services.models)
     assert not any(b"Acme" in body for _, body in upstream.requests)
+
+
+def test_translated_call_to_another_group_keeps_a_valid_restriction(proxy, upstream, services):
+    fields = {"model": "direct", "messages": MESSAGES, "max_tokens": 20}
+    response = httpx.post(
+        f"{proxy.url}/v1/messages", json=fields | {"fedrouter": {"allowed_models": services.models[:1]}},
+        headers={"authorization": f"Bearer {proxy.token}"}, timeout=60, trust_env=False,
+    )  # fmt: skip
+    assert (response.status_code, upstream.requested_models) == (200, [services.models[0]])
 
 
 def test_default_cost_weight_applies(proxy, upstream, services):
