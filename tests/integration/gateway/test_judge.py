@@ -170,6 +170,19 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
 
 
+def test_judge_is_not_called_for_an_answer_whose_cost_is_a_guess(services, upstream, tmp_path):
+    (model, *_) = (
+        spec.name for spec in services.federation.admin.get_status().models if spec.name not in services.models
+    )
+    config = {"embedder": services.embedder, "judge": {"model": "judge", "sample_rate": 1, "has_exclusions": False}}
+    config["upstreams"] = {name: {"base_url": upstream.url} for name in (model, "judge")}
+    with run_gateway(tmp_path, services.federation, format_toml(config)) as gateway:
+        create_completion(gateway)
+        wait_until(lambda: count_outcomes(gateway, "failed"))
+        wait_until(lambda: f"guess for model={model}" in gateway.log_path.read_text(), timeout_seconds=20)
+    assert upstream.requested_models == [model]
+
+
 def test_judge_outside_the_pool_can_be_blocked(judged_gateway, upstream):
     option = f"--data-directory={judged_gateway.data_directory}"
     assert "judge" in run_command("router", "block", "judge", option).stdout

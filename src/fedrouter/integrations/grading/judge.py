@@ -38,6 +38,7 @@ from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.feedback.recorder import check_cost
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList
@@ -142,6 +143,8 @@ class Judge:
 
     async def _grade_exchange(self, exchange: FinishedExchange) -> None:
         request, usage, model = exchange.request, exchange.usage, self._settings.model
+        # The node would refuse the grade after it has been paid for.
+        check_cost(usage.cost, exchange.decision.expected_cost, usage.model, lambda: self._router.node.table)
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: request.fields[name] for name in names if name in request.fields}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
