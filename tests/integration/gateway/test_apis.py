@@ -1,6 +1,7 @@
 """The three APIs with their official clients: answers, streams, usage, tool exchanges and conversations."""
 
 import itertools
+import json
 import threading
 
 import anthropic
@@ -12,6 +13,7 @@ from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.cluster import wait_until
 from tests.support.gateway import clear_volatile_state, read_feedback_rows
 from tests.support.mock_upstream import (
+    DONE_EVENT,
     create_chat_answer,
     create_messages_answer,
     create_responses_answer,
@@ -71,6 +73,42 @@ def fetch_decision(send_request):
         return (list(reply) if is_stream else [reply])[0].fedrouter
 
     return fetch
+
+
+@pytest.mark.parametrize("api", ["responses", "messages"])
+def test_stream_that_fails_after_opening_an_empty_text_falls_back(upstream, services, fetch_decision, api):
+    events = ANSWER_FUNCTIONS[api](services.models[0])[1][:3]
+    upstream.handlers[services.models[0]] = reply_with_events(*events, 0.05, encode_typed_event("error"))
+    assert fetch_decision(api, True)["model"] == services.models[1]
+
+
+def test_start_of_a_text_is_forwarded_after_many_keep_alives(anthropic_client, upstream, services):
+    first_event, ping_event, *events = create_messages_answer(services.models[0])[1]
+    upstream.handlers[services.models[0]] = reply_with_events(first_event, *[ping_event] * 40, *events)
+    with anthropic_client.messages.stream(model="auto", messages=[QUESTION], max_tokens=100) as stream:
+        assert stream.get_final_text() == "one two"
+
+
+@for_each_mode
+@pytest.mark.parametrize("fields", [{"finish_reason": "error"}, {"error": {"code": 502}}])
+def test_error_inside_a_choice_falls_back(upstream, services, fetch_decision, fields, is_stream):
+    choice = {"index": 0, "delta" if is_stream else "message": {"role": "assistant", "content": ""}, **fields}
+    body = json.dumps({"choices": [choice]}).encode()
+    upstream.handlers[services.models[0]] = reply_with_events(
+        b"data: %b\n\n%b" % (body, DONE_EVENT) if is_stream else body
+    )
+    assert fetch_decision("chat", is_stream)["model"] == services.models[1]
+
+
+def test_failed_response_without_an_error_object_falls_back(upstream, services, fetch_decision):
+    upstream.handlers[services.models[0]] = reply_with_events(b'{"status": "failed", "error": null, "output": []}')
+    assert fetch_decision("responses")["model"] == services.models[1]
+
+
+def test_repeated_beta_header_is_forwarded_whole(gateway, upstream):
+    headers = [("anthropic-beta", "first"), ("anthropic-beta", "second")]
+    gateway.http.post("/v1/messages", headers=headers, json={"model": "auto", "messages": [QUESTION]})
+    assert upstream.requests[0][0]["anthropic-beta"] == "first,second"
 
 
 def test_openai_client_reads_responses(gateway, upstream):

@@ -14,6 +14,8 @@ from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
 
 _SINGLETON_HEADERS = (b"authorization", b"content-length", b"content-type", b"host", b"transfer-encoding")
+# A client may spread the values of these over several lines.
+_LIST_HEADERS = (b"anthropic-beta", b"openai-beta")
 
 _logger = logging.getLogger(__name__)
 
@@ -102,7 +104,9 @@ class RequestParser:
         if self._is_keep_alive is None:  # Later fields are trailers.
             name = name.lower()
             self._has_duplicate_header |= name in self._headers and name in _SINGLETON_HEADERS
-            self._headers[name] = value.strip(b" \t")
+            value = value.strip(b" \t")
+            is_continued = name in self._headers and name in _LIST_HEADERS
+            self._headers[name] = self._headers[name] + b"," + value if is_continued else value
 
     def on_headers_complete(self) -> None:
         self._is_keep_alive = self._parser.should_keep_alive()

@@ -141,7 +141,9 @@ class UpstreamCall:
                 self.ending = kind
                 return
             elif (kind is EventKind.USAGE and self._hides_usage) or not (
-                self._has_content or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and get_event_data(event)[:1] == b"{")
+                self._has_content
+                or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and get_event_data(event)[:1] == b"{")
+                or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.TEXT_START)
             ):
                 continue
             self.events.append(event)

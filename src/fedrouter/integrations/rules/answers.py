@@ -24,6 +24,7 @@ _OMITTED_ITERATIONS = ("compaction", "advisor_message")
 
 class EventKind(enum.Enum):
     EMPTY = enum.auto()  # A keep-alive, or an announcement of the answer.
+    TEXT_START = enum.auto()  # Opens a message or a text part that is still empty. Later events refer to it.
     CONTENT = enum.auto()
     USAGE = enum.auto()  # The chunk that `stream_options.include_usage` adds to a chat stream.
     LAST = enum.auto()
@@ -73,8 +74,7 @@ class Answer:
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
-        # As in the `openai` client, an empty or null `error` is no error.
-        if not isinstance(document, dict) or document.get("error"):
+        if not isinstance(document, dict) or _has_error(document):
             return False
         entries = document.get(self.api.answer_field)
         # The other two APIs have an empty array if the model stops, or reaches its limit, before any output.
@@ -112,7 +112,7 @@ class Answer:
             return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
         if not isinstance(document, dict):
             return EventKind.EMPTY
-        if document.get("error"):
+        if _has_error(document):
             return EventKind.ERROR
         if usage := document.get("usage"):
             self._read_usage(usage)
@@ -151,6 +151,8 @@ class Answer:
         elif isinstance(message := document.get("message"), dict):
             self._read_usage(message.get("usage"))
             self.output_tokens = None  # This count is a placeholder until `message_delta`.
+        if _is_text_start(document):
+            return EventKind.TEXT_START
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
 
     def _read_delta(self, delta: dict[str, Any]) -> bool:
@@ -209,6 +211,24 @@ class Answer:
             self.cost = float(cost)
         if self.api is MESSAGES_API and (entries := _get_objects(usage.get("iterations"))):
             self.iterations = [_read_iteration(entry) for entry in entries if entry.get("type") in _OMITTED_ITERATIONS]
+
+
+def _has_error(document: dict[str, Any]) -> bool:
+    """As in the `openai` client, an empty or null `error` is no error. OpenRouter can put one into a choice."""
+    choices = _get_objects(document.get("choices"))
+    has_failed_choice = any(choice.get("error") or choice.get("finish_reason") == "error" for choice in choices)
+    return bool(document.get("error")) or document.get("status") == "failed" or has_failed_choice
+
+
+def _is_text_start(event: dict[str, Any]) -> bool:
+    match event:
+        case (
+            {"type": "content_block_start", "content_block": {"type": "text", "text": ""}}
+            | {"type": "response.output_item.added", "item": {"type": "message", "content": []}}
+            | {"type": "response.content_part.added", "part": {"type": "output_text", "text": ""}}
+        ):
+            return True
+    return False
 
 
 def _read_iteration(usage: dict[str, Any]) -> Answer:
