@@ -369,16 +369,24 @@ def test_round_that_detects_a_price_cut_flags_no_firm_that_pays_the_new_price(lo
     assert loop.list_changes() == [("first", "cost")]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="routed cells move to centroids of several topics")
-def test_deleting_the_first_logs_of_small_firms_reports_no_change(monkeypatch):
+@pytest.mark.parametrize(("deleting_firm_count", "seed"), [(40, None), (16, 301)])
+def test_deleting_the_first_logs_of_small_firms_reports_no_change(monkeypatch, deleting_firm_count, seed):
     monkeypatch.setattr("tests.support.closed_loop.TOPIC_COUNT", 25)
     monkeypatch.setattr("tests.support.closed_loop.FIRM_COUNT", 40)
     loop = ClosedLoop(expired_round_count=0, quality=0.35 + 0.5 * np.eye(4)[np.arange(25) % 3])
+    loop._rng = loop._rng if seed is None else np.random.default_rng(seed)
     loop.route_period(300)
-    loop.publish_table()
-    if loop.list_changes():
-        pytest.fail("a change was reported before the deletion")
-    loop.route_period(300)
-    loop.logs = [log[log.table_version > 0] for log in loop.logs]
     loop.publish_table()
     assert loop.list_changes() == []
+    loop.route_period(300)
+    loop.logs[:deleting_firm_count] = [log[log.table_version > 0] for log in loop.logs[:deleting_firm_count]]
+    loop.publish_table()
+    assert loop.table.header.is_sequential == (deleting_firm_count == 40)
+    assert loop.list_changes() == []
+    assert loop.measure_regret() < MAX_REGRET
+
+    loop.quality[:, 0] = 0.25
+    loop.route_period(300)
+    loop.publish_table()
+    assert loop.list_changes() == [("first", "quality")]
+    assert loop.measure_regret() < MAX_REGRET

@@ -58,7 +58,6 @@ class Succession:
         table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
         if _has_returning_model(table, evidence):
             table = TableData(table.header, fill_missing_models(table.arrays, fit_first_table().arrays))
-        self._residuals = TableResiduals(evidence, table, executor)
         # Absent firms lower the peak too.
         firm_share = min(len(evidence.firm_ids) / max(previous.header.firm_count, 1), 1)
         peaks = np.maximum(table.arrays.unrouted_strengths * firm_share, self._strengths)
@@ -71,6 +70,7 @@ class Succession:
         sample_counts = np.rint(np.bincount(evidence.cell_models, evidence.cell_counts, len(pool)))
         self._is_adopted = (table.arrays.unrouted_strengths == 0) & (sample_counts >= table.arrays.sample_counts[-1])
         is_updated = self.is_sequential & ~self._is_adopted
+        self._residuals = TableResiduals(evidence, table, self.is_sequential, executor)
         self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, is_updated, executor)
         self.changes = tuple(self._analysis.changes)
         pool_changes = table.header.list_pool_changes()

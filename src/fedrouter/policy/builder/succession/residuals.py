@@ -21,6 +21,8 @@ _CHUNK_ROW_COUNT = 4096
 _MAX_TOPIC_COUNT = 64
 # A point is in a new topic if its projection on the center of its region is less than this share of that center.
 _MIN_PROJECTION_SHARE = 0.6
+# Below this share, a centroid mixes the topic of its region with others.
+_MIN_UNMIXED_SHARE = 0.8
 # A cost is in another unit, or not paid, if it differs from its prediction by more than this factor.
 _MAX_COST_RATIO = 50
 
@@ -38,7 +40,7 @@ class Topics(NamedTuple):
 class TableResiduals:
     """`table` is the previous table for this round's pool. `cell_periods` are indices into the sorted `periods`."""
 
-    def __init__(self, evidence: Evidence, table: TableData, executor: Executor) -> None:
+    def __init__(self, evidence: Evidence, table: TableData, is_sequential: bool, executor: Executor) -> None:
         self.table = table
         # A period that few firms report joins the one before it.
         self.periods = np.append(INITIAL_PERIOD, list_common_periods(evidence))
@@ -59,6 +61,13 @@ class TableResiduals:
         is_evaluated = np.zeros((len(arrays.quality_slopes), evidence.model_count), bool)
         np.logical_or.at(is_evaluated, arrays.slope_groups[:-1], arrays.sample_counts[:-1] > 0)
         self._is_predicted = ~is_new_topic[centroids] & is_evaluated[arrays.slope_groups[self.cell_regions], models]
+        # A firm that has deleted its first logs may have merged clusters of different topics to keep the floor. The
+        # offsets of their routed cells refer to the earlier centers.
+        # See journal/bug-merged-clusters-cause-false-changes.md.
+        may_have_merged = is_sequential | ~np.isin(evidence.firms, evidence.firms[centroids[~evidence.cell_is_routed]])
+        if may_have_merged.any():
+            is_mixed = find_new_topics(arrays, evidence.centroids, estimates.regions, _MIN_UNMIXED_SHARE)
+            self._is_predicted &= ~((may_have_merged & is_mixed)[centroids] & evidence.cell_is_routed)
 
     def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
         """Return the comparison whose topics are the `region_labels`."""
@@ -85,13 +94,15 @@ def find_regions(arrays: TableArrays, points: Array) -> Array:
     return np.asarray((points.astype(np.float32) @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1))
 
 
-def find_new_topics(arrays: TableArrays, points: Array, regions: Array) -> Array:
+def find_new_topics(
+    arrays: TableArrays, points: Array, regions: Array, min_share: float = _MIN_PROJECTION_SHARE
+) -> Array:
     """Return which means of queries lie outside the topics of their `regions`."""
     centers = arrays.region_centers.astype(np.float32)
     origin = centers.mean(axis=0)
     offsets = centers - origin
     products = np.einsum("ij,ij->i", points, offsets[regions]) - (offsets @ origin)[regions]
-    return np.asarray(products < _MIN_PROJECTION_SHARE * (offsets**2).sum(axis=1)[regions])
+    return np.asarray(products < min_share * (offsets**2).sum(axis=1)[regions])
 
 
 def _group_regions(table: TableData) -> Topics:
