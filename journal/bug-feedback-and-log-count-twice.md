@@ -16,8 +16,8 @@ Its index is kept in parts of doubling size, so a pass does not sort all signatu
 the uploads. An erasure, and an exclusion of uploaded rows, now cover both records. Repeat an earlier erasure to apply that. That search also [took other clients' requests](bug-erasure-takes-similar-requests.md).
 
 **Logged rows with a `table_version`.** Another tester (a model) copied that field into the log, as the docs ask. Both records were then routed, so 15 of 3,000 requests were released twice, and 8 of 8 erasures missed the feedback's sums.
-The ledger now marks the evaluations that have a feedback row, in a spare bit that earlier releases keep and ignore, and the first upload after the upgrade sets it. Those are compared with the log's routed evaluations too, within the 8 bits that
-quantization changed at most in 200,000 trials. The first version had no mark, and compared all routed evaluations with each other. A further tester (a model) showed that it withheld 291 of a node's 1,309 templated
+The ledger now marks the evaluations that have a feedback row, in a spare bit that earlier releases keep and ignore, and the first upload after the upgrade sets it. Those are compared with the log's routed evaluations too.
+The first version had no mark, and compared all routed evaluations with each other. A further tester (a model) showed that it withheld 291 of a node's 1,309 templated
 requests, mostly passes. It was never released. The tests are `test_request_that_is_both_feedback_and_a_routed_row_is_released_once_and_erased_whole` and `test_similar_routed_requests_of_one_source_are_no_copies`.
 
 **Cost.** A copy is barred as a query. If a later window evaluates it on another model, that evaluation is withheld too, as it already was in a later round.

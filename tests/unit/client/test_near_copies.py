@@ -1,6 +1,7 @@
 """Copies of a query with more noise than the query index tolerates, and no `query_id`."""
 
 import numpy as np
+import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
@@ -195,3 +196,18 @@ def test_repeated_erasure_does_not_adopt_the_query_ids_of_similar_requests(tmp_p
         report = erase_rows(tmp_path, {"client": ["Acme"]})
     assert erase_rows(tmp_path, {"client": ["Acme"]}).query_count == report.query_count
     assert LedgerStore(tmp_path).load_header().erased_decision_hashes == []
+
+
+@pytest.mark.parametrize("table_version", [-1, 7])
+def test_erasure_of_a_matter_covers_feedback_that_names_only_the_client(tmp_path, table_version):
+    rows = create_rows(400, models=["small"]).replace_columns(query_id="", client="", table_version=table_version)
+    feedback = embed_again(rows, 0.996).replace_columns(client="Acme", table_version=7)
+    pd.read_parquet(rows.write_parquet(path := tmp_path / "log.parquet")).assign(matter="M-1").to_parquet(path)
+    feedback.write_parquet(tmp_path / "feedback.parquet")
+    options = {"log_config": write_config(tmp_path, 'feedback_paths = ["feedback.parquet"]')}
+    summarize_log(path, firm_id="f", models=["small"], state_directory=tmp_path / "state", **options)
+    ledger = LedgerStore(tmp_path / "state").load_ledger()
+    distances = np.bitwise_count(ledger.signatures.values[400:, None] ^ ledger.signatures.values[:400]).sum(axis=2)
+    copies = 400 + np.flatnonzero(np.isin(distances.min(axis=1), (7, 8, 9)))
+    assert len(copies) > 100
+    assert np.isin(copies, retirement.add_feedback_copies(ledger, np.arange(400))).mean() > 0.99

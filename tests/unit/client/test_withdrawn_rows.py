@@ -191,6 +191,23 @@ def test_relabeled_row_leaves_the_upload_after_the_cache_is_deleted(tmp_path, co
         assert server.inputs.count(frame["query"][50]) == 1
 
 
+def test_excluded_rows_with_common_times_and_values_do_not_withdraw_absent_rows(tmp_path):
+    def count_evaluations(rows):
+        rows.to_parquet(path := tmp_path / "log.parquet")
+        return summarize_log(path, firm_id="f", models=["small"], **options).counts.sum()
+
+    minutes = np.random.default_rng(0).integers(0, 2000, 600)
+    frame = create_text_frame(600).assign(
+        client=["Acme"] * 200 + ["Beta"] * 400, timestamp=1_700_000_000 + 60 * minutes
+    )
+    with serve_embeddings() as server:
+        config = f'exclude.clients = ["Acme"]\n[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
+        evaluation_count = count_evaluations(frame)
+        count_evaluations(frame[:400])
+        assert count_evaluations(frame) == evaluation_count
+
+
 def test_row_with_several_labels_counts_once(tmp_path):
     columns = {"embedding": list(ROWS.embedding), "model": "small", "cost": 0.01}
     repeats = [

@@ -6,12 +6,14 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.feedback_copies import MAX_QUANTIZED_DISTANCE
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_tagged_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
+
+# The query index allows 6 bits. Quantizing an embedding to int8 changes up to about 2 on average.
+_MAX_DISTANCE = 8
 
 
 def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Array, Array]]:
@@ -39,9 +41,7 @@ class ErasedQueries:
         origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
         self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
 
-    def match_embeddings(
-        self, embeddings: NDArray[np.float32], max_distance: int = MAX_QUANTIZED_DISTANCE
-    ) -> NDArray[np.bool_]:
+    def match_embeddings(self, embeddings: NDArray[np.float32], max_distance: int = _MAX_DISTANCE) -> NDArray[np.bool_]:
         """Return whether each row is an erased query. A zero vector is none."""
         is_match, rows = np.zeros(len(embeddings), np.bool_), np.flatnonzero(embeddings.any(axis=1))
         for origin, signatures in self._spaces:

@@ -11,8 +11,8 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
-from fedrouter.client.identity.relocated_rows import hash_values, list_shared_labels
-from fedrouter.client.identity.value_runs import extend_keys
+from fedrouter.client.identity.relocated_rows import hash_values
+from fedrouter.client.identity.value_runs import compute_collision_probability, extend_keys
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.retirement import (
     erase_frozen_sums,
@@ -28,6 +28,7 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 _VALUE_BIT_COUNT = np.uint64(32)
 _PART_KEY_COUNT = 1 << 16
 _MIN_DISTINCT_ID_SHARE = 0.9
+_MAX_CHANCE_MATCH_SHARE = 0.01
 
 
 def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
@@ -78,25 +79,25 @@ def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
 def retire_unembedded_rows(ledger: Ledger, source: LogSource) -> None:
     """Call after a pass. Find the released rows that got an excluded or erased label and have no cached vector.
 
-    Such a row has the score and cost of an absent evaluation, and a timestamp or ID that only its query has.
+    Such rows have the score, cost and timestamp or ID of absent evaluations, far more often than chance explains.
     """
     if not (isinstance(source, FileLogSource) and len(rows := source.take_unembedded_rows())):
         return
     evaluations = ledger.evaluations.values
     if not (is_absent := count_current_rows(ledger) == 0).any():
         return
-    queries, absent = evaluations["query"], evaluations[is_absent]
-    id_hashes = np.zeros(ledger.queries.count, np.uint64)
+    queries, id_hashes = evaluations["query"], np.zeros(ledger.queries.count, np.uint64)
     id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
     for labels, row_labels in (
         (evaluations["time_ms"], rows["timestamp_ms"]),
         (id_hashes[queries], rows["query_id_hash"]),
     ):
-        keys = extend_keys(hash_values(absent["logged_quality"], absent["logged_cost"]), labels[is_absent])
+        keys = extend_keys(hash_values(evaluations["logged_quality"], evaluations["logged_cost"]), labels)
         row_keys = extend_keys(hash_values(rows["quality"], rows["cost"]), row_labels)[row_labels > 0]
-        if (is_match := np.isin(keys, row_keys)).any():
-            is_match &= ~np.isin(labels[is_absent], list_shared_labels(labels, queries))
-            erase_frozen_sums(ledger, absent["query"][is_match])
+        if (is_match := np.isin(keys[is_absent], row_keys)).any():
+            chance_count = compute_collision_probability(keys[labels > 0]) * len(row_keys) * len(is_match)
+            if chance_count <= _MAX_CHANCE_MATCH_SHARE * np.count_nonzero(is_match):
+                erase_frozen_sums(ledger, queries[is_absent][is_match])
 
 
 def record_erased_texts(ledger: Ledger, source: LogSource) -> None:

@@ -12,8 +12,6 @@ from fedrouter.client.ledger.corrections import compare_logged_values
 from fedrouter.client.ledger.state import FEEDBACK_BIT, NO_INDEX, Ledger
 from fedrouter.numerics.arrays import Array
 
-# Quantizing an embedding to int8 changes up to about 2 bits on average. The query index allows 6.
-MAX_QUANTIZED_DISTANCE = 8
 # A logged row is routed if it has its decision's `table_version`. Two rows of one source are never a pair.
 _UNROUTED, _ROUTED, _FEEDBACK = range(_SOURCE_COUNT := 3)
 
@@ -41,9 +39,8 @@ class FeedbackCopies:
             own_indices, own_source = indices[keys == key], key % _SOURCE_COUNT
             own_signatures = signatures[evaluations["query"][own_indices]]
             for source in sorted({*range(_SOURCE_COUNT)} - {own_source}):
-                max_distance = MAX_MISSING_DISTANCE if _UNROUTED in (source, own_source) else MAX_QUANTIZED_DISTANCE
                 for other_indices, search in self._update_parts(key - own_source + source):
-                    matches = search.find_nearest_queries(own_signatures, max_distance)
+                    matches = search.find_nearest_queries(own_signatures, MAX_MISSING_DISTANCE)
                     is_matched = matches != NO_INDEX
                     matched_indices = other_indices[matches[is_matched]]
                     own, others = evaluations[own_indices[is_matched]], evaluations[matched_indices]

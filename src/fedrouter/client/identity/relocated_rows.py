@@ -87,7 +87,7 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
         is_relocated |= np.isin(times_ms[is_new], _list_own_timestamps(evaluations[is_absent], evaluations[~is_new]))
         # An ID that several queries have still identifies a row together with a score that only one query has.
         scores, row_ids = quality.view(np.uint32), id_hashes[queries]
-        has_own_score = ~np.isin(scores, list_shared_labels(scores[~is_new], queries[~is_new]))
+        has_own_score = ~np.isin(scores, _list_shared_labels(scores[~is_new], queries[~is_new]))
         keys = extend_keys(row_ids, scores)
         is_relocated |= np.isin(keys[is_new], keys[is_absent & has_own_score & (row_ids != 0)])
     # Each column has the largest errors that rounding explains.
@@ -109,7 +109,9 @@ def find_relocated_queries(ledger: Ledger, old_query_count: int, now_ms: int) ->
             is_relocated |= _match_edited_runs(keys, value_columns, is_new, is_predictable, has_new_label)
     for labels in label_columns:
         # A label of several queries, such as a date or a question's number, identifies none.
-        own_labels = np.where(np.isin(labels, list_shared_labels(labels[is_original], queries[is_original])), 0, labels)
+        own_labels = np.where(
+            np.isin(labels, _list_shared_labels(labels[is_original], queries[is_original])), 0, labels
+        )
         is_relocated |= _match_edited_labels(own_labels, value_columns, models, is_new)
     for is_replaced in _list_replaced_sets(evaluations, is_absent):
         is_candidate = own_times_ms[is_new] <= times_ms[is_replaced].max()
@@ -168,13 +170,13 @@ def _match_unedited_rows(
 
 def _list_own_timestamps(absent: Array, old: Array) -> Array:
     """Return the times of the `absent` evaluations that only one query of the `old` ones has, unlike a date."""
-    shared_times_ms = list_shared_labels(old["time_ms"], old["query"])
+    shared_times_ms = _list_shared_labels(old["time_ms"], old["query"])
     # If most rows share their time, the other times are rare dates.
     is_mostly_shared = np.isin(old["time_ms"], shared_times_ms).mean() >= 0.5
     return shared_times_ms[:0] if is_mostly_shared else np.setdiff1d(absent["time_ms"], shared_times_ms)
 
 
-def list_shared_labels(labels: Array, queries: Array) -> Array:
+def _list_shared_labels(labels: Array, queries: Array) -> Array:
     """Return the `labels` that belong to more than one of `queries`."""
     values, positions, indices = np.unique(labels, return_index=True, return_inverse=True)
     return np.asarray(values[np.bincount(indices, queries != queries[positions][indices]) > 0])

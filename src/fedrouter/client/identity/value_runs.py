@@ -118,10 +118,10 @@ def link_runs(new_keys: Array, old_keys: Array, old_queries: Array, length: int)
 
 def select_run_length(keys: Array, max_probability: float, min_length: int = 1) -> int:
     """Return a length at which two runs of `keys` are equal with at most `max_probability`, or 0 if there is none."""
-    probability = _compute_collision_probability(keys)
+    probability = compute_collision_probability(keys)
     length = max(math.ceil(math.log(max_probability, probability)) if 0 < probability < 1 else 1, min_length)
     while length <= min(_MAX_RUN_LENGTH, len(keys)) and probability < 1:
-        if _compute_collision_probability(hash_runs(keys, length)) <= max_probability:
+        if compute_collision_probability(hash_runs(keys, length)) <= max_probability:
             return length
         # Neighbors are not independent, as in a log that is sorted by model.
         length *= 2
@@ -134,7 +134,7 @@ def extend_keys(keys: Array, values: Array) -> NDArray[np.uint64]:
     return np.asarray((products ^ (products >> np.uint64(32))) + values.astype(np.uint64))
 
 
-def _compute_collision_probability(keys: Array) -> float:
+def compute_collision_probability(keys: Array) -> float:
     counts = np.unique(keys, return_counts=True)[1]
     return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
 

@@ -80,9 +80,13 @@ def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
     """Return `query_indices` and the queries under which the feedback or the log has the same requests.
 
     A query of another client or matter counts only within MAX_DUPLICATE_DISTANCE, as it does in the query index.
+    It is another's only if it has every kind of label that the query of `query_indices` has.
     """
     pairs, signatures = find_feedback_pairs(ledger, query_indices), ledger.signatures.values
     is_copy = np.bitwise_count(signatures[pairs[0]] ^ signatures[pairs[1]]).sum(axis=1) <= MAX_DUPLICATE_DISTANCE
+    evaluations, kinds = ledger.evaluations.values, np.zeros(ledger.queries.count, np.int64)
+    np.bitwise_or.at(kinds, evaluations["query"], evaluations["label_kinds"] & sum(LABEL_BITS.values()))
+    is_copy |= (kinds[pairs[0]] & ~kinds[pairs[1]] != 0) | (kinds[pairs[0]] == 0)
     distant_pairs, records = pairs[:, ~is_copy], ledger.clients_and_matters.values
     labels: defaultdict[int, set[int]] = defaultdict(set)
     for value, query in records[np.isin(records["query"], distant_pairs)].tolist():
