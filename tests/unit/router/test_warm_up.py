@@ -5,6 +5,8 @@ import functools
 import json
 import threading
 
+import numpy as np
+
 from fedrouter.numerics import compilation
 from fedrouter.router import engine
 from fedrouter.router.audit import writer
@@ -64,3 +66,12 @@ def test_interpreted_kernels_give_the_same_replies_and_records(publisher, open_r
     finally:
         end_event.set()
         compilation.wait_for_compilation()
+
+
+def test_estimates_during_a_compilation_read_no_uninitialized_memory(publisher, monkeypatch):
+    """NumPy would write a warning about a signaling NaN among the JSON lines of the log."""
+    table, signaling_nan = publisher.publish_table(5), np.uint32(0x7F800001).view(np.float32)
+    monkeypatch.setattr(np, "empty_like", lambda array: np.full_like(array, signaling_nan))
+    monkeypatch.setattr("fedrouter.policy.table.routing_table.is_compiling", lambda: True)
+    with np.errstate(all="raise"):
+        assert list(table.estimate_models(EMBEDDINGS[0])) == list(table.models)

@@ -210,7 +210,7 @@ class RoutingTable:
     def estimate_models(self, embedding: ArrayLike | None, input_tokens: int | None = None) -> dict[str, ModelEstimate]:
         """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
         packed = self._pack_table()
-        outcomes = np.empty_like(packed.model_values)
+        outcomes = np.zeros_like(packed.model_values)
         fields = 0, 0, math.inf, 0, False, embedding is None, parse_input_tokens(input_tokens)
         rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
         buffers = self.allocate_buffers(1)
