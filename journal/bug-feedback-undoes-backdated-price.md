@@ -6,7 +6,7 @@
 Half of the firm's rows were from that period.
 
 **Cause.** Most providers state no cost, so a gateway computes it from the list prices of its table, and copies it into feedback. Between the change and its entry, that is the old price. The client takes
-each row's cost for one at the price of its timestamp, and so multiplies these by four.
+each row's cost for one at the price of its timestamp, and so multiplies these by four. A calibration run in that period uses the same stale prices.
 
 **Failed attempt.** The client dated a row before the change if its cost equalled its token counts at the earlier list prices. The tester's script then gave $0.0054, and the same with cached tokens.
 Why the first case did not improve was not traced, because the rule cannot be complete: a row has no count of cached tokens, so no answer with a cache hit matches. It would also let an operator's prices select

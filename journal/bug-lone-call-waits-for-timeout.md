@@ -17,3 +17,6 @@ rejected: with little traffic, every unusually long answer would be billed twice
 **Found in the fix,** by an independent tester (a model). The first version hedged a stream after a fixed 120 s. A model that reasoned for
 130 s lost its tool exchange, and each such call counted as two failures. The limit now follows `timeout_seconds`, a tool exchange waits
 for a real failure (`test_tool_exchange_keeps_its_model_when_every_model_is_skipped`), and a call that loses to its hedge counts once.
+
+**A tool exchange.** With `timeout_seconds = 15` and a hanging provider, a lone tool result was answered by the next model after 15.0 s, and after 2.2 s beside three other requests. The first case stays, since an
+earlier hedge is the fault above. A caller's own timeout must therefore be longer than `timeout_seconds`.

@@ -80,10 +80,10 @@ class RoutedRequest:
         self._filter_refusal_count = 0
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_stored_turns:
-            stored_tokens = max(self._previous_turn.token_count - profile.repeated_tokens, 0)
-            profile = replace(profile, input_tokens=profile.input_tokens + stored_tokens)
+            profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
         elif self._previous_turn is not None and profile.has_stored_items:
-            profile = replace(profile, input_tokens=max(profile.input_tokens, self._previous_turn.token_count))
+            min_tokens = self._previous_turn.token_count + profile.repeated_tokens
+            profile = replace(profile, input_tokens=max(profile.input_tokens, min_tokens))
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens)
         if options.max_cost is not None and profile.answer_count > 1:
@@ -185,9 +185,11 @@ class RoutedRequest:
         durable_keys = set(compute_identifier_keys(identifiers))
         if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
             durable_keys.add(key)
-        keys = {key, *compute_identifier_keys(identifiers, key), *durable_keys}
-        self._owner.conversations.record_turn(keys, model, self.profile.input_tokens, time.monotonic())
-        self._owner.durable_conversations.record_turn(durable_keys, model, self.profile.input_tokens, time.time())
+        id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
+        stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
+        self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
+        self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)
+        self._owner.durable_conversations.record_turn(durable_keys, model, stored_tokens, time.time())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.prices))

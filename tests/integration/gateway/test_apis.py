@@ -221,6 +221,23 @@ def test_instructions_and_tools_count_once_in_a_chain_of_stored_responses(gatewa
     assert token_counts == [1102, 1104, 1106, 1108]
 
 
+@pytest.mark.parametrize("has_conversation", [False, True])
+def test_stored_turns_keep_their_size_when_the_instructions_change(gateway, upstream, has_conversation):
+    fields, token_counts = {"conversation": "conv_0123456789"} if has_conversation else {}, []
+    for instructions in ("", "word " * 1600, "word " * 400, ""):
+        reply = gateway.client.responses.create(model="auto", input="word " * 80, instructions=instructions, **fields)
+        token_counts.append(reply.fedrouter["input_tokens"])
+        fields = fields if has_conversation else {"previous_response_id": reply.id}
+    assert token_counts == [100, 2200, 800, 400]
+
+
+def test_paused_server_tool_continues_on_its_model(upstream, services, fetch_decision):
+    fetch_decision("messages", allowed_models=services.models[2:3])
+    call = {"type": "server_tool_use", "id": "srvtoolu_0123456789", "name": "web_search", "input": {}}
+    decision = fetch_decision("messages", False, [QUESTION, {"role": "assistant", "content": [call]}])
+    assert (decision["model"], decision["reasons"]) == (services.models[2], ["held_for_tool_exchange"])
+
+
 @pytest.mark.parametrize("api", ["responses", "messages"])
 def test_upstream_without_the_api_loses_only_that_traffic(upstream, services, fetch_decision, api):
     upstream.handlers[services.models[0]] = reply_with_error(404)

@@ -13,7 +13,7 @@ _TYPICAL_ANSWER_INPUT_TOKENS = 2000
 
 
 class PreviousTurn(NamedTuple):
-    """`token_count` is the size of that turn's prompt, which the provider has cached."""
+    """`token_count` is the size of that turn's prompt: what the provider has cached, or under an ID has stored."""
 
     model: str
     token_count: int

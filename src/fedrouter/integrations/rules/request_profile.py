@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
-from fedrouter.integrations.rules.apis import Api
+from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.shared_map import compute_key
 
 # An attachment is encoded inline, but its token count is unrelated to its size in bytes.
@@ -42,8 +42,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     `features` names the API, the parameters, the roles and the kinds of content. `earlier_keys` identify the
     conversation's previous request, most specific first, and the next request will have `key` among them.
     `has_stored_turns` means that the request refers to earlier turns that only the provider holds, and
-    `has_stored_items` that some of its messages are references to such items. With stored turns, `repeated_tokens` is
-    the part of `input_tokens` that each request repeats: instructions, tools and the format.
+    `has_stored_items` that some of its messages are references to such items. `repeated_tokens` is the part of
+    `input_tokens` that the Responses API does not store: instructions, tools and the format.
     """
 
     input_tokens: int
@@ -113,7 +113,9 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             reader.extra_size += len(msgspec.json.encode(value, enc_hook=str))
             reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
 
-    repeated_size = len("".join(reader.texts).encode(errors="replace")) + reader.extra_size if stored_ids else 0
+    repeated_size = 0
+    if api is RESPONSES_API:
+        repeated_size = len("".join(reader.texts).encode(errors="replace")) + reader.extra_size
     messages = fields.get(api.messages_field)
     messages = messages if isinstance(messages, list) else [messages]
     messages, prefill = _split_prefill(messages)
@@ -136,9 +138,10 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         *[earlier_key] * bool(answer_end),
         *compute_identifier_keys(identifiers),
     ]
+    is_tool_result = bool(result_ids) or any(map(_has_server_tool_call, prefill))
     return RequestProfile(
         max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
-        tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
+        tuple(dict.fromkeys(earlier_keys)), is_tool_result, bool(stored_ids), bool(item_ids), answer_count,
         repeated_size // BYTES_PER_TOKEN,
     )  # fmt: skip
 
@@ -158,6 +161,12 @@ def _split_prefill(messages: list[Any]) -> tuple[list[Any], list[Any]]:
     while end and isinstance(message := messages[end - 1], dict) and message.get("role") == "assistant":
         end -= 1
     return messages[:end], messages[end:]
+
+
+def _has_server_tool_call(message: dict[str, Any]) -> bool:
+    """After the Messages API's `pause_turn`, a client sends such a message back to get the rest of the exchange."""
+    parts = content if isinstance(content := message.get("content"), list) else ()
+    return any(isinstance(part, dict) and part.get("type") in ("server_tool_use", "mcp_tool_use") for part in parts)
 
 
 def _find_last_answer(messages: list[Any]) -> tuple[int, int]:
