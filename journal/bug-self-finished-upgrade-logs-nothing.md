@@ -15,6 +15,8 @@
 
 **Test.** `test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the_upgrade` in `tests/unit/coordinator/test_stored_formats.py`.
 
+**Found in the fix,** by a second tester (a model). A logged removal has the date of its entry, so `table republish` refused the clean tables between a removal under release 0.2 and the upgrade, as it already did after `finish-upgrade`. A table of a stored round after `removal_round_id`, which release 0.2 sets too, is now always allowed (`test_removal_from_before_the_upgrade_bars_only_the_tables_that_precede_it`). That mark is shared by all firms. Once a firm that joined later is removed too, those tables are refused again, which exposes nothing.
+
 ## `finish-upgrade` during a round restated an old price
 
 **Found by** a review of the code (by a model) for that fix, and confirmed on a store.

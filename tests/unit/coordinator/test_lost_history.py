@@ -17,7 +17,7 @@ from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinato
 from fedrouter.coordinator.prices import change_price
 from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.settings import NEW_KEY_FILE_NAME, finish_key_rotation, rotate_signing_key
-from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
+from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, schema, tables
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
     adopt_table,
@@ -285,6 +285,23 @@ def test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price(dri
     built, published = publish_costs(round_id, [0.006, 0.01, 0.01])
     np.testing.assert_array_equal(published.sample_counts, built.sample_counts)
     np.testing.assert_array_equal(published.costs, built.costs)
+
+
+def test_removal_from_before_the_upgrade_bars_only_the_tables_that_precede_it(driver):
+    @procedure("exclusive")
+    def remove_firm_as_release_0_2(transaction, round_id):
+        transaction.execute(sqlalchemy.update(schema.members).filter_by(name="y").values(state="removed"))
+        transaction.update_state(removal_round_id=round_id, is_upgrade_pending=True)
+
+    driver.add_firms(x=100, y=100)
+    earlier = driver.publish_round()
+    driver.run(remove_firm_as_release_0_2, earlier.round_id)
+    later = driver.publish_round()
+    driver.run(federation.finish_upgrade, api.Request())
+    driver.publish_round()
+    assert driver.run(tables.republish_table, api.TableSelector(later.version)).round_id == later.round_id
+    with pytest.raises(ConflictError, match="removed firm='y'"):
+        driver.run(tables.republish_table, api.TableSelector(earlier.version))
 
 
 def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_later(driver, restore_store):

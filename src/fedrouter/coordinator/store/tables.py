@@ -391,6 +391,8 @@ def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
         parent = transaction.execute(_SELECT_RECORDS.filter_by(digest=parent_digest)).first()
         if parent is not None and parent.cause != "adopted" and _has_new_manifest(transaction, adopted.version):
             built_version = adopted.version
+    elif source.round_id > transaction.state.removal_round_id:
+        return  # The change log dates a removal under release 0.2 by the end of the upgrade, which is too late.
     # The round of an adopted table may be lost.
     is_built = routing_tables.c.cause.in_(["round", "adopted"])
     _, latest_built_version = find_latest_origin(transaction, is_built)
