@@ -6,7 +6,7 @@
 
 **Cause.** A sole coordinator only cleared `is_upgrade_pending` at its start, and skipped [what `finish-upgrade` logs](bug-enrolments-during-upgrade.md). That command then did nothing.
 
-**Fix.** The start runs the same procedure. Nobody has confirmed the store at that point, so two precautions apply:
+**Fix.** The start logs the members, the revocations and the settings. Nobody has confirmed the store at that point, so two precautions apply:
 
 - The entries are dated by the store's last admin request. With the present time, the values of an old disk would outrank the changes that it has lost.
 - A restored backup logs nothing. Its entries would reach the admin's copy during a test of that backup, and raise the alarm in production.
@@ -16,6 +16,8 @@
 **Test.** `test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the_upgrade` in `tests/unit/coordinator/test_stored_formats.py`.
 
 **Found in the fix,** by a second tester (a model). A logged removal has the date of its entry, so `table republish` refused the clean tables between a removal under release 0.2 and the upgrade, as it already did after `finish-upgrade`. A table of a stored round after `removal_round_id`, which release 0.2 sets too, is now always allowed (`test_removal_from_before_the_upgrade_bars_only_the_tables_that_precede_it`). That mark is shared by all firms. Once a firm that joined later is removed too, those tables are refused again, which exposes nothing.
+
+The same tester went back to a backup of release 0.2, added a retired model again, and upgraded a second time. The first version of the fix had logged that retirement, a node returned it, and no entry outranked it, because default values were not logged. The start now logs every setting that release 0.2 can change, and nothing about the pool, which returns with a node's table as before (`test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`). Logging the whole pool instead would keep such a table from returning a retirement to an old disk. A setting that was changed after the first upgrade, and not again under release 0.2, therefore does not return with the second. An explicit `finish-upgrade` logs no default value, for the [reason given there](bug-enrolments-during-upgrade.md), so after a second upgrade the operator must compare `admin status` with the expected pool and settings.
 
 ## `finish-upgrade` during a round restated an old price
 

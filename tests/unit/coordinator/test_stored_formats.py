@@ -134,3 +134,17 @@ def test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the
     restored.run(adopt_changes, source.run(read_admin_change_log).changes, is_admin=True)
     assert restored.run(federation.get_status, Request()).min_centroid_size == 40
     assert restored.run(members.list_firms, Request())[0].sample_weight == 40
+
+
+def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_path, open_driver):
+    directories = unpack_store(tmp_path / "first"), unpack_store(tmp_path / "second")
+    change_store_as_release_0_2(directories[0], 40, get_time_ms())
+    change_store_as_release_0_2(directories[1], 20, get_time_ms() + 1000)
+    with closing(sqlite3.connect(directories[1] / "store.sqlite")) as connection, connection:
+        connection.execute("UPDATE federation SET state = json_remove(state, '$.models[0].price_changes')")
+    first, second = (open_driver(directory, get_time_ms() + 10_000) for directory in directories)
+    for driver in (first, second):
+        driver.run(federation.start_coordinator, is_only_coordinator=True)
+    second.run(adopt_changes, first.run(read_admin_change_log).changes, is_admin=True)
+    status = second.run(federation.get_status, Request())
+    assert (status.min_centroid_size, status.models[0].price_factor) == (20, 1)

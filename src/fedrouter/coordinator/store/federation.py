@@ -82,7 +82,11 @@ def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> No
     # The store may be on an old disk. Dated by its last admin request, its entries outrank no change that it has lost.
     request_ms = transaction.execute(select(func.max(admin_requests.c.created_ms))).scalar()
     time_ms = min(request_ms or transaction.now_ms, transaction.now_ms)
-    finish_upgrade(Transaction(transaction.connection, transaction.private_key, time_ms), Request())
+    backdated = Transaction(transaction.connection, transaction.private_key, time_ms)
+    # Default values are logged too, and outrank those of an earlier upgrade. The pool returns with a node's table.
+    keys = [key for key in backdated.state.get_logged_values() if key.startswith("setting ")]
+    backdated.update_state({key: {} for key in keys if key != "setting embedder"}, is_upgrade_pending=False)
+    log_enrolments(backdated)
 
 
 def _check_encoding(transaction: Transaction) -> None:
