@@ -17,7 +17,9 @@
 
 **Found in the fix,** by a second tester (a model). A logged removal has the date of its entry, so `table republish` refused the clean tables between a removal under release 0.2 and the upgrade, as it already did after `finish-upgrade`. A table of a stored round after `removal_round_id`, which release 0.2 sets too, is now always allowed (`test_removal_from_before_the_upgrade_bars_only_the_tables_that_precede_it`). That mark is shared by all firms. Once a firm that joined later is removed too, those tables are refused again, which exposes nothing.
 
-The same tester went back to a backup of release 0.2, added a retired model again, and upgraded a second time. The first version of the fix had logged that retirement, a node returned it, and no entry outranked it, because default values were not logged. The start now logs every setting that release 0.2 can change, and nothing about the pool, which returns with a node's table as before (`test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`). Logging the whole pool instead would keep such a table from returning a retirement to an old disk. A setting that was changed after the first upgrade, and not again under release 0.2, therefore does not return with the second. An explicit `finish-upgrade` logs no default value, for the [reason given there](bug-enrolments-during-upgrade.md), so after a second upgrade the operator must compare `admin status` with the expected pool and settings.
+The same tester went back to a backup of release 0.2, added a retired model again, and upgraded a second time. The first version of the fix had logged that retirement, a node returned it, and no entry outranked it, because default values were not logged. The start now logs every setting that release 0.2 can change, and nothing about the pool, which returns with a node's table as before (`test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`). Logged pool values had also kept such a table from returning a price or a model to an old disk, as that tester showed too (`test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_itself`). A setting that was changed after the first upgrade, and not again under release 0.2, therefore does not return with the second.
+
+**Open.** With several coordinators or PostgreSQL, a second upgrade still takes back what the first `finish-upgrade` logged, and so can undo a later change under release 0.2. Logging every value at that command [was tried](bug-enrolments-during-upgrade.md) and outranked lost changes. It would also come too late, because members return their entries while the upgrade is pending. Release 0.2 logs nothing, so the store is the same whether it has reversed such an entry or a restore has lost it. This is the strict `xfail` case of `test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`.
 
 ## `finish-upgrade` during a round restated an old price
 

@@ -13,12 +13,14 @@ from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
 from fedrouter.coordinator.settings import rotate_signing_key
 from fedrouter.coordinator.store import federation, members, migrations, nodes, tables, uploads
-from fedrouter.coordinator.store.recovery import adopt_changes, read_admin_change_log
+from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import NewMember, NewMembers, NewModel, NewPrice, NewToken, Request
 from fedrouter.formats.changes import load_change_log
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms
+from fedrouter.formats.table import decode_table
 from tests.support.coordinator import get_caller
+from tests.support.samples import change_table
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures" / "coordinator"
 
@@ -136,7 +138,11 @@ def test_changes_of_release_0_2_return_after_a_sole_coordinator_has_finished_the
     assert restored.run(members.list_firms, Request())[0].sample_weight == 40
 
 
-def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_path, open_driver):
+_UNLOGGED_RESET_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="release 0.2 logs no change")
+
+
+@pytest.mark.parametrize("is_only_coordinator", [True, pytest.param(False, marks=_UNLOGGED_RESET_MARK)])
+def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_path, open_driver, is_only_coordinator):
     directories = unpack_store(tmp_path / "first"), unpack_store(tmp_path / "second")
     change_store_as_release_0_2(directories[0], 40, get_time_ms())
     change_store_as_release_0_2(directories[1], 20, get_time_ms() + 1000)
@@ -144,7 +150,18 @@ def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_pat
         connection.execute("UPDATE federation SET state = json_remove(state, '$.models[0].price_changes')")
     first, second = (open_driver(directory, get_time_ms() + 10_000) for directory in directories)
     for driver in (first, second):
-        driver.run(federation.start_coordinator, is_only_coordinator=True)
+        driver.run(federation.start_coordinator, is_only_coordinator)
+        driver.run(federation.finish_upgrade, Request())
     second.run(adopt_changes, first.run(read_admin_change_log).changes, is_admin=True)
     status = second.run(federation.get_status, Request())
     assert (status.min_centroid_size, status.models[0].price_factor) == (20, 1)
+
+
+def test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_itself(tmp_path, open_driver):
+    driver = open_driver(unpack_store(tmp_path))
+    driver.run(federation.start_coordinator, is_only_coordinator=True)
+    data = driver.read_table(driver.list_tables()[0].version)[0]
+    models = (ModelSpec("a", price_changes=(PriceChange(0, 4),)), *data.header.models[1:])
+    content = change_table(data, version=data.header.version + 1000, models=models).to_bytes(driver.store.private_key)
+    driver.run(adopt_table, *decode_table(content), content)
+    assert driver.run(federation.get_status, Request()).models == models
