@@ -6,10 +6,12 @@
 
 **Cause.** Such a text may not be embedded again, so only its cached vector linked the row to its sums. Without it, the rows passed for deleted ones.
 
-**Fix.** A row that has the score, the cost and the timestamp or `query_id` of an absent evaluation withdraws its sums, if chance explains at most 1% of those matches. The ledger's own evaluations give that chance. The tester's history now gives the same upload with and without the cache.
+**Fix.** A row that has the score, the cost and the timestamp or `query_id` of an absent evaluation withdraws its sums, if chance would give at most 0.01 such matches in the whole pass. The ledger's own evaluations give that chance. The tester's history now gives the same upload with and without the cache.
 
 **A fault of the first version.** It required only a timestamp that no other query of the ledger had. A second tester (a model) used whole minutes, binary scores and one cost, and a file was absent for one round. Rows that had always been
 excluded then withdrew 926 of 2,400 queries for good. It was never released. The test is `test_excluded_rows_with_common_times_and_values_do_not_withdraw_absent_rows`.
+The second version allowed 1% of the matches, so the rows of an earlier erasure, which match their own evaluations in every pass, let 40 false ones pass. A third tester (a model) showed that, and its test is
+`test_erased_rows_that_stay_in_the_log_do_not_justify_chance_matches`.
 
 **Still open.** A row with neither an ID nor a distinctive timestamp keeps only its score and cost. The same log and ledger arise if a row of Beta was deleted and Acme added a row with those values, and no stored byte depends on the text.
 We considered three rules that withdraw in both cases, and built none:

@@ -169,6 +169,22 @@ def test_similar_routed_requests_of_one_source_are_no_copies(tmp_path, name):
     assert not queries["is_barred"].any()
 
 
+@pytest.mark.parametrize("is_first_request_logged", [False, True])
+def test_logged_row_is_no_copy_of_the_feedback_on_another_request(tmp_path, is_first_request_logged):
+    """That request has its own logged row, or else another `table_version`."""
+    rows = create_rows(400, models=["small"]).replace_columns(quality=1, cost=0.01, query_id="", table_version=7)
+    later_rows = embed_again(rows, 0.993).replace_columns(table_version=7 if is_first_request_logged else 8)
+    rows.write_parquet(tmp_path / "feedback.parquet")
+    options = {"log_config": write_config(tmp_path, 'feedback_paths = ["feedback.parquet"]')}
+    first_rows = rows if is_first_request_logged else create_rows(100, seed=1, models=["small"])
+    for log in (first_rows, first_rows + later_rows):
+        path = log.write_parquet(tmp_path / "log.parquet")
+        summarize_log(path, firm_id="f", models=["small"], state_directory=tmp_path / "state", **options)
+    queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
+    assert len(queries) > 700
+    assert not queries["is_barred"].any()
+
+
 def summarize_requests_of_two_clients(state_directory):
     """Birch's logged rows and Acme's feedback fill in the same templates, and have one score and cost."""
     rows = create_rows(400, models=["small"]).replace_columns(client="Birch", quality=1, cost=0.01)
@@ -199,11 +215,13 @@ def test_repeated_erasure_does_not_adopt_the_query_ids_of_similar_requests(tmp_p
 
 
 @pytest.mark.parametrize("table_version", [-1, 7])
-def test_erasure_of_a_matter_covers_feedback_that_names_only_the_client(tmp_path, table_version):
+@pytest.mark.parametrize("feedback_matter", [None, "M-1", "The matter's name"])
+def test_erasure_of_a_matter_covers_feedback_with_other_labels(tmp_path, table_version, feedback_matter):
     rows = create_rows(400, models=["small"]).replace_columns(query_id="", client="", table_version=table_version)
     feedback = embed_again(rows, 0.996).replace_columns(client="Acme", table_version=7)
     pd.read_parquet(rows.write_parquet(path := tmp_path / "log.parquet")).assign(matter="M-1").to_parquet(path)
-    feedback.write_parquet(tmp_path / "feedback.parquet")
+    feedback.write_parquet(feedback_path := tmp_path / "feedback.parquet")
+    pd.read_parquet(feedback_path).assign(matter=feedback_matter).to_parquet(feedback_path)
     options = {"log_config": write_config(tmp_path, 'feedback_paths = ["feedback.parquet"]')}
     summarize_log(path, firm_id="f", models=["small"], state_directory=tmp_path / "state", **options)
     ledger = LedgerStore(tmp_path / "state").load_ledger()

@@ -208,6 +208,26 @@ def test_excluded_rows_with_common_times_and_values_do_not_withdraw_absent_rows(
         assert count_evaluations(frame) == evaluation_count
 
 
+def test_erased_rows_that_stay_in_the_log_do_not_justify_chance_matches(tmp_path):
+    def count_evaluations(rows):
+        rows.to_parquet(path := tmp_path / "log.parquet")
+        return summarize_log(path, firm_id="f", models=["small"], **options).counts.sum()
+
+    frame = create_text_frame(1400).assign(client=["Acme"] * 1000 + ["Beta"] * 400)
+    frame["timestamp"] = 1_700_000_000 + np.arange(1400)
+    frame.loc[1399, ["timestamp", "quality"]] = frame.loc[0, ["timestamp", "quality"]]
+    frame.loc[1398, ["timestamp", "quality"]] = frame.loc[1, ["timestamp", "quality"]]
+    with serve_embeddings() as server:
+        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
+        for rows in (frame[1000:], frame):
+            count_evaluations(rows)
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        evaluation_count = count_evaluations(frame)
+        count_evaluations(frame[:1398])
+        assert count_evaluations(frame) == evaluation_count
+
+
 def test_row_with_several_labels_counts_once(tmp_path):
     columns = {"embedding": list(ROWS.embedding), "model": "small", "cost": 0.01}
     repeats = [

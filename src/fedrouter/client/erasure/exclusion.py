@@ -28,7 +28,7 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 _VALUE_BIT_COUNT = np.uint64(32)
 _PART_KEY_COUNT = 1 << 16
 _MIN_DISTINCT_ID_SHARE = 0.9
-_MAX_CHANCE_MATCH_SHARE = 0.01
+_MAX_CHANCE_MATCH_COUNT = 0.01
 
 
 def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
@@ -79,7 +79,7 @@ def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
 def retire_unembedded_rows(ledger: Ledger, source: LogSource) -> None:
     """Call after a pass. Find the released rows that got an excluded or erased label and have no cached vector.
 
-    Such rows have the score, cost and timestamp or ID of absent evaluations, far more often than chance explains.
+    Such rows have the score, cost and timestamp or ID of absent evaluations, where chance explains no match.
     """
     if not (isinstance(source, FileLogSource) and len(rows := source.take_unembedded_rows())):
         return
@@ -96,7 +96,7 @@ def retire_unembedded_rows(ledger: Ledger, source: LogSource) -> None:
         row_keys = extend_keys(hash_values(rows["quality"], rows["cost"]), row_labels)[row_labels > 0]
         if (is_match := np.isin(keys[is_absent], row_keys)).any():
             chance_count = compute_collision_probability(keys[labels > 0]) * len(row_keys) * len(is_match)
-            if chance_count <= _MAX_CHANCE_MATCH_SHARE * np.count_nonzero(is_match):
+            if chance_count <= _MAX_CHANCE_MATCH_COUNT:
                 erase_frozen_sums(ledger, queries[is_absent][is_match])
 
 

@@ -9,7 +9,7 @@ import numpy as np
 
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.ledger.corrections import compare_logged_values
-from fedrouter.client.ledger.state import FEEDBACK_BIT, NO_INDEX, Ledger
+from fedrouter.client.ledger.state import FEEDBACK_BIT, LOG_BIT, NO_INDEX, Ledger
 from fedrouter.numerics.arrays import Array
 
 # A logged row is routed if it has its decision's `table_version`. Two rows of one source are never a pair.
@@ -42,11 +42,12 @@ class FeedbackCopies:
                 for other_indices, search in self._update_parts(key - own_source + source):
                     matches = search.find_nearest_queries(own_signatures, MAX_MISSING_DISTANCE)
                     is_matched = matches != NO_INDEX
-                    matched_indices = other_indices[matches[is_matched]]
-                    own, others = evaluations[own_indices[is_matched]], evaluations[matched_indices]
-                    # A logged evaluation changes its key when its feedback is read.
-                    is_pair = _compute_keys(evaluations, matched_indices) != key
-                    is_pair &= np.logical_and(*compare_logged_values(own, others))
+                    own, others = evaluations[own_indices[is_matched]], evaluations[other_indices[matches[is_matched]]]
+                    is_pair = np.logical_and(*compare_logged_values(own, others))
+                    if _UNROUTED not in (source, own_source):
+                        # An evaluation with a row of each source already has both records of its request.
+                        is_pair &= own["label_kinds"] & others["label_kinds"] & (FEEDBACK_BIT | LOG_BIT) == 0
+                        is_pair &= own["period"] == others["period"]
                     pairs.append(np.stack([own["query"], others["query"]])[:, is_pair])
         return np.hstack(pairs)
 

@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import FEEDBACK_BIT, LABEL_BITS, NO_INDEX, UNKNOWN_LABEL_BIT, Ledger
+from fedrouter.client.ledger.state import FEEDBACK_BIT, LABEL_BITS, LOG_BIT, NO_INDEX, UNKNOWN_LABEL_BIT, Ledger
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
 from fedrouter.formats.period_sums import INITIAL_PERIOD
@@ -41,7 +41,7 @@ def register_rows(
     queries.reserve(len(query_indices))
     evaluations.reserve(len(query_indices))
     records, is_new = ledger.rows.extend(len(query_indices)), np.empty(len(query_indices), np.bool_)
-    label_kinds = np.where(window.is_feedback, FEEDBACK_BIT, 0).astype(np.uint32)
+    label_kinds = np.where(window.is_feedback, FEEDBACK_BIT, LOG_BIT).astype(np.uint32)
     for kind, bit in LABEL_BITS.items():
         if (hashes := getattr(window, f"{kind}_hashes")) is not None:
             label_kinds[hashes != 0] |= bit

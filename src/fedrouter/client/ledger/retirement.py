@@ -79,19 +79,19 @@ def find_feedback_pairs(ledger: Ledger, query_indices: Array) -> Array:
 def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
     """Return `query_indices` and the queries under which the feedback or the log has the same requests.
 
-    A query of another client or matter counts only within MAX_DUPLICATE_DISTANCE, as it does in the query index.
-    It is another's only if it has every kind of label that the query of `query_indices` has.
+    A query of another client counts only within MAX_DUPLICATE_DISTANCE, as it does in the query index.
+    It is another's only if it has every kind of label that the query of `query_indices` has, and shares no label.
     """
     pairs, signatures = find_feedback_pairs(ledger, query_indices), ledger.signatures.values
     is_copy = np.bitwise_count(signatures[pairs[0]] ^ signatures[pairs[1]]).sum(axis=1) <= MAX_DUPLICATE_DISTANCE
     evaluations, kinds = ledger.evaluations.values, np.zeros(ledger.queries.count, np.int64)
     np.bitwise_or.at(kinds, evaluations["query"], evaluations["label_kinds"] & sum(LABEL_BITS.values()))
-    is_copy |= (kinds[pairs[0]] & ~kinds[pairs[1]] != 0) | (kinds[pairs[0]] == 0)
+    is_copy |= (kinds[pairs[0]] & ~kinds[pairs[1]] != 0) | (kinds[pairs[0]] & LABEL_BITS["client"] == 0)
     distant_pairs, records = pairs[:, ~is_copy], ledger.clients_and_matters.values
     labels: defaultdict[int, set[int]] = defaultdict(set)
     for value, query in records[np.isin(records["query"], distant_pairs)].tolist():
         labels[query].add(value)
-    is_copy[~is_copy] = [labels[own] <= labels[other] or labels[own] >= labels[other] for own, other in distant_pairs.T]
+    is_copy[~is_copy] = [not labels[own].isdisjoint(labels[other]) for own, other in distant_pairs.T]
     return np.union1d(query_indices, pairs[1, is_copy])
 
 

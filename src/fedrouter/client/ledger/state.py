@@ -62,8 +62,8 @@ LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 UNKNOWN_LABEL_BIT = 4
 # It also counted label copies in `row_count`. The next pass that has the rows replaces this value.
 UNKNOWN_ROW_COUNT = 2**16 - 1
-# In `label_kinds`, if a row came from a node's feedback. Releases up to 0.3.3 keep this bit, and do not read it.
-FEEDBACK_BIT = 8
+# In `label_kinds`, if a row came from a node's feedback, or from the firm's log. Releases up to 0.3.3 ignore them.
+FEEDBACK_BIT, LOG_BIT = 8, 16
 # The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
 # `unclipped_cost` is `cost` without the limits on a row's price factor. It is never transmitted.
 ROW_DTYPE = np.dtype(
