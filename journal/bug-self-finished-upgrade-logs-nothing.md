@@ -19,6 +19,8 @@
 
 The same tester went back to a backup of release 0.2, added a retired model again, and upgraded a second time. The first version of the fix had logged that retirement, a node returned it, and no entry outranked it, because default values were not logged. The start now logs every setting that release 0.2 can change, and nothing about the pool, which returns with a node's table as before (`test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`). Logged pool values had also kept such a table from returning a price or a model to an old disk, as that tester showed too (`test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_itself`). A setting that was changed after the first upgrade, and not again under release 0.2, therefore does not return with the second.
 
+That tester also showed that such an entry, returned after `recover`, refused the open round although no setting had changed. Only an entry that changes a value now does (`test_setting_that_returns_late_refuses_the_round_only_if_it_differs`).
+
 **Open.** With several coordinators or PostgreSQL, a second upgrade still takes back what the first `finish-upgrade` logged, and so can undo a later change under release 0.2. Logging every value at that command [was tried](bug-enrolments-during-upgrade.md) and outranked lost changes. It would also come too late, because members return their entries while the upgrade is pending. Release 0.2 logs nothing, so the store is the same whether it has reversed such an entry or a restore has lost it. This is the strict `xfail` case of `test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`.
 
 ## `finish-upgrade` during a round restated an old price
@@ -31,4 +33,6 @@ The same tester went back to a backup of release 0.2, added a retired model agai
 
 **Fix.** Such an entry has the field `is_missed`, and restates nothing. Earlier releases ignore that field, so their builds still restate.
 
-**Test.** `test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price` in `tests/unit/coordinator/test_lost_history.py`.
+**A `set-price` during a round** had the same effect if it wrote the model's first entry, as an independent tester (a model) showed on real processes. The history before such an entry now keeps the changes that precede its command's time. On a store that release 0.2 never changed, there are none.
+
+**Test.** `test_first_price_entry_during_a_round_does_not_restate_a_price_of_release_0_2` in `tests/unit/coordinator/test_lost_history.py`.

@@ -97,9 +97,15 @@ def decode_price_entry(key: str, value: str) -> ModelSpec:
     return msgspec.convert({"name": key.split()[1]} | msgspec.json.decode(value), ModelSpec)
 
 
-def get_initial_prices(model: ModelSpec) -> ModelSpec:
-    """Return `model` before its first entry in the change log, which does not hold the prices of `coordinator init`."""
-    return ModelSpec(model.name, None, (), *model.get_list_prices(_find_change(model, 0)))
+def get_initial_prices(model: ModelSpec, entry_value: str) -> ModelSpec:
+    """Return `model` before `entry_value`, its first entry in the change log.
+
+    The log holds neither the prices of `coordinator init` nor the changes of release 0.2, which precede the command's.
+    """
+    command = msgspec.json.decode(entry_value, type=_PriceEntry).command
+    end_ms = (command.effective_time_ms or 0) if isinstance(command, NewPrice) else 0
+    history = tuple(change for change in model.price_changes if 0 < change.effective_time_ms < end_ms)
+    return ModelSpec(model.name, None, history, *model.get_list_prices(_find_change(model, 0)))
 
 
 def replay_price_entries(lost_entry: Change, entries: Sequence[Change]) -> ModelSpec:

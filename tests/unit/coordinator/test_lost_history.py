@@ -262,7 +262,8 @@ def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(d
 
 
 @pytest.mark.parametrize("has_earlier_table", [False, True])
-def test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price(driver, has_earlier_table):
+@pytest.mark.parametrize("command", ["finish-upgrade", "set-price"])
+def test_first_price_entry_during_a_round_does_not_restate_a_price_of_release_0_2(driver, has_earlier_table, command):
     @procedure("exclusive")
     def set_price_as_release_0_2(transaction):
         model, *others = transaction.state.models
@@ -281,7 +282,10 @@ def test_end_of_the_upgrade_during_a_round_does_not_restate_an_earlier_price(dri
     driver.run(set_price_as_release_0_2)
     driver.now_ms += 3_600_000
     round_id = driver.seal_full_round()
-    driver.run(federation.finish_upgrade, api.Request())
+    if command == "set-price":
+        driver.run(tables.set_price, api.NewPrice("a", 0.25))
+    else:
+        driver.run(federation.finish_upgrade, api.Request())
     built, published = publish_costs(round_id, [0.006, 0.01, 0.01])
     np.testing.assert_array_equal(published.sample_counts, built.sample_counts)
     np.testing.assert_array_equal(published.costs, built.costs)
@@ -568,6 +572,18 @@ def test_adoption_reads_only_the_manifests_of_the_latest_rounds(driver, monkeypa
     )
     driver.run(adopt_table, *decode_table(content), content)
     assert driver.list_tables()[0].round_id == round_ids[-max_round_count]
+
+
+@pytest.mark.parametrize(("min_cell_size", "expected_state"), [(5, "open"), (6, "refused")])
+def test_setting_that_returns_late_refuses_the_round_only_if_it_differs(
+    driver, restore_store, min_cell_size, expected_state
+):
+    driver.run(federation.change_settings, api.SettingsChange(min_cell_size=min_cell_size))
+    restored = restore_store()
+    restored.run(recover_store, api.Request())
+    restored.open_round()
+    assert return_copy(driver, restored, "node") == 1
+    assert restored.get_round().state == expected_state
 
 
 def test_lost_recovery_that_returns_late_refuses_no_round(restore_store):

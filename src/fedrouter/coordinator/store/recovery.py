@@ -202,8 +202,9 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
         if change.key.startswith(TOKEN_KEY_PREFIX):
             adopt_revocation(transaction, change)
         elif change.key not in member_keys and change.key != RECOVERY_KEY and change == histories[change.key][-1]:
-            transaction.write_state(transaction.state.apply_change(change))
-            if change.key.startswith("setting ") and transaction.state.restore_alarm is None:
+            old_state = transaction.state
+            transaction.write_state(old_state.apply_change(change))
+            if change.key.startswith("setting ") and old_state.restore_alarm is None and transaction.state != old_state:
                 refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
     for key, change in {change.key: change for change in sorted(lost)}.items():
         if key.startswith("model ") and key.endswith(" price") and change != histories[key][-1]:

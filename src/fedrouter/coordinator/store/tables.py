@@ -327,7 +327,7 @@ def _read_replaced_prices(transaction: Transaction, round_row: RoundRow) -> list
         model = decode_price_entry(row.key, row.value)
         is_missed = MISSED_PRICE_FIELD in msgspec.json.decode(row.value)
         if not is_missed and round_row.round_id < row.version < (round_row.table_version or math.inf):
-            old_model = models.get(model.name) or get_initial_prices(model)
+            old_model = models.get(model.name) or get_initial_prices(model, row.value)
             replaced_prices.append((old_model, row.published_ms or round_row.opened_ms))
         models[model.name] = model
     return replaced_prices
