@@ -26,10 +26,13 @@ A third tester (a model) showed these on real processes with eight firms. The ta
 
 | Fault of one firm, after its first upload | Cause | State |
 |---|---|---|
-| Inverted scores, some rounds after a real change of the busiest model | The fix above left out a changed model for good | Fixed. It is left out only in the round that reports the change, and in the periods before the change |
+| Inverted scores, some rounds after a real change of the busiest model | The fix above left out a changed model for good | Fixed. It is left out only in the round that reports the change, and in the periods up to that of the change |
 | One model's costs in cents | The step was averaged over all models | Fixed. Each model is also compared alone, by the same rule for changes in cost |
 | One model's scores 0.25 too high | Screening sees the mean of all periods | Open |
 | Inverted scores while no other firm has new rows | A period counts only if several firms report it | Open |
+
+**Found in these fixes,** by a fourth tester (a model). The period of a change was kept, although it holds both prices. After a tenfold cut, a firm whose requests of that period preceded it
+was flagged in every later round. That period is now left out too (`test_price_cut_within_a_period_flags_no_firm_whose_requests_preceded_it`).
 
 The fixes change no table. We did not try the last two. A step of 0.25 in one source is also what a shift of the firm's work within a topic gives, and a lone firm's step is also what a changed model gives.
 

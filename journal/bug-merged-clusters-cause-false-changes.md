@@ -26,6 +26,8 @@ with a false report, of 10 other seeds with 40 firms:
 | 40 | 10, 0.119 | 0, 0.000 | The same rule applies |
 | 16, so that the table is not sequential | 6, 0.067 | Unchanged | 0, 0.001 |
 
+With real clients and a coordinator, 40 firms got three false reports and a regret of 0.095 before, and none and 0.000 after.
+
 **Cost.** Tables are unchanged unless they are sequential or a firm uploads only routed rows. Otherwise valid cells of mixed centroids are left out too: 1% to 5% of the evaluations in simulation, and 10% to 16%
 on real text. A federation whose centroids all mix topics would detect no change. The figures are regrets times 1,000 with `--expired-rounds 0`, one run each.
 

@@ -74,6 +74,16 @@ def test_large_price_cut_flags_no_firm_that_still_logs_the_old_price(loop):
         assert not any("latest" in reason for reason in loop.publish_table().values())
 
 
+def test_price_cut_within_a_period_flags_no_firm_whose_requests_preceded_it(loop):
+    loop.cost_factors[0] = 0.1
+    loop.route_period(1200)
+    log = loop.logs[0]
+    replace_routed_values(loop, 0, "cost", log.cost * np.where(log.model == "first", 10, 1))
+    for _ in range(2):
+        assert not any("latest" in reason for reason in loop.publish_table().values())
+        loop.route_period(1200)
+
+
 def test_newly_inverted_scores_are_flagged_after_an_earlier_change_of_the_routed_models(loop):
     loop.quality[:, :2] = 0.85
     loop.route_period(1200)

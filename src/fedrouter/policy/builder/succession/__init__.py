@@ -95,11 +95,11 @@ class Succession:
         return describe_recent_faults(quality, costs, costs_by_model, len(self.evidence.firm_ids))
 
     def _select_settled_rows(self, rows: Observations, metric_name: str) -> Observations:
-        """Return the rows since their model's latest change in that metric, or none if the change is new."""
+        """Return the rows after the period of their model's latest change in that metric, or none if it is new."""
         start_versions = {model.name: 0.0 for model in self._residuals.table.header.models}
         for change in self.changes:
             if change.metric == metric_name:
-                start_version = np.inf if change.detected_version == self._version else change.since_version
+                start_version = np.inf if change.detected_version == self._version else change.since_version + 1
                 start_versions[change.model] = max(start_versions[change.model], start_version)
         return rows.select_rows(
             self._residuals.periods[rows.periods] >= np.take([*start_versions.values()], rows.models)
