@@ -433,3 +433,29 @@ def test_erasure_before_the_first_upload_deletes_the_previewed_vectors(tmp_path,
         with pytest.raises(LedgerError, match="holds no ledger"):
             erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]}, dry_run=dry_run)
         assert read_cached_texts(store.directory, space, [MARKER, ROW["query"]]).any(axis=1).tolist() == [dry_run, True]
+
+
+@pytest.mark.skipif(pa.cpp_version_info.major <= 20, reason="PyArrow 20 cannot write string_view to Parquet")
+def test_parquet_text_of_type_string_view_is_read(tmp_path, server):
+    table = pa.Table.from_pylist([ROW, EXCLUDED_ROW])
+    table = table.set_column(0, "query", pa.array(table["query"].to_pylist(), pa.string_view()))
+    pa.parquet.write_table(table, path := tmp_path / "log.parquet")
+    assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the label does not reach the earlier key")
+@pytest.mark.parametrize("has_other_text", [False, True])
+def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text):
+    questions = ["Is the lease of the wind farm valid under the new statute?", "Make it shorter."]
+    query = [{"role": "user", "content": text} for text in questions] if has_other_text else MARKER
+    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    cache_directory = store.directory if has_other_text else tmp_path / "cache"
+    config = write_config(tmp_path, f'cache_directory = "{cache_directory}"\n{server.config}')
+    log = open_source(write_json_lines(tmp_path / "log.jsonl", [ROW | {"query": query}, *rows]), config, store)
+    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
+    earlier_space, earlier_text = log.detect_embedding_space(), server.inputs[0]
+    log = open_source(write_json_lines(tmp_path / "log.jsonl", [EXCLUDED_ROW | {"query": query}, *rows]), None, store)
+    log.set_default_embedder(get_test_spec())
+    list(log.read_segments(MODELS, log.detect_embedding_space(), None))
+    erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]})
+    assert not read_cached_texts(cache_directory, earlier_space, [earlier_text]).any()

@@ -33,7 +33,9 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
     names = request.select_columns(all_names)
 
     def create_batch(start: int, batch: pa.RecordBatch) -> RawBatch:
-        cells = request.extract_fields(dict(zip(batch.column_names, batch.columns, strict=True)))
+        # Arrow has no `take` for string views.
+        columns = (array.cast(pa.string()) if pa.types.is_string_view(array.type) else array for array in batch.columns)
+        cells = request.extract_fields(dict(zip(batch.column_names, columns, strict=True)))
         return RawBatch(segment, np.arange(batch.num_rows) + first_row + start + 1, cells)
 
     decoded_size = sum(
