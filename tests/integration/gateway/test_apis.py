@@ -17,6 +17,7 @@ from tests.support.mock_upstream import (
     create_chat_answer,
     create_messages_answer,
     create_responses_answer,
+    encode_chunk,
     encode_typed_event,
     reply_with_answer,
     reply_with_error,
@@ -98,6 +99,15 @@ def test_error_inside_a_choice_falls_back(upstream, services, fetch_decision, fi
         b"data: %b\n\n%b" % (body, DONE_EVENT) if is_stream else body
     )
     assert fetch_decision("chat", is_stream)["model"] == services.models[1]
+
+
+def test_error_inside_a_choice_after_content_keeps_the_providers_usage(gateway, upstream, services, send_request):
+    model, usage = services.models[0], {"prompt_tokens": 3, "completion_tokens": 2, "cost": 0.42}
+    events = encode_chunk(model, "one"), encode_chunk(model, "", "error"), encode_chunk(model, usage=usage)
+    upstream.handlers[model] = reply_with_events(*events, DONE_EVENT)
+    first_chunk, last_chunk = send_request("chat", True)
+    record = find_usage_record(gateway.data_directory, get_short_decision_id(first_chunk.fedrouter["decision_id"]))
+    assert (last_chunk.choices[0].finish_reason, record.cost) == ("error", 0.42)
 
 
 def test_failed_response_without_an_error_object_falls_back(upstream, services, fetch_decision):

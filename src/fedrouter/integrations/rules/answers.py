@@ -74,7 +74,10 @@ class Answer:
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
-        if not isinstance(document, dict) or _has_error(document):
+        # As in the `openai` client, an empty or null `error` is no error.
+        if not isinstance(document, dict) or document.get("error"):
+            return False
+        if document.get("status") == "failed" or _has_only_failed_choices(document):
             return False
         entries = document.get(self.api.answer_field)
         # The other two APIs have an empty array if the model stops, or reaches its limit, before any output.
@@ -112,7 +115,8 @@ class Answer:
             return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
         if not isinstance(document, dict):
             return EventKind.EMPTY
-        if _has_error(document):
+        has_output = self.text_parts or self.other_output_size or self.has_tool_call
+        if document.get("error") or (not has_output and _has_only_failed_choices(document)):
             return EventKind.ERROR
         if usage := document.get("usage"):
             self._read_usage(usage)
@@ -213,11 +217,12 @@ class Answer:
             self.iterations = [_read_iteration(entry) for entry in entries if entry.get("type") in _OMITTED_ITERATIONS]
 
 
-def _has_error(document: dict[str, Any]) -> bool:
-    """As in the `openai` client, an empty or null `error` is no error. OpenRouter can put one into a choice."""
+def _has_only_failed_choices(document: dict[str, Any]) -> bool:
+    """OpenRouter can report a failure in a choice. One that has text is an answer, with its usage."""
     choices = _get_objects(document.get("choices"))
-    has_failed_choice = any(choice.get("error") or choice.get("finish_reason") == "error" for choice in choices)
-    return bool(document.get("error")) or document.get("status") == "failed" or has_failed_choice
+    messages = _get_objects([choice.get("message") or choice.get("delta") for choice in choices])
+    has_failed = bool(choices) and all(entry.get("error") or entry.get("finish_reason") == "error" for entry in choices)
+    return has_failed and not any(message.get("content") for message in messages)
 
 
 def _is_text_start(event: dict[str, Any]) -> bool:
