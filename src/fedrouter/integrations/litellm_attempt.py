@@ -192,6 +192,16 @@ def read_response(response: object) -> Answer | None:
     return next((answer for answer in map(Answer, (*APIS, COMPLETIONS_API)) if answer.read_reply(document)), None)
 
 
+def is_failed_response(response: object) -> bool:
+    """LiteLLM turns the `finish_reason` "error" of a chat reply into "stop"."""
+    choices = getattr(response, "choices", None) or ()
+    return bool(choices) and all(
+        (getattr(choice, "provider_specific_fields", None) or {}).get("native_finish_reason") == "error"
+        and not getattr(getattr(choice, "message", None), "content", None)
+        for choice in choices
+    )
+
+
 def _find_listed_cost(litellm_model: str, answer: Answer) -> float | None:
     with contextlib.suppress(Exception):  # LiteLLM raises a plain Exception for a model without prices.
         costs = litellm.cost_per_token(

@@ -20,7 +20,13 @@ from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
-from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
+from fedrouter.integrations.litellm_attempt import (
+    PendingAttempt,
+    convert_model_object,
+    convert_response,
+    is_failed_response,
+    read_response,
+)
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.restrictions import (
@@ -56,6 +62,7 @@ class RouterCall(msgspec.Struct):
     router: Any
     fallbacks: list[Any]
     attempts: list[PendingAttempt] = []
+    repeat_count: int = 0
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
@@ -69,6 +76,13 @@ class RouterCall(msgspec.Struct):
             if not entry.is_not_found or entry.model_group == model_group
         }
         return sorted({entry.attempt.decision.model for entry in self.attempts} - final_models)
+
+    def take_retry(self, retry_count: int) -> bool:
+        """Return True at most `retry_count` times. An untried model may be ineligible, and so stay untried."""
+        if not self.attempts or not (routing := self.attempts[-1].routing).has_untried_model():
+            return False
+        self.repeat_count += 1
+        return max(self.repeat_count, routing.count_attempts()) <= retry_count
 
     def take_unretried_refusal(self) -> bool:
         """Return True once if LiteLLM has not retried the last attempt's refusal, as under a `retry_policy`."""
@@ -218,6 +232,8 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                         continue
                     raise
                 if (attempt := call.get_attempt()) is None:
+                    if is_failed_response(reply) and call.take_retry(retry_count):
+                        continue
                     return reply
                 if not hasattr(reply, "__aiter__"):
                     if (answer := read_response(reply)) is not None:
@@ -227,11 +243,7 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                     return reply
                 attempt.check_cache()
                 await (reader := _StreamReader(reply, call)).read_start()
-                routing = call.attempts[-1].routing
-                if (
-                    not (reader.has_failed_early and routing.has_untried_model())
-                    or routing.count_attempts() > retry_count
-                ):
+                if not (reader.has_failed_early and call.take_retry(retry_count)):
                     return _ObservedStream(reply, reader)
                 await reader.close_stream()
         except BaseException:

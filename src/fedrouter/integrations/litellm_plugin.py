@@ -23,7 +23,7 @@ from litellm.types.router import RoutingContext
 
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError, RetryLaterError
-from fedrouter.integrations.litellm_attempt import PendingAttempt, read_response
+from fedrouter.integrations.litellm_attempt import PendingAttempt, is_failed_response, read_response
 from fedrouter.integrations.litellm_calls import (
     METADATA_FIELDS,
     SIGNALS_KEY,
@@ -217,6 +217,9 @@ class RoutingPlugin(CustomLogger):
     ) -> None:
         """LiteLLM skips this hook for a reply from its cache, but not for the call that translates that reply."""
         if (pending := self._find_attempt(request_data)) and (answer := read_response(response)):
+            if pending.answer.api is CHAT_API and is_failed_response(response):
+                pending.record_failure(None)  # LiteLLM ignores an exception here, so the Router's wrapper retries.
+                return
             pending.is_cached |= call_type != pending.call_type and not pending.has_ended
             pending.record_answer(answer)
 

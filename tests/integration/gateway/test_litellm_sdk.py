@@ -131,6 +131,43 @@ def test_retry_excludes_failed_models(create_caller, upstream, services, node, s
     assert upstream.requested_models == [*services.models[:3], services.models[2]]
 
 
+@pytest.mark.parametrize(("content", "expected_count"), [("", 2), ("one", 1)])
+def test_empty_reply_with_an_error_inside_its_choice_falls_back(
+    create_caller, upstream, services, content, expected_count
+):
+    choice = {"index": 0, "message": {"role": "assistant", "content": content}, "finish_reason": "error"}
+    upstream.handlers[services.models[0]] = reply_with_json({"id": "c", "model": "m", "choices": [choice]})
+    reply, decision = create_caller()()
+    assert (
+        upstream.requested_models == [*decision.failed_models, decision.model] == list(services.models[:expected_count])
+    )
+    assert reply.choices[0].message.content.startswith("one")
+    upstream.handlers = dict.fromkeys(services.models, upstream.handlers[services.models[0]])
+    assert len(create_caller()()[1].failed_models) == (0 if content else 2)
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_retries_of_the_only_eligible_model_end(create_router, create_caller, runner, upstream, services, is_stream):
+    def reply_with_failure(*arguments):
+        return (handler if len(upstream.requests) < 20 else reply_with_answer())(*arguments)
+
+    async def call_router():
+        if not is_stream:
+            return await router.acompletion("auto", MESSAGES, fedrouter=routing)
+        reply = await router.aresponses(model="auto", input=MESSAGES, stream=True, fedrouter=routing)
+        with contextlib.suppress(Exception):  # The type depends on where LiteLLM notices the reset.
+            return [event async for event in reply]
+
+    routing, router = {"max_cost": 1.01 * create_caller()()[1].expected_cost}, create_router(num_retries=2)[0]
+    choice = {"index": 0, "message": {"role": "assistant", "content": ""}, "finish_reason": "error"}
+    handler = reply_with_json({"id": "c", "model": "m", "choices": [choice]})
+    handler = reply_with_events(create_responses_answer("m")[1][0], 0.05, "abort") if is_stream else handler
+    upstream.reset()
+    upstream.handlers[services.models[0]] = reply_with_failure
+    runner.run(call_router())
+    assert upstream.requested_models == [services.models[0]] * 3
+
+
 def test_reused_metadata_excludes_no_model(create_caller, upstream, services):
     call_router, metadata = create_caller(disable_cooldowns=True), {}
     upstream.handlers[services.models[0]] = reply_with_error(503)
