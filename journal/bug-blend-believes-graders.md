@@ -39,7 +39,7 @@ The test for inversion was not tried alone. Older nodes could not read the new f
 can be corrected later. It tests all rows, then the routed rows, then the others, and logs a warning for each change.
 
 - A group is omitted if it has exactly one score, on at least 30 rows each of two models, and the blend has another score. Feedback
-  with a constant score below 0.5 stays, because the routed models may really fail. So does a score that over 90% of the same models' other rows have.
+  with a constant score below 0.5 stays, because the routed models may really fail. So does a score that 90% of the same models' other rows have, or that no such row contradicts.
 - A group is reversed if its scores fall within each model (3 standard errors), and the reversal brings the means of two models clearly closer to the table's, and none further.
 - It is also reversed if the earlier attempt's slope is negative, and the reversed mean of every one of three or more models is within 0.1 of the table's.
   A check of the overall mean alone would not exclude a firm whose best models fail.
@@ -47,16 +47,17 @@ can be corrected later. It tests all rows, then the routed rows, then the others
 The last rule alone lowered the regret with inverted feedback only from 133 to 98, because it seldom applies where firms differ; the second was added
 on that first world. A third tester (a model) then broke two rules with correct grades. Comparing only the overall mean, the second reversed the feedback on one
 failing model (regret 0.404 against 0.135). Without the confirmation, the first omitted a perfect first log (0.060 against 0.015). Both scripts now give the earlier regret,
-and the regret with inverted feedback on the first world rose from 27.5 to 47.1. In 17 worlds of 60 firms (all ten families, five events, seeds 611 to 627, rounds 1 and 3), screening changed
+and the regret with inverted feedback on the first world rose from 27.5 to 47.1. A fourth showed that a perfect log was still omitted if its models had no feedback, and so never got any
+(0.220 against 0.020). It is now kept; a placeholder that is kept attracts the feedback that refutes it. The table is from after that change. Before it, in 17 worlds of 60 firms (all ten families, five events, seeds 611 to 627, rounds 1 and 3), screening changed
 none of 2,040 blends with correct grades. The table has 1,000 times the regret in round 3, for 15 firms per world, before and after the fix.
 
 | World | Correct grades | Inverted feedback | Constant feedback | Constant first log |
 |---|---|---|---|---|
 | `default`, firms differ | 16.6 | 132.7, 47.1 | 38.9, 33.4 | 149.8, 21.6 |
-| `heterogeneous`, firms differ | 30.0 | 232.2, 78.2 | 94.9, 58.3 | 332.4, 32.4 |
-| `default` | 8.7 | 69.1, 25.3 | 9.7, 9.0 | 63.3, 8.5 |
-| `discrete` | 10.0 | 65.2, 36.7 | 10.1, 10.0 | 99.2, 32.2 |
-| `graders` | 10.4 | 80.3, 41.9 | 18.9, 12.4 | 129.6, 10.5 |
+| `heterogeneous`, firms differ | 30.0 | 232.2, 78.2 | 95.0, 58.4 | 332.8, 32.4 |
+| `default` | 8.7 | 69.1, 25.3 | 9.7, 9.0 | 63.3, 17.9 |
+| `discrete` | 9.9 | 65.5, 36.9 | 9.9, 9.8 | 121.3, 32.2 |
+| `graders` | 10.4 | 80.1, 41.7 | 18.8, 12.3 | 129.4, 10.5 |
 
 **Cost.** Omitted rows no longer show the firm's costs. Creating a blend predicts its rows once more. Decisions cost the same.
 

@@ -242,7 +242,11 @@ def test_min_quality_allows_for_a_preference_until_the_firm_has_graded_the_model
     assert max(errors[:3]) < 0.08 and errors[3] > 0.18
 
 
-@pytest.mark.xfail(strict=True, reason="no row shows that an untried model is far worse for this firm than for others")
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="no row shows that an untried model is far worse for this firm than for others",
+)
 def test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_for_this_firm(blend_table):
     scores, rows = TABLE.arrays.quality_scores + np.float32([0, 0, 0, 1.5]), create_rows()
     data = change_table(TABLE, quality_scores=scores, firm_covariance=0.25 * np.eye(4), quality_margins=0)

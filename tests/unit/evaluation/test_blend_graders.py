@@ -159,3 +159,9 @@ def test_routed_model_that_fails_most_where_the_table_expects_most_is_no_inversi
     log["quality"] = np.clip(0.65 + 10 * (compute_estimates(TABLE, np.stack(log.embedding)).quality[:, 1] - 0.65), 0, 1)
     blend = blend_rows(log, feedback)
     assert blend.quality[blend.model_indices == 3].max() == pytest.approx(0.4)
+
+
+def test_perfect_first_log_is_kept_while_only_other_models_get_feedback(blend_rows):
+    feedback = create_rows(800, seed=1, is_binary=True).query("model == 'd'").assign(table_version=7)
+    shifts = compute_shifts(blend_rows(create_rows(1200).query("model < 'c'").assign(quality=1.0), feedback))
+    assert shifts[:2].min() > 0.4

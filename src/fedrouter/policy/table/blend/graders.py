@@ -30,7 +30,7 @@ logger = logging.getLogger(__name__)
 _MIN_ROW_COUNT = 30
 # Feedback with a constant score below this may show that the routed models fail.
 _MIN_ROUTED_PLACEHOLDER = 0.5
-# A constant score is real if more than this share of the same models' other rows have it too.
+# A constant score is a placeholder only if less than this share of the same models' other rows have it too.
 _CONFIRMING_SHARE = 0.9
 # After a reversal, each model's mean score is within this of the table's, beyond the sampling error.
 _MAX_MEAN_ERROR = 0.1
@@ -39,7 +39,7 @@ _LINE_VARIANCES = np.array([1.0, 1.0])
 
 
 def omit_placeholders(blend: Blend) -> Blend:
-    """Omit the routed rows, or the others, if they give several models one score that the rest does not confirm."""
+    """Omit the routed rows, or the others, if they give several models one score that the rest contradicts."""
     for is_routed, min_score in ((True, _MIN_ROUTED_PLACEHOLDER), (False, 0)):
         is_selected = _find_routed_rows(blend) == is_routed
         scores = np.unique(blend.quality[is_selected])
@@ -48,7 +48,7 @@ def omit_placeholders(blend: Blend) -> Blend:
         if not is_constant or scores[0] < min_score or (blend.quality == scores[0]).all():
             continue
         other_scores = blend.quality[~is_selected & np.isin(blend.model_indices, blend.model_indices[is_selected])]
-        if (other_scores == scores[0]).sum() <= _CONFIRMING_SHARE * len(other_scores):
+        if (other_scores == scores[0]).sum() < _CONFIRMING_SHARE * len(other_scores):
             logger.warning(
                 "the blend omits row_count=%d rows with is_routed=%s, because all have quality=%g",
                 is_selected.sum(), is_routed, scores[0],
