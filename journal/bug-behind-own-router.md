@@ -107,3 +107,21 @@ Neither version was kept. The argument above still holds: only grades separate t
 
 No further rule was tried. With the changes of release 0.3.3, 20, 18, 16, 13, 15 and 14 of those 360 firms lose in rounds 1 to 6, 96 in all. With 20,000 rows or more, 1 of 36 loses in
 round 1, and none in rounds 2 to 4.
+
+## The 14 losses of round 6 are within the noise
+
+Release 0.3.1 had 7 losses in round 6, and 0.3.3 had 14. We ran the three releases again on those six worlds, and two of them on 14 new ones.
+
+| Seeds | Release | Significant losses in rounds 1 to 6 | In all | Regret in round 6 |
+|---|---|---|---|---|
+| 301 to 306, 360 firms | 0.3.1 | 20, 16, 15, 11, 11, 7 | 80 | 14.6 |
+| | 0.3.2 | 20, 16, 15, 12, 13, 10 | 86 | 14.7 |
+| | 0.3.3 | 20, 18, 16, 14, 17, 13 | 98 | 14.7 |
+| 351 to 364, 840 firms | 0.3.1 | 18, 36, 26, 22, 12, 10 | 124 | 14.5 |
+| | 0.3.3 | 18, 38, 34, 17, 14, 9 | 130 | 14.2 |
+
+On the new seeds, round 6 has 10 against 9. Over all rounds, 0.3.3 has 0.4 more losses per world, with a standard error of 0.4, and the mean regret differs by 0.02 with one of 0.06. So we found no fault, and
+did not bisect further than the releases. A rise of up to about 15% is not excluded.
+
+The count is unstable because each table routes the rows that the next one learns from. Releases 0.3.1 and 0.3.2 have the same counts for three rounds, and then part. Even one release does not repeat itself:
+a second run of 0.3.1 on seed 306 had 3 and 1 losses in rounds 5 and 6, against 2 and 0. Table versions come from the clock, and seed the choice of monitored regions.

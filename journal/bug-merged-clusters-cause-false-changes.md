@@ -29,7 +29,8 @@ with a false report, of 10 other seeds with 40 firms:
 With real clients and a coordinator, 40 firms got three false reports and a regret of 0.095 before, and none and 0.000 after.
 
 **Cost.** Tables are unchanged unless they are sequential or a firm uploads only routed rows. Otherwise valid cells of mixed centroids are left out too: 1% to 5% of the evaluations in simulation, and 10% to 16%
-on real text. A federation whose centroids all mix topics would detect no change. The figures are regrets times 1,000 with `--expired-rounds 0`, one run each.
+on real text. A federation whose centroids all mix topics would detect no change. Where eight firms had only 100 routed rows per round, over 24 topics, a loss of 0.4 was reported in
+the first round for 10 of 40 seeds instead of 14, and in the second for all. The figures are regrets times 1,000 with `--expired-rounds 0`, one run each.
 
 | Case | Before | After |
 |---|---|---|

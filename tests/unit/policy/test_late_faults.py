@@ -1,9 +1,13 @@
 """Screening of faults that start after a firm's first upload."""
 
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
+from fedrouter.policy.builder import build_table_data
 from tests.support.closed_loop import ClosedLoop
+from tests.support.cooperative import MODELS, create_cooperative
 
 
 def replace_routed_values(loop, firm, column, values):
@@ -114,3 +118,26 @@ def test_newly_inverted_scores_are_flagged_if_no_other_firm_has_new_rows(loop):
     replace_routed_values(loop, 0, "quality", 1 - loop.logs[0].quality)
     loop.logs[1:] = logs[1:]
     assert list(loop.publish_table()) == ["firm-0"]
+
+
+@pytest.mark.parametrize(
+    ("counts", "qualities", "is_inverted"),
+    [
+        pytest.param(
+            [[0, 0, 100]] * 2,
+            [[0, 0, 0.35], [0, 0, 0.75]],
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any two cells lie on a line"),
+        ),
+        ([[40, 40, 40]], [[0.75, 0.45, 0.15]], True),
+    ],
+)
+def test_firm_with_few_cells_is_reversed_only_if_an_inversion_explains_its_scores(counts, qualities, is_inverted):
+    """In the first case, one cell precedes a loss in quality and the other follows it."""
+    cooperative, topics = create_cooperative(topic_count=4), range(len(counts))
+    cooperative.quality[:] = np.array([0.25, 0.55, 0.8]) + np.outer([1, -1, 1, -1], [0.03] * 3)
+    summaries = cooperative.create_summaries(7, counts=2000)
+    small_summary = cooperative.create_summary(7, counts, topics)
+    summaries.append(replace(small_summary, quality_sums=np.multiply(counts, qualities)))
+    flags = build_table_data(summaries, MODELS, None, version=1).flagged_firms
+    assert ("reversed" in flags.get("firm-07", "")) == is_inverted
