@@ -16,4 +16,4 @@ key of the messages before them is looked up too. A request with `previous_respo
 **Test.** `test_prefill_hides_no_earlier_turn`.
 
 **A paused turn.** A tester (a model) suspected that the continuation after the Messages API's `pause_turn` could change model, and a real gateway did move it. A final assistant message with a
-server tool's call now counts as a tool exchange (`test_paused_server_tool_continues_on_its_model`).
+server tool's call now counts as a tool exchange. The call's ID identifies it, since another tester (a model) moved it with a second request that had the same question (`test_paused_server_tool_continues_on_its_model`).

@@ -69,7 +69,7 @@ class PendingAttempt:
 
     def record_answer(self, answer: Answer, is_complete: bool = True) -> None:
         """A reply from LiteLLM's cache costs nothing. `is_complete` says that `answer` has the provider's usage."""
-        self.routing.record_turn(self.attempt, answer.identifiers)
+        self.routing.record_turn(self.attempt, answer.identifiers, answer.text_parts)
         if self.has_ended:
             return
         self.has_ended, answer.is_estimate = True, answer.is_estimate or self.answer.is_estimate

@@ -1,7 +1,7 @@
 """One request through its attempts."""
 
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterable, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.errors import (
     EmbeddingSpaceError,
     InvalidInputError,
@@ -18,7 +19,7 @@ from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
-from fedrouter.integrations.rules.apis import Api
+from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
     ModelSettings,
     get_refusal_scope,
@@ -179,14 +180,16 @@ class RoutedRequest:
             if has_refused:
                 circuits.record_failure(self._refusal_scope, model, now)
 
-    def record_turn(self, attempt: Attempt, identifiers: list[object]) -> None:
-        """Call this before the caller can act on the answer."""
+    def record_turn(self, attempt: Attempt, identifiers: list[object], text_parts: Iterable[str] = ()) -> None:
+        """Call this before the caller can act on the answer, and at its end with all of its `text_parts`."""
         key, model = self.profile.key, attempt.decision.model
         durable_keys = set(compute_identifier_keys(identifiers))
         if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
             durable_keys.add(key)
         id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
+        if self._api is RESPONSES_API:
+            stored_tokens += len("".join(text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
         self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
         self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)
         self._owner.durable_conversations.record_turn(durable_keys, model, stored_tokens, time.time())

@@ -218,7 +218,7 @@ def test_stopped_responses_stream_keeps_its_usage_and_its_model(gateway, upstrea
 def test_stored_response_continues_on_its_model_and_counts_toward_the_size(gateway, upstream, services):
     first = gateway.client.responses.create(model=services.models[3], input="word " * 800)
     second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
-    assert (second.model, second.fedrouter["input_tokens"]) == (services.models[3], 1002)
+    assert (second.model, second.fedrouter["input_tokens"]) == (services.models[3], 1003)
 
 
 def test_instructions_and_tools_count_once_in_a_chain_of_stored_responses(gateway, upstream):
@@ -228,7 +228,7 @@ def test_instructions_and_tools_count_once_in_a_chain_of_stored_responses(gatewa
         reply = gateway.client.responses.create(model="auto", **fields)
         token_counts.append(reply.fedrouter["input_tokens"])
         fields["previous_response_id"] = reply.id
-    assert token_counts == [1102, 1104, 1106, 1108]
+    assert token_counts == [1102, 1105, 1108, 1111]
 
 
 @pytest.mark.parametrize("has_conversation", [False, True])
@@ -238,13 +238,30 @@ def test_stored_turns_keep_their_size_when_the_instructions_change(gateway, upst
         reply = gateway.client.responses.create(model="auto", input="word " * 80, instructions=instructions, **fields)
         token_counts.append(reply.fedrouter["input_tokens"])
         fields = fields if has_conversation else {"previous_response_id": reply.id}
-    assert token_counts == [100, 2200, 800, 400]
+    assert token_counts == [100, 2201, 802, 403]
 
 
-def test_paused_server_tool_continues_on_its_model(upstream, services, fetch_decision):
-    fetch_decision("messages", allowed_models=services.models[2:3])
+@for_each_mode
+def test_stored_answer_counts_toward_the_size(gateway, upstream, services, send_request, is_stream):
+    reply, events = create_responses_answer(services.models[0])
+    content = b"".join(events) if is_stream else json.dumps(reply).encode()
+    upstream.handlers[services.models[0]] = reply_with_events(content.replace(b"one two", b"word " * 800))
+    list(send_request("responses", is_stream))
+    upstream.reset()
+    second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=reply["id"])
+    assert second.fedrouter["input_tokens"] == 1005
+
+
+@for_each_mode
+def test_paused_server_tool_continues_on_its_model(upstream, services, fetch_decision, is_stream):
     call = {"type": "server_tool_use", "id": "srvtoolu_0123456789", "name": "web_search", "input": {}}
-    decision = fetch_decision("messages", False, [QUESTION, {"role": "assistant", "content": [call]}])
+    reply, events = create_messages_answer(services.models[2], call["id"])
+    content = b"".join(events) if is_stream else json.dumps(reply).encode()
+    upstream.handlers[services.models[2]] = reply_with_events(content.replace(b'"tool_use"', b'"server_tool_use"'))
+    fetch_decision("messages", is_stream, allowed_models=services.models[2:3])
+    # Another conversation starts with the same question, on another model.
+    assert fetch_decision("messages")["model"] == services.models[0]
+    decision = fetch_decision("messages", is_stream, [QUESTION, {"role": "assistant", "content": [call]}])
     assert (decision["model"], decision["reasons"]) == (services.models[2], ["held_for_tool_exchange"])
 
 

@@ -113,7 +113,6 @@ class CompletionService:
         if request.is_stream:
             await self._forward_stream(call, _StreamWriter(connection, header_lines, head.is_keep_alive))
             return b""
-        routing.record_turn(call.attempt, call.upstream.answer.identifiers)
         self._finish_answer(call, Outcome.SUCCESS)
         await self._router.flush_records()
         return encode_reply(200, _insert_decision(call.upstream.body, call.attempt.decision), headers=header_lines)
@@ -236,6 +235,7 @@ class CompletionService:
     def _finish_answer(self, call: _Call, outcome: Outcome) -> None:
         """Call this before the reply ends, so that feedback finds the usage."""
         routing, answer = call.exchange.routing, call.upstream.answer
+        routing.record_turn(call.attempt, answer.identifiers, answer.text_parts)
         usage = routing.record_usage(call.attempt, answer)
         self._end_call(call, outcome)
         if outcome is Outcome.SUCCESS:

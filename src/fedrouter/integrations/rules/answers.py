@@ -10,6 +10,9 @@ from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGE
 
 DONE_DATA = b"[DONE]"
 
+# The provider runs these tools itself.
+SERVER_TOOL_CALL_TYPES = ("server_tool_use", "mcp_tool_use")
+
 _MAX_TOKEN_COUNT = 2**31 - 1
 _MAX_COST = 1e6
 _EMPTY_EVENT_TYPES = frozenset(
@@ -176,6 +179,8 @@ class Answer:
         elif "call_id" in entry or entry.get("type") == "tool_use":
             self.has_tool_call = True
             self.identifiers.append(entry.get("call_id") or entry.get("id"))
+        elif entry.get("type") in SERVER_TOOL_CALL_TYPES:
+            self.identifiers.append(entry.get("id"))
         content = entry.get("content") or entry.get("text")
         if isinstance(content, str):
             self.text_parts.append(content)

@@ -7,6 +7,7 @@ from typing import Any
 import msgspec
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.integrations.rules.answers import SERVER_TOOL_CALL_TYPES
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.shared_map import compute_key
 
@@ -130,6 +131,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     key = compute_key(stored_ids.get("conversation", content))
 
     result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
+    result_ids[:0] = [identifier for message in prefill for identifier in _get_server_call_ids(message)][::-1]
     item_ids = [message.get("id") for message in messages[:answer_end] if _is_item_reference(message)]
     identifiers, earlier_key = [*stored_ids.values(), *result_ids, *item_ids[::-1]], compute_key(earlier_content)
     earlier_keys = [
@@ -138,10 +140,9 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         *[earlier_key] * bool(answer_end),
         *compute_identifier_keys(identifiers),
     ]
-    is_tool_result = bool(result_ids) or any(map(_has_server_tool_call, prefill))
     return RequestProfile(
         max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
-        tuple(dict.fromkeys(earlier_keys)), is_tool_result, bool(stored_ids), bool(item_ids), answer_count,
+        tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
         repeated_size // BYTES_PER_TOKEN,
     )  # fmt: skip
 
@@ -163,10 +164,10 @@ def _split_prefill(messages: list[Any]) -> tuple[list[Any], list[Any]]:
     return messages[:end], messages[end:]
 
 
-def _has_server_tool_call(message: dict[str, Any]) -> bool:
+def _get_server_call_ids(message: dict[str, Any]) -> list[object]:
     """After the Messages API's `pause_turn`, a client sends such a message back to get the rest of the exchange."""
     parts = content if isinstance(content := message.get("content"), list) else ()
-    return any(isinstance(part, dict) and part.get("type") in ("server_tool_use", "mcp_tool_use") for part in parts)
+    return [part.get("id") for part in parts if isinstance(part, dict) and part.get("type") in SERVER_TOOL_CALL_TYPES]
 
 
 def _find_last_answer(messages: list[Any]) -> tuple[int, int]:
