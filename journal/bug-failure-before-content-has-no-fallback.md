@@ -18,5 +18,5 @@ The start of reasoning or of a tool call still counts as content: minutes of sil
 **Found in the fix,** by a second tester (a model). It also ended a stream at a choice that failed after some text, and so lost the usage that followed: $0.42 was recorded as $0.0001. Such a choice is forwarded
 again, with the provider's `finish_reason` (`test_error_inside_a_choice_after_content_keeps_the_providers_usage`).
 
-**The plug-in** returned such a whole reply as a success, because LiteLLM turns that `finish_reason` into `stop` for `openai/` deployments. Raising in the hook failed, since LiteLLM ignores that. The wrapper of a chat call now retries, as it does for a stream
+**The plug-in** returned such a whole reply as a success, because LiteLLM turns that `finish_reason` into `stop` for `openai/` deployments. Raising in the hook failed, since LiteLLM ignores that. The hook now marks the call, and its wrapper retries, also if LiteLLM has translated the reply, which a third tester (a model) found missing
 (`test_empty_reply_with_an_error_inside_its_choice_falls_back`). In an `openrouter/` stream, LiteLLM drops a bare `finish_reason` before the plug-in sees it; with an `error` object, it falls back.

@@ -10,3 +10,6 @@ the mock stopped failing. Each call may be billed.
 **Fix.** The wrapper counts its own repeats, and makes at most `num_retries`. The request is now sent three times.
 
 **Test.** `test_retries_of_the_only_eligible_model_end`.
+
+**Found in the fix,** by an independent tester (a model). A refusal inside a stream used up a retry, so with `num_retries=0` it had no fallback. Each model that has refused now adds one
+(`test_refusal_inside_a_stream_uses_up_no_retry`).

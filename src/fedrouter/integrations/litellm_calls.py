@@ -20,13 +20,7 @@ from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
-from fedrouter.integrations.litellm_attempt import (
-    PendingAttempt,
-    convert_model_object,
-    convert_response,
-    is_failed_response,
-    read_response,
-)
+from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.restrictions import (
@@ -63,6 +57,7 @@ class RouterCall(msgspec.Struct):
     fallbacks: list[Any]
     attempts: list[PendingAttempt] = []
     repeat_count: int = 0
+    has_failed_reply: bool = False  # LiteLLM returns it as a success.
 
     def get_attempt(self) -> PendingAttempt | None:
         """Return None if the call is not routed, or has fallen back to a group without mapped models."""
@@ -78,11 +73,12 @@ class RouterCall(msgspec.Struct):
         return sorted({entry.attempt.decision.model for entry in self.attempts} - final_models)
 
     def take_retry(self, retry_count: int) -> bool:
-        """Return True at most `retry_count` times. An untried model may be ineligible, and so stay untried."""
+        """Allow `retry_count` retries, and one per model that has refused. An ineligible model stays untried."""
         if not self.attempts or not (routing := self.attempts[-1].routing).has_untried_model():
             return False
         self.repeat_count += 1
-        return max(self.repeat_count, routing.count_attempts()) <= retry_count
+        refusal_count = sum(routing.refusals_by_model.values())
+        return max(self.repeat_count - refusal_count, routing.count_attempts()) <= retry_count
 
     def take_unretried_refusal(self) -> bool:
         """Return True once if LiteLLM has not retried the last attempt's refusal, as under a `retry_policy`."""
@@ -232,7 +228,8 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                         continue
                     raise
                 if (attempt := call.get_attempt()) is None:
-                    if is_failed_response(reply) and call.take_retry(retry_count):
+                    if call.has_failed_reply and call.take_retry(retry_count):
+                        call.has_failed_reply = False
                         continue
                     return reply
                 if not hasattr(reply, "__aiter__"):

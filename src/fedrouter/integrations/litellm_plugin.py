@@ -217,8 +217,9 @@ class RoutingPlugin(CustomLogger):
     ) -> None:
         """LiteLLM skips this hook for a reply from its cache, but not for the call that translates that reply."""
         if (pending := self._find_attempt(request_data)) and (answer := read_response(response)):
-            if pending.answer.api is CHAT_API and is_failed_response(response):
-                pending.record_failure(None)  # LiteLLM ignores an exception here, so the Router's wrapper retries.
+            if (router_call := current_call.get()) is not None and is_failed_response(response):
+                pending.record_failure(None)
+                router_call.has_failed_reply = True  # LiteLLM ignores an exception here, so the wrapper retries.
                 return
             pending.is_cached |= call_type != pending.call_type and not pending.has_ended
             pending.record_answer(answer)

@@ -32,6 +32,7 @@ from tests.support.mock_upstream import (
     create_messages_answer,
     create_responses_answer,
     encode_chunk,
+    encode_typed_event,
     reply_with_answer,
     reply_with_error,
     reply_with_events,
@@ -166,6 +167,27 @@ def test_retries_of_the_only_eligible_model_end(create_router, create_caller, ru
     upstream.handlers[services.models[0]] = reply_with_failure
     runner.run(call_router())
     assert upstream.requested_models == [services.models[0]] * 3
+
+
+@pytest.mark.parametrize("method", ["aresponses", "aanthropic_messages"])
+def test_translated_reply_with_an_error_inside_its_choice_falls_back(create_router, runner, upstream, services, method):
+    choice = {"index": 0, "message": {"role": "assistant", "content": ""}, "finish_reason": "error"}
+    upstream.handlers[services.models[0]] = reply_with_json({"id": "c", "model": "m", "choices": [choice]})
+    router, _ = create_router(provider="deepseek" if method == "aresponses" else "hosted_vllm")
+    runner.run(getattr(router, method)(model="auto", **CALL_ARGUMENTS[method]))
+    assert upstream.requested_models == list(services.models[:2])
+
+
+def test_refusal_inside_a_stream_uses_up_no_retry(create_router, runner, upstream, services):
+    async def read_stream():
+        return [event async for event in await router.aresponses(model="auto", input=MESSAGES, stream=True)]
+
+    error = {"type": "invalid_request_error", "code": "context_length_exceeded", "message": "too long"}
+    events = create_responses_answer("m")[1][0], encode_typed_event("error", error=error)
+    upstream.handlers = dict.fromkeys(services.models[:2], reply_with_events(*events))
+    router, _ = create_router(num_retries=0)
+    runner.run(read_stream())
+    assert upstream.requested_models == list(services.models[:3])
 
 
 def test_reused_metadata_excludes_no_model(create_caller, upstream, services):
