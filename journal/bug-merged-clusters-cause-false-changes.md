@@ -29,7 +29,7 @@ with a false report, of 10 other seeds with 40 firms:
 With real clients and a coordinator, 40 firms got three false reports and a regret of 0.095 before, and none and 0.000 after.
 
 **Cost.** Tables are unchanged unless they are sequential or a firm uploads only routed rows. Otherwise valid cells of mixed centroids are left out too: 1% to 5% of the evaluations in simulation, and 10% to 16%
-on real text. A federation whose centroids all mix topics would detect no change. Where eight firms had only 100 routed rows per round, over 24 topics, a loss of 0.4 was reported in
+on real text. Where eight firms had only 100 routed rows per round, over 24 topics, a loss of 0.4 was reported in
 the first round for 10 of 40 seeds instead of 14, and in the second for all. The figures are regrets times 1,000 with `--expired-rounds 0`, one run each.
 
 | Case | Before | After |
@@ -42,4 +42,8 @@ the first round for 10 of 40 seeds instead of 14, and in the second for all. The
 | A good model joins, seed 301 | 5.9, with 25% of the traffic | 5.8, with 28% |
 | A rarely used model gets better, which both versions miss | 46.3 | 46.2 |
 
-**Test.** `test_deleting_the_first_logs_of_small_firms_reports_no_change`, which also requires the report of a real change in the next round.
+**Regression.** Another tester (a model) ran ten firms with 60 rows per round and related topics. The rule left out 77% to 100% of their evaluations, and a fall from 0.8 to 0.4 went unnoticed for three rounds.
+In the test's worlds with false reports, it leaves out 3% to 17%. It now applies only if at least half of the routed evaluations remain, and the tester's script reports the fall in its first round.
+Above that share, the builder compares all cells, as 0.3.3 did, so false reports remain possible there; none was seen in that run. Keeping only the mixed cells that show a loss was rejected, because it would bias the comparison.
+
+**Tests.** `test_deleting_the_first_logs_of_small_firms_reports_no_change`, which also requires the report of a real change in the next round, and `test_loss_is_reported_if_most_centroids_mix_topics`.

@@ -13,3 +13,4 @@ Usage records still carry the node's time, which also decides their month.
 
 **Test.** `test_feedback_from_a_clock_that_was_behind_is_kept_for_the_whole_retention`. `test_clock_step_expires_feedback_only_once_it_has_lasted_a_day` had set the coordinator 42 days ahead from
 the start, which is this bug's trigger. Its coordinator now takes each step with the node, and its expected counts are unchanged.
+An independent reviewer (a model) called that narrower, so the longer retention has the strict `xfail` test `test_feedback_expires_on_time_while_the_coordinators_clock_is_ahead`.

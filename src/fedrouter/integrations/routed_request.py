@@ -33,7 +33,7 @@ from fedrouter.integrations.rules.conversations import (
     compute_cache_saving,
     should_hold_model,
 )
-from fedrouter.integrations.rules.request_profile import compute_identifier_keys, create_profile
+from fedrouter.integrations.rules.request_profile import TRUNCATION_FIELDS, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
@@ -188,7 +188,7 @@ class RoutedRequest:
             durable_keys.add(key)
         id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
-        if self._api is RESPONSES_API:
+        if self._api is RESPONSES_API and TRUNCATION_FIELDS.isdisjoint(self.profile.features):
             stored_tokens += len("".join(text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
         self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
         self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)

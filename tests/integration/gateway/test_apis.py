@@ -290,3 +290,17 @@ def test_stream_without_its_last_event_raises(upstream, services, send_request, 
     gate.set()
     with pytest.raises((openai.APIError, anthropic.APIError), match="the answer is incomplete"):
         list(stream)
+
+
+@pytest.mark.parametrize(
+    ("fields", "token_count"),
+    [
+        ({"truncation": "auto"}, 4),
+        ({"context_management": [{"type": "compaction"}]}, 4),
+        ({"truncation": "disabled"}, 5),
+    ],
+)
+def test_answer_that_the_provider_may_drop_does_not_count_toward_the_size(gateway, upstream, fields, token_count):
+    first = gateway.client.responses.create(model="auto", input="Continue", extra_body=fields)
+    second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
+    assert second.fedrouter["input_tokens"] == token_count

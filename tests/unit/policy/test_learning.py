@@ -390,3 +390,16 @@ def test_deleting_the_first_logs_of_small_firms_reports_no_change(monkeypatch, d
     loop.publish_table()
     assert loop.list_changes() == [("first", "quality")]
     assert loop.measure_regret() < MAX_REGRET
+
+
+def test_loss_is_reported_if_most_centroids_mix_topics(monkeypatch):
+    loop = ClosedLoop(expired_round_count=0)
+    loop.route_period(300)
+    loop.publish_table()
+    loop.logs = [log[log.table_version > 0] for log in loop.logs]
+    # Small firms merge the clusters of related topics, so that no centroid reaches this projection.
+    monkeypatch.setattr("fedrouter.policy.builder.succession.residuals._MIN_UNMIXED_SHARE", 2.0)
+    loop.quality[:, 0] = 0.25
+    loop.route_period(300)
+    loop.publish_table()
+    assert loop.list_changes() == [("first", "quality")]

@@ -232,6 +232,13 @@ def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, 
     assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == [1, 2, 3, 4, 5, 4]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell which of the two clocks is wrong")
+def test_feedback_expires_on_time_while_the_coordinators_clock_is_ahead(open_router, publisher, monkeypatch):
+    publisher.publish_table(5)
+    router, steps = open_router(feedback_retention_days=7), [(42, 0, 0), (10, 10, 10)]
+    assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == [1, 1]
+
+
 def test_feedback_from_a_clock_that_was_behind_is_kept_for_the_whole_retention(open_router, publisher, monkeypatch):
     publisher.publish_table(5)
     router, steps = open_router(feedback_retention_days=7), [(10, 0, 0), (10, 10, 10), (30, 30, 30)]

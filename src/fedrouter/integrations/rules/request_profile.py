@@ -27,8 +27,12 @@ _FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
 _TOOL_FIELDS = ("tools", "functions")
 # These refer to turns that only the provider holds.
 _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
+# With these, the provider drops stored turns that do not fit the context.
+TRUNCATION_FIELDS = frozenset(("truncation", "context_management"))
 # The value of any other field may be passed undecoded.
-INSPECTED_FIELDS = frozenset(("n", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS))
+INSPECTED_FIELDS = frozenset(
+    ("n", "truncation", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
+)
 
 # A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
 _STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
@@ -99,7 +103,7 @@ class _ContentReader:
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     reader, max_output_tokens, answer_count, stored_ids = _ContentReader(api), 0, 1, {}
     for name, value in fields.items():
-        if value is None or value is False:
+        if value is None or value is False or (name == "truncation" and value == "disabled"):
             continue
         reader.features.add(name)
         if name in SYSTEM_FIELDS:

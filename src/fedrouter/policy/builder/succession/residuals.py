@@ -23,6 +23,8 @@ _MAX_TOPIC_COUNT = 64
 _MIN_PROJECTION_SHARE = 0.6
 # Below this share, a centroid mixes the topic of its region with others.
 _MIN_UNMIXED_SHARE = 0.8
+# If mixed centroids hold more than this share of the routed evaluations, the rest may not show a change.
+_MAX_OMITTED_SHARE = 0.5
 # A cost is in another unit, or not paid, if it differs from its prediction by more than this factor.
 _MAX_COST_RATIO = 50
 
@@ -67,7 +69,10 @@ class TableResiduals:
         may_have_merged = is_sequential | ~np.isin(evidence.firms, evidence.firms[centroids[~evidence.cell_is_routed]])
         if may_have_merged.any():
             is_mixed = find_new_topics(arrays, evidence.centroids, estimates.regions, _MIN_UNMIXED_SHARE)
-            self._is_predicted &= ~((may_have_merged & is_mixed)[centroids] & evidence.cell_is_routed)
+            is_omitted = (may_have_merged & is_mixed)[centroids] & evidence.cell_is_routed
+            counts = evidence.cell_counts * (self._is_predicted & evidence.cell_is_routed)
+            if counts @ is_omitted <= _MAX_OMITTED_SHARE * counts.sum():
+                self._is_predicted &= ~is_omitted
 
     def compare_periods(self, metric: Metric, region_labels: Array) -> PeriodComparison:
         """Return the comparison whose topics are the `region_labels`."""
