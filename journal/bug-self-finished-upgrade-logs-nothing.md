@@ -23,6 +23,9 @@ That tester also showed that such an entry, returned after `recover`, refused th
 
 **Open.** With several coordinators or PostgreSQL, a second upgrade still takes back what the first `finish-upgrade` logged, and so can undo a later change under release 0.2. Logging every value at that command [was tried](bug-enrolments-during-upgrade.md) and outranked lost changes. It would also come too late, because members return their entries while the upgrade is pending. Release 0.2 logs nothing, so the store is the same whether it has reversed such an entry or a restore has lost it. This is the strict `xfail` case of `test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first`.
 
+A further tester (a model) showed that this also reset privacy floors from 50 and 10 to 20 and 5, although nobody had set them under release 0.2. The store cannot tell that from a deliberate reset, so a floor at its minimum is not logged, and the
+higher one returns, as in 0.3.3 (`test_floor_from_after_the_first_upgrade_returns_after_the_second`). The earlier test now resets another setting to its default, and lowers the floor to 30.
+
 ## `finish-upgrade` during a round restated an old price
 
 **Found by** a review of the code (by a model) for that fix, and confirmed on a store.

@@ -8,8 +8,9 @@
 
 **Fix.** At the end of an answer, its text is added. The provider's `output_tokens` was rejected, because it includes reasoning that later turns drop, and too high a size moves a tool exchange.
 
-**Regression.** The same tester then showed that a chain with `truncation="auto"` got 422 at turn 9 of 20, although the provider drops old turns. An answer to a request with that field or with
-`context_management` is therefore not counted, as before (`test_answer_that_the_provider_may_drop_does_not_count_toward_the_size`). Such a chain's estimate can be too low, and long prompts can still make it too high.
+**Regression.** The same tester then showed that a chain with `truncation="auto"` got 422 at turn 9 of 20, although the provider drops old turns. The first repair did not count the answer to such a request. Another tester (a model)
+showed that the field can first appear in a later turn, and that skipping `truncation="disabled"` hid it from `unsupported`. Now every answer counts, and a request with `truncation="auto"` or `context_management`
+counts stored turns only as far as they fit their model (`test_chain_that_outgrows_its_model_stays_only_if_the_provider_truncates_it`).
 
 **Cost.** A gateway's stream records its turn once more. The arguments of stored tool calls are not counted.
 

@@ -25,6 +25,7 @@ from fedrouter.integrations.rules.capabilities import (
     get_refusal_scope,
     is_content_filter_error,
     is_refusal,
+    limit_input_tokens,
     select_capable_models,
 )
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Scope
@@ -33,7 +34,7 @@ from fedrouter.integrations.rules.conversations import (
     compute_cache_saving,
     should_hold_model,
 )
-from fedrouter.integrations.rules.request_profile import TRUNCATION_FIELDS, compute_identifier_keys, create_profile
+from fedrouter.integrations.rules.request_profile import compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
@@ -81,7 +82,11 @@ class RoutedRequest:
         self._filter_refusal_count = 0
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_stored_turns:
-            profile = replace(profile, input_tokens=profile.input_tokens + self._previous_turn.token_count)
+            input_tokens = profile.input_tokens + self._previous_turn.token_count
+            if profile.may_truncate:
+                settings = owner.get_models(owner.node.table).get(self._previous_turn.model)
+                input_tokens = limit_input_tokens(input_tokens, profile, settings)
+            profile = replace(profile, input_tokens=input_tokens)
         elif self._previous_turn is not None and profile.has_stored_items:
             min_tokens = self._previous_turn.token_count + profile.repeated_tokens
             profile = replace(profile, input_tokens=max(profile.input_tokens, min_tokens))
@@ -188,7 +193,7 @@ class RoutedRequest:
             durable_keys.add(key)
         id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
-        if self._api is RESPONSES_API and TRUNCATION_FIELDS.isdisjoint(self.profile.features):
+        if self._api is RESPONSES_API:
             stored_tokens += len("".join(text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
         self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
         self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)

@@ -22,6 +22,7 @@ from tests.support.mock_upstream import (
     reply_with_answer,
     reply_with_error,
     reply_with_events,
+    reply_with_json,
 )
 
 QUESTION = {"role": "user", "content": "Draft a lease"}
@@ -292,15 +293,14 @@ def test_stream_without_its_last_event_raises(upstream, services, send_request, 
         list(stream)
 
 
-@pytest.mark.parametrize(
-    ("fields", "token_count"),
-    [
-        ({"truncation": "auto"}, 4),
-        ({"context_management": [{"type": "compaction"}]}, 4),
-        ({"truncation": "disabled"}, 5),
-    ],
-)
-def test_answer_that_the_provider_may_drop_does_not_count_toward_the_size(gateway, upstream, fields, token_count):
-    first = gateway.client.responses.create(model="auto", input="Continue", extra_body=fields)
-    second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
-    assert second.fedrouter["input_tokens"] == token_count
+@pytest.mark.parametrize("fields", [{"truncation": "auto"}, {"context_management": [{"type": "compaction"}]}, {}])
+def test_chain_that_outgrows_its_model_stays_only_if_the_provider_truncates_it(gateway, upstream, services, fields):
+    reply = create_responses_answer(services.models[0])[0]
+    reply["output"][0]["content"][0]["text"] = "word" * 13_000
+    upstream.handlers[services.models[0]] = reply_with_json(reply)
+    first = gateway.client.responses.create(model="auto", input="Draft a lease")
+    second = gateway.client.responses.create(
+        model="auto", input="Continue", previous_response_id=first.id, extra_body=fields or {"truncation": "disabled"}
+    )
+    assert first.fedrouter["model"] == services.models[0]
+    assert (second.fedrouter["model"] == services.models[0]) == bool(fields)

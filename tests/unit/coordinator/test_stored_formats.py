@@ -15,7 +15,15 @@ from fedrouter.coordinator.settings import rotate_signing_key
 from fedrouter.coordinator.store import federation, members, migrations, nodes, tables, uploads
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log
 from fedrouter.errors import ConflictError
-from fedrouter.formats.admin_messages import NewMember, NewMembers, NewModel, NewPrice, NewToken, Request
+from fedrouter.formats.admin_messages import (
+    NewMember,
+    NewMembers,
+    NewModel,
+    NewPrice,
+    NewToken,
+    Request,
+    SettingsChange,
+)
 from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms
 from fedrouter.formats.table import decode_table
@@ -145,7 +153,9 @@ _UNLOGGED_RESET_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, rea
 def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_path, open_driver, is_only_coordinator):
     directories = unpack_store(tmp_path / "first"), unpack_store(tmp_path / "second")
     change_store_as_release_0_2(directories[0], 40, get_time_ms())
-    change_store_as_release_0_2(directories[1], 20, get_time_ms() + 1000)
+    change_store_as_release_0_2(directories[1], 30, get_time_ms() + 1000)
+    with closing(sqlite3.connect(directories[0] / "store.sqlite")) as connection, connection:
+        connection.execute("UPDATE federation SET state = json_set(state, '$.retained_round_count', 7)")
     with closing(sqlite3.connect(directories[1] / "store.sqlite")) as connection, connection:
         connection.execute("UPDATE federation SET state = json_remove(state, '$.models[0].price_changes')")
     first, second = (open_driver(directory, get_time_ms() + 10_000) for directory in directories)
@@ -154,7 +164,7 @@ def test_second_upgrade_keeps_what_release_0_2_has_reset_since_the_first(tmp_pat
         driver.run(federation.finish_upgrade, Request())
     second.run(adopt_changes, first.run(read_admin_change_log).changes, is_admin=True)
     status = second.run(federation.get_status, Request())
-    assert (status.min_centroid_size, status.models[0].price_factor) == (20, 1)
+    assert (status.min_centroid_size, status.retained_round_count, status.models[0].price_factor) == (30, 3, 1)
 
 
 def test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_itself(tmp_path, open_driver):
@@ -165,3 +175,18 @@ def test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_its
     content = change_table(data, version=data.header.version + 1000, models=models).to_bytes(driver.store.private_key)
     driver.run(adopt_table, *decode_table(content), content)
     assert driver.run(federation.get_status, Request()).models == models
+
+
+def test_floor_from_after_the_first_upgrade_returns_after_the_second(tmp_path, open_driver):
+    now_ms, directories = get_time_ms(), (unpack_store(tmp_path / "first"), unpack_store(tmp_path / "second"))
+    change_store_as_release_0_2(directories[0], 20, now_ms)
+    first = open_driver(directories[0], now_ms + 10_000)
+    first.run(federation.start_coordinator, is_only_coordinator=True)
+    first.seal_round()
+    first.run(federation.change_settings, SettingsChange(min_centroid_size=50))
+    # This stands for `admin recover` under release 0.2, which keeps the backup's floor.
+    change_store_as_release_0_2(directories[1], 20, now_ms + 100_000)
+    second = open_driver(directories[1], now_ms + 200_000)
+    second.run(federation.start_coordinator, is_only_coordinator=True)
+    second.run(adopt_changes, first.run(read_admin_change_log).changes, is_admin=True)
+    assert second.run(federation.get_status, Request()).min_centroid_size == 50

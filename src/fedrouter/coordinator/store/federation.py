@@ -25,7 +25,7 @@ from fedrouter.formats.admin_messages import (
     TableRecord,
 )
 from fedrouter.formats.changes import ChangeLog
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
 from fedrouter.formats.messages import Blocks
 from fedrouter.formats.signatures import count_rotations, derive_public_key, get_key_chain
 
@@ -84,7 +84,10 @@ def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> No
     time_ms = min(request_ms or transaction.now_ms, transaction.now_ms)
     backdated = Transaction(transaction.connection, transaction.private_key, time_ms)
     # Default values are logged too, and outrank those of an earlier upgrade. The pool returns with a node's table.
-    keys = [key for key in backdated.state.get_logged_values() if key.startswith("setting ")]
+    # A floor at its minimum may never have been set, so it must not outrank a floor that was raised.
+    minimum_floors = {"min_centroid_size": MIN_CENTROID_SIZE}, {"min_cell_size": MIN_CELL_SIZE}
+    values = backdated.state.get_logged_values().items()
+    keys = [key for key, value in values if key.startswith("setting ") and value not in minimum_floors]
     backdated.update_state({key: {} for key in keys if key != "setting embedder"}, is_upgrade_pending=False)
     log_enrolments(backdated)
 

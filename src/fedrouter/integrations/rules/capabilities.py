@@ -81,6 +81,14 @@ def select_capable_models(
     return [name for name, settings in capable if settings.context_tokens == max_limit]
 
 
+def limit_input_tokens(input_tokens: int, profile: RequestProfile, settings: ModelSettings | None) -> int:
+    """Return what remains of `input_tokens` once the provider has truncated the request's stored turns to fit."""
+    if settings is None or settings.context_tokens is None:
+        return input_tokens
+    max_tokens = int((settings.context_tokens - profile.max_output_tokens) / _CONTEXT_SAFETY_FACTOR)
+    return max(profile.input_tokens, min(input_tokens, max_tokens))
+
+
 def is_refusal(status: int) -> bool:
     """Return whether an error status says that a working provider does not take this request."""
     return status == 501 or (400 <= status < 500 and status not in _PROVIDER_FAULT_STATUSES)

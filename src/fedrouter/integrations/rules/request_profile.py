@@ -27,8 +27,6 @@ _FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
 _TOOL_FIELDS = ("tools", "functions")
 # These refer to turns that only the provider holds.
 _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
-# With these, the provider drops stored turns that do not fit the context.
-TRUNCATION_FIELDS = frozenset(("truncation", "context_management"))
 # The value of any other field may be passed undecoded.
 INSPECTED_FIELDS = frozenset(
     ("n", "truncation", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
@@ -48,7 +46,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     conversation's previous request, most specific first, and the next request will have `key` among them.
     `has_stored_turns` means that the request refers to earlier turns that only the provider holds, and
     `has_stored_items` that some of its messages are references to such items. `repeated_tokens` is the part of
-    `input_tokens` that the Responses API does not store: instructions, tools and the format.
+    `input_tokens` that the Responses API does not store: instructions, tools and the format. With `may_truncate`,
+    the provider drops the stored turns that do not fit the context.
     """
 
     input_tokens: int
@@ -61,6 +60,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     has_stored_items: bool
     answer_count: int
     repeated_tokens: int
+    may_truncate: bool
 
 
 class _ContentReader:
@@ -103,7 +103,7 @@ class _ContentReader:
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     reader, max_output_tokens, answer_count, stored_ids = _ContentReader(api), 0, 1, {}
     for name, value in fields.items():
-        if value is None or value is False or (name == "truncation" and value == "disabled"):
+        if value is None or value is False:
             continue
         reader.features.add(name)
         if name in SYSTEM_FIELDS:
@@ -147,7 +147,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     return RequestProfile(
         max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
-        repeated_size // BYTES_PER_TOKEN,
+        repeated_size // BYTES_PER_TOKEN, fields.get("truncation") == "auto" or "context_management" in reader.features,
     )  # fmt: skip
 
 
