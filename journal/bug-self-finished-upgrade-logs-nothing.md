@@ -26,6 +26,9 @@ That tester also showed that such an entry, returned after `recover`, refused th
 A further tester (a model) showed that this also reset privacy floors from 50 and 10 to 20 and 5, although nobody had set them under release 0.2. The store cannot tell that from a deliberate reset, so a floor at its minimum is not logged, and the
 higher one returns, as in 0.3.3 (`test_floor_from_after_the_first_upgrade_returns_after_the_second`). The earlier test now resets another setting to its default, and lowers the floor to 30.
 
+**Still open.** The last tester (a model) showed the same loss if the backup's floors are 25 and 6, which 0.3.3 does not have, and noted that a deliberate reset to the minimum is undone. Both are strict `xfail` cases of that test.
+Logging no floor would bring back the original loss, which needs only one upgrade, so the fix stays. Adopting the higher of two floors was not tried.
+
 ## `finish-upgrade` during a round restated an old price
 
 **Found by** a review of the code (by a model) for that fix, and confirmed on a store.

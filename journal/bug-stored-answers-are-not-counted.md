@@ -9,8 +9,12 @@
 **Fix.** At the end of an answer, its text is added. The provider's `output_tokens` was rejected, because it includes reasoning that later turns drop, and too high a size moves a tool exchange.
 
 **Regression.** The same tester then showed that a chain with `truncation="auto"` got 422 at turn 9 of 20, although the provider drops old turns. The first repair did not count the answer to such a request. Another tester (a model)
-showed that the field can first appear in a later turn, and that skipping `truncation="disabled"` hid it from `unsupported`. Now every answer counts, and a request with `truncation="auto"` or `context_management`
+showed that the field can first appear in a later turn, and that skipping `truncation="disabled"` hid it from `unsupported`. The second repair counted every answer, and a request with `truncation="auto"` or `context_management`
 counts stored turns only as far as they fit their model (`test_chain_that_outgrows_its_model_stays_only_if_the_provider_truncates_it`).
+A third tester (a model) showed that this alone refused chains of item references, and kept a long chain from falling back to a smaller model. Both repairs now apply together.
+
+**Still open.** A chain that enables truncation late, or has long prompts, still has those two faults; the first trigger is new. One number cannot be both a lower limit for the context and an upper one for the cost, and a second
+needs a change in the node's decision (strict `xfail` `test_chain_that_enables_truncation_late_can_move_to_a_smaller_model`).
 
 **Cost.** A gateway's stream records its turn once more. The arguments of stored tool calls are not counted.
 

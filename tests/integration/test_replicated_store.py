@@ -198,7 +198,10 @@ def test_store_is_not_healthy_while_a_standby_has_a_full_disk(store):
         store.start_processes(name)
         store.wait_until_healthy()
         # Less than one WAL segment stays free, and the standby keeps streaming.
-        (data_path / "padding").write_bytes(bytes(shutil.disk_usage(data_path).free - 2**22))
+        with (data_path / "padding").open("wb", buffering=0) as file:
+            # The standby may allocate a segment meanwhile, so the free space is measured for each write.
+            while (size := shutil.disk_usage(data_path).free - 2**22) > 0:
+                file.write(bytes(min(size, 2**20)))
         wait_until(lambda: store.fetch_status().nodes[index].is_disk_full, 30, interval_seconds=0.5)
         assert not store.fetch_status().is_healthy
         store.write_records(1)

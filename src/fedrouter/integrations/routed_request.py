@@ -193,7 +193,7 @@ class RoutedRequest:
             durable_keys.add(key)
         id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
-        if self._api is RESPONSES_API:
+        if self._api is RESPONSES_API and not self.profile.may_truncate:
             stored_tokens += len("".join(text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
         self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
         self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)

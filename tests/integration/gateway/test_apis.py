@@ -304,3 +304,30 @@ def test_chain_that_outgrows_its_model_stays_only_if_the_provider_truncates_it(g
     )
     assert first.fedrouter["model"] == services.models[0]
     assert (second.fedrouter["model"] == services.models[0]) == bool(fields)
+
+
+_TRUNCATION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size of such a chain is unknown")
+
+
+@pytest.mark.parametrize(
+    ("fields", "token_count"),
+    [
+        ({"truncation": "auto"}, 4),
+        ({"context_management": [{"type": "compaction"}]}, 4),
+        ({"truncation": "disabled"}, 5),
+    ],
+)
+def test_answer_that_the_provider_may_drop_does_not_count_toward_the_size(gateway, upstream, fields, token_count):
+    first = gateway.client.responses.create(model="auto", input="Continue", extra_body=fields)
+    second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
+    assert second.fedrouter["input_tokens"] == token_count
+
+
+@_TRUNCATION_MARK
+def test_chain_that_enables_truncation_late_can_move_to_a_smaller_model(gateway, upstream, services):
+    first = gateway.client.responses.create(model=services.models[3], input="word" * 13_000)
+    second = gateway.client.responses.create(
+        model="auto", input="Continue", previous_response_id=first.id, truncation="auto",
+        extra_body={"fedrouter": {"allowed_models": services.models[:2]}},
+    )  # fmt: skip
+    assert second.fedrouter["model"] == services.models[0]

@@ -177,16 +177,27 @@ def test_table_returns_the_pool_to_an_old_disk_whose_upgrade_has_finished_by_its
     assert driver.run(federation.get_status, Request()).models == models
 
 
-def test_floor_from_after_the_first_upgrade_returns_after_the_second(tmp_path, open_driver):
+@pytest.mark.parametrize(
+    ("backup_floor", "later_floor", "expected_floor"),
+    [
+        (20, 20, 50),
+        pytest.param(25, 25, 50, marks=_UNLOGGED_RESET_MARK),
+        pytest.param(40, 20, 20, marks=_UNLOGGED_RESET_MARK),
+    ],
+)
+def test_floor_from_after_the_first_upgrade_returns_after_the_second(
+    tmp_path, open_driver, backup_floor, later_floor, expected_floor
+):
+    """It must not return if the operator has changed the backup's floor under release 0.2."""
     now_ms, directories = get_time_ms(), (unpack_store(tmp_path / "first"), unpack_store(tmp_path / "second"))
-    change_store_as_release_0_2(directories[0], 20, now_ms)
+    change_store_as_release_0_2(directories[0], backup_floor, now_ms)
     first = open_driver(directories[0], now_ms + 10_000)
     first.run(federation.start_coordinator, is_only_coordinator=True)
     first.seal_round()
     first.run(federation.change_settings, SettingsChange(min_centroid_size=50))
-    # This stands for `admin recover` under release 0.2, which keeps the backup's floor.
-    change_store_as_release_0_2(directories[1], 20, now_ms + 100_000)
+    # This also stands for `admin recover` under release 0.2.
+    change_store_as_release_0_2(directories[1], later_floor, now_ms + 100_000)
     second = open_driver(directories[1], now_ms + 200_000)
     second.run(federation.start_coordinator, is_only_coordinator=True)
     second.run(adopt_changes, first.run(read_admin_change_log).changes, is_admin=True)
-    assert second.run(federation.get_status, Request()).min_centroid_size == 50
+    assert second.run(federation.get_status, Request()).min_centroid_size == expected_floor
