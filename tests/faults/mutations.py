@@ -68,7 +68,7 @@ def mutate_array(draw, array):
             return array.astype(draw(st.sampled_from(["?", "i1", "u2", "i4", "i8", "u8", "f2", "f4", "f8"])))
         mutated = array.copy()
         number = draw(st.sampled_from([number for number in _EXTREME_NUMBERS if number != 10**400]))
-        index = slice(None) if operation == "fill" else draw(st.integers(0, array.size - 1))
+        index = slice(None) if operation == "fill" or not array.size else draw(st.integers(0, array.size - 1))
         mutated.flat[index] = np.float64(number).astype(array.dtype)
     return mutated
 

@@ -295,7 +295,7 @@ class TableDistributor:
             data, proof = decode_table(self._store.run(read_table_content, version))
         except (NotFoundError, InvalidInputError):
             return None
-        delta = TableDelta(proof, data.header.models, data.header.parent_digest)
+        delta = TableDelta(proof, data.header.models, data.header.parent_digest, data.header.origin)
         return None if apply_table_delta(source, delta) is None else delta
 
     async def _stream_reply(self, snapshot: Snapshot, caller: Caller, poll: TablePoll) -> AsyncIterator[bytes]:

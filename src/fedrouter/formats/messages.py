@@ -17,7 +17,7 @@ from fedrouter.formats.federation import (
     Name,
     NonNegativeInteger,
 )
-from fedrouter.formats.proofs import Receipt, TableProof
+from fedrouter.formats.proofs import Receipt, TableOrigin, TableProof
 
 MAX_BLOCK_COUNT = 256
 HEARTBEAT_SECONDS = 1.0
@@ -131,6 +131,7 @@ class TableDelta(msgspec.Struct, frozen=True):
     proof: TableProof
     models: tuple[ModelSpec, ...]
     parent_digest: str
+    origin: TableOrigin | None = None
 
 
 class PollReply(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

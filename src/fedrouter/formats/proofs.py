@@ -26,6 +26,19 @@ class Receipt(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return msgspec.json.encode(fields)
 
 
+class TableOrigin(msgspec.Struct, frozen=True):
+    """Where a table's estimates come from. A table that a pool change or a recovery derives keeps its source's origin.
+
+    `built_version` is the table that the round published. `estimates_version` is that table, or a later one with which
+    the operator has put these estimates back in force.
+    """
+
+    round_id: NonNegativeInteger
+    sealed_ms: NonNegativeInteger
+    built_version: NonNegativeInteger
+    estimates_version: NonNegativeInteger
+
+
 class TableProof(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """States that the table with SHA-256 `digest` (of its bytes without the signature) is `version`."""
 

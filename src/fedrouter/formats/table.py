@@ -1,13 +1,12 @@
 """The content and the bytes of a routing table: a container followed by a 64-byte signature.
 
-Format version 3 adds to the JSON header of a version 1 or 2 container, and earlier releases ignore unknown header
-fields. Nodes of every release therefore verify and route from the same bytes. See journal/table-format.md.
-Version 4 has the layout of version 3, and applies `min_quality` to each estimate less its error.
-Version 5 also has that layout. Its error includes the differences among a region's subjects and among firms.
+`format_version` in the header selects the decision rules, and stays that of the build when a table is republished.
+Version 3 has exploration bonuses in logits. Version 4 applies `min_quality` to each estimate less its error, and from
+version 5 that error includes the differences among a region's subjects and among firms. See journal/table-format.md.
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, field, fields, replace
+from dataclasses import dataclass, field, fields
 from typing import Annotated, Any, Literal, NamedTuple
 
 import msgspec
@@ -18,10 +17,11 @@ from fedrouter.errors import InputTooLargeError, InvalidTableError, check_type
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, NonNegativeInteger, parse_model_pool
-from fedrouter.formats.proofs import TableProof
+from fedrouter.formats.migrations.table_containers import decode_earlier_table, is_earlier_table
+from fedrouter.formats.proofs import TableOrigin, TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 
-FORMAT_VERSION = 5
+FORMAT_VERSION = 6
 # The first version with the optional arrays, and with exploration bonuses in logits.
 EXTENDED_FORMAT_VERSION = 3
 # The last version whose `min_quality` allows only for the error of a region's mean.
@@ -47,8 +47,8 @@ class ModelChange(msgspec.Struct, frozen=True, kw_only=True):
     is_declared: bool = False  # It follows from new list prices, and is not estimated.
 
 
-class _BaseHeader(msgspec.Struct, frozen=True, kw_only=True):
-    """The header of format versions 1 and 2."""
+class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
+    """Identity of a table. It names no firm. `blend_digest` is set only on a table blended inside a firm."""
 
     version: NonNegativeInteger
     models: tuple[ModelSpec, ...]
@@ -57,30 +57,20 @@ class _BaseHeader(msgspec.Struct, frozen=True, kw_only=True):
     manifest_digest: str = ""
     firm_count: NonNegativeInteger = 0
     blend_digest: str = ""
-
-
-class TableHeader(_BaseHeader, frozen=True, kw_only=True):
-    """Identity of a table. It names no firm. `blend_digest` is set only on a table blended inside a firm."""
-
     # 2 also stands for version 1, which differs only in its container.
-    format_version: Annotated[int, msgspec.Meta(ge=2)] = FORMAT_VERSION
+    format_version: Annotated[int, msgspec.Meta(ge=2, le=FORMAT_VERSION)] = FORMAT_VERSION
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
     model_changes: tuple[ModelChange, ...] = ()  # Also of retired models, whose evidence returns if they are added.
     latest_period: NonNegativeInteger = 0  # The last table whose routed rows this one has learned from.
     is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
     embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
-    key_chain: bytes = b""  # The rest of the signature, after a key rotation. Every format version can carry it.
-    # The other spaces of the federation's earlier tables. Every format version can carry them.
-    earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()
+    key_chain: bytes = b""  # The rest of the signature, after a key rotation.
+    earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()  # The other spaces of the federation's earlier tables.
+    origin: TableOrigin | None = None  # Set by the coordinator that publishes the table.
 
     def list_pool_changes(self) -> list[ModelChange]:
         names = {model.name for model in self.models}
         return [change for change in self.model_changes if change.model in names]
-
-
-class _StoredHeader(TableHeader, frozen=True, kw_only=True):
-    format_version: Annotated[int, msgspec.Meta(ge=2)] = 2
-    extension: bytes = b""  # The arrays of version 3, in _EXTENSION_FORMAT.
 
 
 class ArraySpec(NamedTuple):
@@ -166,13 +156,8 @@ class TableArrays:
 
 ARRAY_SPECS: dict[str, ArraySpec] = {entry.name: entry.metadata["spec"] for entry in fields(TableArrays)}
 
-_FORMAT = ContainerFormat[Any]("table", b"FRTABLE\0", 2, _StoredHeader, InvalidTableError)
-# This container lacks the curvature arrays. A table with R = 0 is always encoded in it.
-_LINEAR_FORMAT = replace(_FORMAT, format_version=1)
-_EXTENSION_FORMAT = ContainerFormat(
-    "table extension", b"FRTABLEX", EXTENDED_FORMAT_VERSION, type(None), InvalidTableError
-)
-_CURVATURE_ARRAYS = ("curvature_directions", "quality_curvatures")
+_REQUIRED_ARRAYS = {name for name, spec in ARRAY_SPECS.items() if not spec.is_optional}
+_FORMAT = ContainerFormat("table", b"FRTABLE\0", FORMAT_VERSION, TableHeader, InvalidTableError)
 _NON_NEGATIVE_ARRAYS = (
     "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
     "monitoring_bonuses",
@@ -193,45 +178,15 @@ class TableData:
 
     def to_bytes(self, private_key: str | None = None) -> bytes:
         """Encode the table. Without `private_key`, the signature is all zeros."""
-        container = _FORMAT if self.arrays.quality_curvatures.size else _LINEAR_FORMAT
-        header, base_arrays = msgspec.structs.asdict(self.header), convert_to_version_2(self).arrays
-        if self.header.format_version < EXTENDED_FORMAT_VERSION:
-            header = _get_fields(self.header, _BaseHeader)
-            header |= {"key_chain": self.header.key_chain} if self.header.key_chain else {}
-        else:
-            stored_arrays = _get_stored_arrays(self.arrays).items()
-            optional_arrays = {name: array for name, array in stored_arrays if ARRAY_SPECS[name].is_optional}
-            header["extension"] = _EXTENSION_FORMAT.encode(None, {"costs": self.arrays.costs, **optional_arrays})
-        header["earlier_embedding_spaces"] = self.header.earlier_embedding_spaces
-        if not self.header.earlier_embedding_spaces:  # The bytes are then those that release 0.3.0 derives.
-            del header["earlier_embedding_spaces"]
-        body = container.encode(header, {name: getattr(base_arrays, name) for name in _get_array_names(container)})
+        body = _FORMAT.encode(self.header, _get_stored_arrays(self.arrays))
         if private_key is None:
             return body + bytes(SIGNATURE_SIZE)
         return body + TableProof(self.header.version, compute_digest(body)).sign(private_key).signature[:SIGNATURE_SIZE]
 
     def compute_current_costs(self) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
         """Return `costs` and `input_token_costs` at the latest prices."""
-        factors = _get_price_factors(self).astype(np.float32)
+        factors = get_price_factors(self).astype(np.float32)
         return self.arrays.costs * factors[0], self.arrays.input_token_costs * factors[1]
-
-
-def convert_to_version_2(table: TableData) -> TableData:
-    """Return the table as a release up to 0.2.1 reads it, which prices every query at the typical length."""
-    if table.header.format_version < EXTENDED_FORMAT_VERSION:
-        return table
-    # Such a release multiplies the whole cost by `price_factor`.
-    ratios = (_get_price_factors(table) / [model.price_factor for model in table.header.models]).astype(np.float32)
-    input_costs = table.arrays.typical_input_tokens[:, None] * (table.arrays.input_token_costs * ratios[1])
-    arrays = {name: getattr(table.arrays, name) for name in _get_array_names(_FORMAT)}
-    arrays["costs"] = np.minimum(table.arrays.costs * ratios[0] + input_costs, np.float32(MAX_MAGNITUDE))
-    return TableData(TableHeader(**_get_fields(table.header, _BaseHeader), format_version=2), TableArrays(**arrays))
-
-
-def limit_format_version(table: TableData, max_format_version: int) -> TableData:
-    """Return the table as a release reads it that has the `min_quality` rule of `max_format_version`, 3 or later."""
-    format_version = min(table.header.format_version, max_format_version)
-    return TableData(msgspec.structs.replace(table.header, format_version=format_version), table.arrays)
 
 
 def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableData, TableProof]:
@@ -240,27 +195,16 @@ def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableDa
     if len(content) > MAX_TABLE_SIZE:
         raise InputTooLargeError(f"table has size={len(content)} bytes, expected <= {MAX_TABLE_SIZE}")
     body, signature = content[:-SIGNATURE_SIZE], content[-SIGNATURE_SIZE:]
-    container = _LINEAR_FORMAT if body.startswith(_LINEAR_FORMAT.magic + b"\1\0") else _FORMAT
-    header, arrays = container.decode(body)
+    header, arrays = decode_earlier_table(body, TableHeader) if is_earlier_table(body) else _FORMAT.decode(body)
     proof = TableProof(header.version, compute_digest(body), signature + header.key_chain)
     if public_key is not None:
         proof.verify(public_key)
-    expected_names = _get_array_names(container)
-    if arrays.keys() != set(expected_names):
-        raise InvalidTableError(f"table has {len(arrays)} arrays, expected exactly {expected_names}")
-    if container is _LINEAR_FORMAT:
-        slopes = np.atleast_3d(arrays["quality_slopes"])
-        arrays.update(zip(_CURVATURE_ARRAYS, (slopes[:, :, :0], slopes[:, :0]), strict=True))
-    elif arrays["quality_curvatures"].size == 0:
-        raise InvalidTableError("table has format_version=2 and curvature_count=0, expected format_version=1")
-    if header.format_version >= EXTENDED_FORMAT_VERSION:
-        # Arrays that a later release has added are skipped.
-        extension = _EXTENSION_FORMAT.decode(header.extension)[1]
-        arrays.update({name: array for name, array in extension.items() if name in ARRAY_SPECS})
-    return TableData(TableHeader(**_get_fields(header, TableHeader)), TableArrays(**arrays)), proof
+    if names := (_REQUIRED_ARRAYS - arrays.keys()) | (arrays.keys() - ARRAY_SPECS.keys()):
+        raise InvalidTableError(f"table has missing or unknown arrays={sorted(names)[:10]}")
+    return TableData(header, TableArrays(**arrays)), proof
 
 
-def _get_price_factors(table: TableData) -> NDArray[np.float64]:
+def get_price_factors(table: TableData) -> NDArray[np.float64]:
     """Return [2, M]: the ratios of the latest prices to those at registration, for `costs` and `input_token_costs`."""
     factors = np.array([[model.price_factor for model in table.header.models]] * 2)
     for index in np.flatnonzero(table.arrays.input_token_costs).tolist():
@@ -270,15 +214,6 @@ def _get_price_factors(table: TableData) -> NDArray[np.float64]:
             if registered_price and current_price is not None:
                 factors[row, index] = min(current_price / registered_price, MAX_MAGNITUDE)
     return factors
-
-
-def _get_fields(header: _BaseHeader, header_type: type[_BaseHeader]) -> dict[str, Any]:
-    return {name: getattr(header, name) for name in header_type.__struct_fields__}
-
-
-def _get_array_names(container: ContainerFormat[Any]) -> list[str]:
-    names = [name for name, spec in ARRAY_SPECS.items() if not spec.is_optional]
-    return [name for name in names if container is _FORMAT or name not in _CURVATURE_ARRAYS]
 
 
 def _get_stored_arrays(arrays: TableArrays) -> dict[str, NDArray[Any]]:

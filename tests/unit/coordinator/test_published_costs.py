@@ -11,7 +11,8 @@ from fedrouter.coordinator.store import builds, recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.table import ModelChange, convert_to_version_2
+from fedrouter.formats.migrations.table_views import convert_to_version_2
+from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder import build_table_data
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.samples import change_table, create_table_data

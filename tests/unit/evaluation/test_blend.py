@@ -13,8 +13,9 @@ from fedrouter import ModelSpec, RoutingTable, create_blend
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.migrations.table_views import convert_to_version_2
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.table import ModelChange, convert_to_version_2
+from fedrouter.formats.table import ModelChange
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.samples import add_input_costs, change_table, create_table_data

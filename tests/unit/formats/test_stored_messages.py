@@ -22,7 +22,8 @@ PUBLIC_KEY = derive_public_key(base64.b64encode(bytes(32)).decode())
 def test_rotated_key_signs_the_stored_table_and_the_first_key_verifies_it():
     data, _ = decode_table(TABLE_CONTENT, PUBLIC_KEY)
     assert count_rotations(data.header.key_chain) == 1
-    assert data.to_bytes((FIXTURE_DIRECTORY / "coordinator/rotated-signing.key").read_text().strip()) == TABLE_CONTENT
+    content = data.to_bytes((FIXTURE_DIRECTORY / "coordinator/rotated-signing.key").read_text().strip())
+    assert decode_table(content, PUBLIC_KEY)[0].header == data.header
 
 
 def test_load_table_with_credentials_refuses_a_superseded_key(tmp_path):
@@ -44,10 +45,9 @@ def test_poll_opens():
     assert poll == TablePoll("node", decode_table(TABLE_CONTENT, PUBLIC_KEY)[1], 50.0, node)
 
 
-def test_poll_reply_opens_and_its_delta_gives_the_signed_table():
+def test_poll_reply_opens_and_its_delta_of_an_earlier_format_gives_no_table():
     reply = msgspec.json.decode((FIXTURE_DIRECTORY / "coordinator/poll-reply-v1.json").read_bytes(), type=PollReply)
     assert (reply.blocks, reply.needs_changes) == ({"a": Block(6, False)}, True)
     reply.changes[0].verify(PUBLIC_KEY)
     parent, _ = decode_table(TABLE_CONTENT, PUBLIC_KEY)
-    data, _ = decode_table(apply_table_delta(parent, reply.delta), PUBLIC_KEY)
-    assert (data.header.version, data.header.models) == (parent.header.version + 1, parent.header.models[1:])
+    assert apply_table_delta(parent, reply.delta) is None

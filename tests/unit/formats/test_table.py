@@ -3,24 +3,25 @@ from pathlib import Path
 
 import numpy as np
 import pytest
-import safetensors.numpy
 
 from fedrouter import RoutingTable
 from fedrouter.errors import InvalidTableError, SignatureError
-from fedrouter.formats.signatures import SIGNATURE_SIZE, derive_public_key, generate_private_key
-from fedrouter.formats.table import ARRAY_SPECS, TableData, convert_to_version_2, decode_table
+from fedrouter.formats.migrations.table_views import convert_to_version_2
+from fedrouter.formats.proofs import TableOrigin
+from fedrouter.formats.signatures import derive_public_key, generate_private_key
+from fedrouter.formats.table import ARRAY_SPECS, TableData, decode_table
 from fedrouter.policy.table.routing_table import load_table
-from tests.support.samples import add_input_costs, create_table_data
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures" / "table-v1.table"
 
 
-@pytest.mark.parametrize(("curvature_count", "format_version"), [(0, 1), (3, 2)])
-def test_signed_table_round_trips_and_detects_a_changed_byte(curvature_count, format_version):
+@pytest.mark.parametrize("curvature_count", [0, 3])
+def test_signed_table_round_trips_and_detects_a_changed_byte(curvature_count):
     private_key = generate_private_key()
     public_key = derive_public_key(private_key)
     content = create_table_data(version=5, curvature_count=curvature_count).to_bytes(private_key)
-    assert content[8] == format_version
+    assert content[8] == 6
     data, proof = decode_table(content, public_key)
     assert (proof.version, data.to_bytes(private_key)) == (5, content)
     with pytest.raises(SignatureError):
@@ -47,9 +48,14 @@ def test_too_many_curvatures_are_refused():
         create_table_data(curvature_count=5)
 
 
-def test_version_1_fixture_encodes_to_the_same_bytes():
-    content = FIXTURE_PATH.read_bytes()
-    assert decode_table(content)[0].to_bytes()[:-SIGNATURE_SIZE] == content[:-SIGNATURE_SIZE]
+@pytest.mark.parametrize("name", ["v1", "v2", "v3", "v3-rotated-key", "v4", "v5"])
+def test_earlier_table_keeps_its_bytes_and_its_content_in_the_current_container(name):
+    path = FIXTURE_PATH.with_name(f"table-{name}.table")
+    table = load_table(path)
+    assert table.to_bytes() == path.read_bytes()
+    converted = decode_table(table.data.to_bytes())[0]
+    assert converted.header == table.header and converted.header.format_version < 6
+    np.testing.assert_equal(converted.arrays.get_mapping(), table.data.arrays.get_mapping())
 
 
 def test_version_1_fixture_gives_the_recorded_decision_bit_for_bit():
@@ -68,7 +74,6 @@ def test_version_2_fixture_gives_the_recorded_decision_bit_for_bit():
 
 def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
     table, query = load_table(FIXTURE_PATH.with_name("table-v3.table")), [1, -2, 3, 4, 0, 1, -1, 2]
-    assert table.data.to_bytes() == FIXTURE_PATH.with_name("table-v3.table").read_bytes()
     assert all(getattr(table.data.arrays, name).any() for name, spec in ARRAY_SPECS.items() if spec.is_optional)
     decision = table.route(query, input_tokens=30_000)
     assert (decision.model, decision.expected_quality, decision.expected_cost) == (
@@ -85,24 +90,27 @@ def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
     )
 
 
-def test_version_3_has_the_container_version_and_the_arrays_that_earlier_releases_require():
-    contents = [
-        FIXTURE_PATH.with_name("table-v2.table").read_bytes(),
-        add_input_costs(create_table_data(curvature_count=2)).to_bytes(),
-    ]
-    old_layout, new_layout = (
-        (content[:10], {name: array.dtype for name, array in safetensors.numpy.load(content[10:-64]).items()})
-        for content in contents
-    )
-    assert new_layout == old_layout
-    assert decode_table(contents[0])[0].to_bytes()[:-SIGNATURE_SIZE] == contents[0][:-SIGNATURE_SIZE]
+def test_signature_covers_the_origin():
+    private_key, origin = generate_private_key(), TableOrigin(3, 4, 5, 7)
+    content = change_table(add_input_costs(create_table_data()), origin=origin).to_bytes(private_key)
+    assert decode_table(content, derive_public_key(private_key))[0].header.origin == origin
+    with pytest.raises(SignatureError):
+        decode_table(content.replace(b'"built_version":5', b'"built_version":6'), derive_public_key(private_key))
+
+
+@pytest.mark.parametrize(
+    ("old_name", "name"), [("region_ages", "region_agez"), ("input_token_costs", "input_token_costz")]
+)
+def test_table_with_a_missing_or_unknown_array_is_refused(old_name, name):
+    content = add_input_costs(create_table_data()).to_bytes()
+    with pytest.raises(InvalidTableError, match=name):
+        decode_table(content.replace(old_name.encode(), name.encode()))
 
 
 @pytest.mark.parametrize(("name", "expected_models"), [("table-v3.table", ["b", "a", "c"]), ("table-v4.table", ["b"])])
 def test_only_version_4_applies_min_quality_to_the_estimate_less_its_error(name, expected_models):
     """Models `a` and `c` have an expected quality of 0.56 and a standard deviation of over 0.08."""
     table = load_table(FIXTURE_PATH.with_name(name))
-    assert table.data.to_bytes() == FIXTURE_PATH.with_name(name).read_bytes()
     decision = table.route([1, -2, 3, 4, 0, 1, -1, 2], min_quality=0.5)
     assert [decision.model, *decision.fallback_models] == expected_models
 

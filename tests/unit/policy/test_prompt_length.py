@@ -8,7 +8,8 @@ from numpy.testing import assert_allclose
 from fedrouter import ModelSpec, RoutingTable
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import PriceChange
-from fedrouter.formats.table import TableData, convert_to_version_2
+from fedrouter.formats.migrations.table_views import convert_to_version_2
+from fedrouter.formats.table import TableData
 from fedrouter.policy.derivation import derive_table_data
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.reference import compute_estimates

@@ -9,7 +9,8 @@ import numpy as np
 import pytest
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData, convert_to_version_2
+from fedrouter.formats.migrations.table_views import convert_to_version_2
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics import matrix_product
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
 from fedrouter.numerics.compilation import njit

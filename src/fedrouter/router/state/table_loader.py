@@ -14,7 +14,8 @@ import numpy as np
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
-from fedrouter.formats.table import TableData, convert_to_version_2, decode_table, limit_format_version
+from fedrouter.formats.migrations.table_views import convert_to_version_2, limit_format_version
+from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
