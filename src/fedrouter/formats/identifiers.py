@@ -1,11 +1,17 @@
-"""The identifiers by which a firm excludes and erases records: query IDs, clients and matters."""
+"""The identifiers by which a firm excludes and erases records: query IDs, clients and matters.
+
+A store holds an identifier as a nonzero 64-bit *digest* whose hashed bytes include the kind. Stored data can also hold
+*untyped digests*, which short identifiers of two kinds can share. They cannot be recomputed, so they are still matched.
+"""
 
 import itertools
 import re
 import unicodedata
+from collections.abc import Iterable
 from functools import lru_cache
 from typing import Literal, NamedTuple
 
+import msgspec
 import xxhash
 
 IdentifierKind = Literal["query_id", "client", "matter"]
@@ -16,6 +22,8 @@ HASH_PREFIX = "fedrouter-hash:"
 MULTIPLE_LABELS_HASH = 1
 
 _HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
+# No UTF-8 text has the byte 0xFF, so no two kinds hash the same bytes.
+_KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xffclient ", "matter": b"\xffmatter "}
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 _TOKEN_PATTERN = re.compile(
     r"""
@@ -50,6 +58,28 @@ _MAX_COMMA_COUNT = 3
 PLAIN_PUNCTUATION = str.maketrans(
     "\u2018\u2019\u02bc\u201c\u201d\u2010\u2011\u2012\u2013\u2014\u2212", "'''\"\"------", "\ufe0e\ufe0f"
 )
+
+
+class Identifier(NamedTuple):
+    """`digest` is matched against stored values of `kind`. One of the kind "untyped" is matched against every kind."""
+
+    kind: Literal["query_id", "client", "matter", "untyped"]
+    digest: int
+
+
+class LabelSet(NamedTuple):
+    """Every client and matter that one request or row names, also in a list such as `Acme; Beta`.
+
+    A fixed-size record stores `set_id`, a hash of the sorted `identifiers` that is 0 if there are none, and its store
+    keeps a table of `encode_label_set`. `untyped_digests` only serve to match stored erasures, and are never stored.
+    """
+
+    set_id: int
+    identifiers: tuple[Identifier, ...]
+    untyped_digests: tuple[int, ...] = ()
+
+    def list_digests(self, kind: IdentifierKind) -> list[int]:
+        return [digest for other_kind, digest in self.identifiers if other_kind == kind]
 
 
 def get_short_decision_id(value: str) -> str:
@@ -235,12 +265,62 @@ def hash_label_entries(kind: IdentifierKind, label: str | None) -> tuple[int, ..
     return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in entries if entry))
 
 
+@lru_cache(maxsize=1 << 14)
+def compute_identifier_digest(kind: IdentifierKind, value: str) -> int:
+    """Return the digest of one identifier, whatever its spelling."""
+    text = get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value)
+    if _is_formatted_hash(text):
+        return _hash_text(kind, text)
+    return xxhash.xxh3_64_intdigest(_KIND_PREFIXES[kind] + text.encode(errors="surrogatepass")) or 1
+
+
+def create_label_set(identifiers: Iterable[Identifier], untyped_digests: Iterable[int] = ()) -> LabelSet:
+    members = tuple(sorted(set(identifiers)))
+    set_id = (xxhash.xxh3_64_intdigest(msgspec.json.encode(members)) or 1) if members else 0
+    return LabelSet(set_id, members, tuple(sorted(set(untyped_digests))))
+
+
+@lru_cache(maxsize=1 << 14)
+def parse_labels(client: str | None, matter: str | None) -> LabelSet:
+    """Parse the labels of a request. Call this where they enter the process, and pass the result on."""
+    labels: dict[IdentifierKind, str] = {"client": client or "", "matter": matter or ""}
+    entries = [(kind, entry) for kind, label in labels.items() for entry in (label, *split_label(label, kind)) if entry]
+    return create_label_set(
+        (Identifier(kind, compute_identifier_digest(kind, entry)) for kind, entry in entries),
+        (digest for kind, entry in entries for digest in list_identifier_hashes(kind, entry)),
+    )
+
+
+def encode_label_set(label_set: LabelSet) -> bytes:
+    """Return JSON without a line break."""
+    return msgspec.json.encode(label_set.identifiers)
+
+
+def decode_label_set(content: bytes) -> LabelSet:
+    """Raise msgspec.DecodeError unless `content` is from `encode_label_set`."""
+    return create_label_set(msgspec.json.decode(content, type=list[Identifier]))
+
+
+def parse_identifier(kind: IdentifierKind, value: str) -> frozenset[Identifier]:
+    """Return every stored form of an identifier that a user names: each spelling's digest and untyped digests."""
+    spellings = [value, *(() if kind == "query_id" else list_number_spellings(value))]
+    return frozenset(
+        Identifier(kind, digest)
+        for spelling in spellings
+        for digest in (compute_identifier_digest(kind, spelling), *list_identifier_hashes(kind, spelling))
+    )
+
+
 def format_hash(value: int) -> str:
     """Return an identifier whose hash is `value`. It stands for a query ID or label of which only the hash is known."""
     return f"{HASH_PREFIX}{value:016x}"
 
 
+def _is_formatted_hash(text: str) -> bool:
+    return text.startswith(HASH_PREFIX) and bool(re.fullmatch("[0-9a-f]{16}", text.removeprefix(HASH_PREFIX)))
+
+
 def _hash_text(kind: IdentifierKind, text: str) -> int:
-    if text.startswith(HASH_PREFIX) and re.fullmatch("[0-9a-f]{16}", digits := text.removeprefix(HASH_PREFIX)):
-        return int(digits, 16) or 1
+    if _is_formatted_hash(text):
+        return int(text.removeprefix(HASH_PREFIX), 16) or 1
     return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1

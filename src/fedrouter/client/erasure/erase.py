@@ -44,7 +44,7 @@ from fedrouter.errors import InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, list_number_spellings
+from fedrouter.formats.identifiers import IdentifierKind, parse_identifier
 from fedrouter.http.transport import CoordinatorConnection
 
 Identifiers = Mapping[IdentifierKind, Sequence[str]]
@@ -111,8 +111,7 @@ def _list_hash_sets(identifiers: Identifiers) -> list[frozenset[int]]:
 
 
 def _hash_spellings(kind: IdentifierKind, value: str) -> frozenset[int]:
-    spellings = [value, *(() if kind == "query_id" else list_number_spellings(value))]
-    return frozenset().union(*(list_identifier_hashes(kind, spelling) for spelling in spellings))
+    return frozenset(identifier.digest for identifier in parse_identifier(kind, value))
 
 
 def erase_rows(

@@ -1,0 +1,190 @@
+"""The erasure log of a state directory or data directory, and the interface of the stores that apply it.
+
+An erasure has four steps: each store resolves its links read-only, the entry is appended, each store redacts its
+records, and the log marks that store complete. Invariants:
+- Nothing is destroyed before the entry is durable.
+- An entry is never changed or removed. Its ID depends only on its content, so two logs merge by appending.
+- A process that starts finishes the entries that are incomplete for its stores.
+"""
+
+import os
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Literal, Protocol, get_args
+
+import msgspec
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.files import lock_directory, write_file_atomically
+from fedrouter.formats.identifiers import Identifier, IdentifierKind, LabelSet, parse_identifier
+from fedrouter.formats.signatures import compute_digest
+
+ERASURE_LOG_FILE_NAME = "erasures.json"
+
+
+class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
+    """`identifiers` are those that the user named.
+
+    `decision_digests` are the IDs of the decisions that some store links to them, and `text_digests` their cached
+    texts. They are recorded because redaction destroys those links.
+    """
+
+    identifiers: frozenset[Identifier] = frozenset()
+    decision_digests: frozenset[int] = frozenset()
+    text_digests: frozenset[int] = frozenset()
+
+    @property
+    def erasure_id(self) -> str:
+        content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
+        return compute_digest(msgspec.json.encode(content))[:32]
+
+
+def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> ErasureEntry:
+    """Return the entry of the query IDs, clients and matters that a user names, without links."""
+    forms = (parse_identifier(kind, value) for kind in values for value in values[kind] if value.strip())
+    return ErasureEntry(identifiers=frozenset[Identifier]().union(*forms))
+
+
+class ErasedSet:
+    """The union of some entries, in the form in which records are tested."""
+
+    def __init__(self, entries: Iterable[ErasureEntry] = ()) -> None:
+        entries = list(entries)
+        identifiers = frozenset[Identifier]().union(*(entry.identifiers for entry in entries))
+        self.untyped_digests = frozenset(digest for kind, digest in identifiers if kind == "untyped")
+        self.text_digests = frozenset[int]().union(*(entry.text_digests for entry in entries))
+        self._digests: dict[IdentifierKind, frozenset[int]] = {
+            kind: self.untyped_digests.union(digest for other_kind, digest in identifiers if other_kind == kind)
+            for kind in get_args(IdentifierKind)
+        }
+        self._digests["query_id"] = self._digests["query_id"].union(*(entry.decision_digests for entry in entries))
+
+    def __bool__(self) -> bool:
+        return bool(self.text_digests) or any(self._digests.values())
+
+    def get_digests(self, kind: IdentifierKind) -> frozenset[int]:
+        """Return the erased values of a stored column of `kind`. Those of "query_id" include the decisions."""
+        return self._digests[kind]
+
+    def has_identifier(self, identifier: Identifier) -> bool:
+        kinds = self._digests if identifier.kind == "untyped" else (identifier.kind,)
+        return any(identifier.digest in self._digests[kind] for kind in kinds)
+
+    def has_labels(self, labels: LabelSet) -> bool:
+        """Return whether `labels` names an erased client or matter."""
+        is_untyped_match = not self.untyped_digests.isdisjoint(labels.untyped_digests)
+        return is_untyped_match or any(map(self.has_identifier, labels.identifiers))
+
+
+@dataclass(frozen=True)
+class StoreMatches:
+    """What a store holds of an erasure. `identifiers` are those of the entry that some record has."""
+
+    record_count: int = 0
+    identifiers: frozenset[Identifier] = field(default_factory=frozenset)
+    decision_digests: frozenset[int] = field(default_factory=frozenset)
+    text_digests: frozenset[int] = field(default_factory=frozenset)
+
+
+class ErasableStore(Protocol):
+    """Records that can hold a query or a label. Each implementation joins tests/unit/erasure/test_store_contract.py."""
+
+    @property
+    def name(self) -> str:
+        """The constant under which the log marks this store complete, such as "audit"."""
+        ...
+
+    def find_records(self, entry: ErasureEntry) -> StoreMatches:
+        """Return the records of `entry` that are not yet redacted, and their links. Change nothing."""
+        ...
+
+    def redact_records(self, entry: ErasureEntry) -> int:
+        """Durably remove those records' queries and labels, and return their count. A repeated call is harmless."""
+        ...
+
+
+class _StoredEntry(msgspec.Struct):
+    entry: ErasureEntry
+    completed_stores: set[str] = set()
+
+
+class _LogFile(msgspec.Struct):
+    format_version: Literal[1]
+    erasures: dict[str, _StoredEntry]
+
+
+class ErasureLog:
+    """Several processes may share the log. Erasures are rare, so each change replaces the file atomically."""
+
+    def __init__(self, directory: Path, template: Path | None = None) -> None:
+        """The file gets the owner and mode of `template`, if that exists, so that the directory's user can read it."""
+        self.path, self._template = directory / ERASURE_LOG_FILE_NAME, template
+        self._cache: tuple[tuple[int, ...], ErasedSet] = (), ErasedSet()
+
+    def read_entries(self) -> list[ErasureEntry]:
+        return [stored.entry for stored in self._read_erasures().values()]
+
+    def get_erased_set(self) -> ErasedSet:
+        """Return the union of all entries. This costs one `stat` while the file is unchanged."""
+        try:
+            status = os.stat(self.path)
+        except FileNotFoundError:
+            return self._cache[1]
+        if (version := (status.st_ino, status.st_mtime_ns, status.st_size)) != self._cache[0]:
+            self._cache = version, ErasedSet(self.read_entries())
+        return self._cache[1]
+
+    def append_entries(self, entries: Iterable[ErasureEntry]) -> list[ErasureEntry]:
+        """Durably append those of `entries` that the log lacks, and return them."""
+        with lock_directory(self.path.parent):
+            erasures = self._read_erasures()
+            new_entries = {key: entry for entry in entries if (key := entry.erasure_id) not in erasures}
+            if new_entries:
+                self._write_erasures(erasures | {key: _StoredEntry(entry) for key, entry in new_entries.items()})
+        return list(new_entries.values())
+
+    def list_incomplete_entries(self, store_name: str) -> list[ErasureEntry]:
+        return [stored.entry for stored in self._read_erasures().values() if store_name not in stored.completed_stores]
+
+    def apply_entry(self, entry: ErasureEntry, stores: Sequence[ErasableStore]) -> dict[str, int]:
+        """Append `entry`, then redact `stores` in order, also those marked complete. Return each one's record count."""
+        self.append_entries([entry])
+        return {store.name: self._redact_store(store, entry) for store in stores}
+
+    def finish_entries(self, stores: Sequence[ErasableStore]) -> None:
+        """Redact what a killed erasure has left in `stores`, and apply the entries that came from another log."""
+        for store in stores:
+            for entry in self.list_incomplete_entries(store.name):
+                self._redact_store(store, entry)
+
+    def _redact_store(self, store: ErasableStore, entry: ErasureEntry) -> int:
+        record_count = store.redact_records(entry)
+        with lock_directory(self.path.parent):
+            erasures = self._read_erasures()
+            erasures.setdefault(entry.erasure_id, _StoredEntry(entry)).completed_stores.add(store.name)
+            self._write_erasures(erasures)
+        return record_count
+
+    def _read_erasures(self) -> dict[str, _StoredEntry]:
+        try:
+            return msgspec.json.decode(self.path.read_bytes(), type=_LogFile).erasures
+        except FileNotFoundError:
+            return {}
+        except msgspec.DecodeError as error:
+            message = f"{self.path} is damaged: {error}; restore it, or delete it and repeat each `client erase`"
+            raise InvalidInputError(message, "erasure_log_damaged") from error
+
+    def _write_erasures(self, erasures: dict[str, _StoredEntry]) -> None:
+        template = next((path for path in (self.path, self._template) if path and path.exists()), None)
+        write_file_atomically(self.path, msgspec.json.encode(_LogFile(1, erasures)), template=template)
+
+
+def resolve_links(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> ErasureEntry:
+    """Return `entry` with the decisions and texts that `stores` link to it. Pass the stores of all directories."""
+    matches = [store.find_records(entry) for store in stores]
+    return ErasureEntry(
+        identifiers=entry.identifiers,
+        decision_digests=entry.decision_digests.union(*(match.decision_digests for match in matches)),
+        text_digests=entry.text_digests.union(*(match.text_digests for match in matches)),
+    )
