@@ -1,0 +1,23 @@
+"""Scores a table on a firm's held-out legal queries."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.simulation.legal.outcomes import LegalQueries
+from fedrouter.simulation.scoring import FRONTIER_COST_WEIGHTS, Score, get_model_indices, score_choices
+from fedrouter.simulation.world import Queries
+
+
+def attach_embeddings(queries: LegalQueries, embeddings: NDArray[np.float32]) -> Queries:
+    """Return `queries` in the form that `score_choices` takes. A topic is a subject."""
+    return Queries(embeddings, queries.quality, queries.cost, queries.subjects)
+
+
+def score_legal_table(table: RoutingTable, queries: LegalQueries, embeddings: NDArray[np.float32]) -> Score:
+    """Score the decisions for `embeddings` of `queries.texts`, whose count is a multiple of `BLOCK_COUNT`."""
+    choices = [
+        get_model_indices(table.route_batch(embeddings, weight, input_tokens=queries.input_tokens).models)
+        for weight in FRONTIER_COST_WEIGHTS
+    ]
+    return score_choices(np.stack(choices), attach_embeddings(queries, embeddings))
