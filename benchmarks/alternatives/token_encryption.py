@@ -21,7 +21,7 @@ def print_time(name, function):
 
 
 def main():
-    table, parameters = RoutingTable(create_table_data()), create_parameters(10, 0, np.inf, 7, False)
+    table, parameters = RoutingTable(create_table_data()), create_parameters(10, 0, np.inf, 1, 1, 7, False)
     queries, decisions = table.decide(np.random.default_rng(0).normal(size=(ROW_COUNT, 256)), parameters)
     contexts = np.frombuffer(pack_context(None, None, True, 0), np.uint8)[None]
     encoder, rows = (

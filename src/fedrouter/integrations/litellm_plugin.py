@@ -49,7 +49,6 @@ from fedrouter.integrations.rules.restrictions import (
     remove_options,
 )
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import FeedbackReceipt
 
@@ -79,7 +78,8 @@ class RoutingPlugin(CustomLogger):
         models: Mapping[str, str] | None = None,
         *,
         model_groups: Collection[str] = ("auto",),
-        cost_weight: float = DEFAULT_COST_WEIGHT,
+        cost_weight: float | None = None,
+        max_quality_loss: float | None = None,
         monthly_budget: float | None = None,
         when_budget_spent: BudgetPolicy = DEFAULT_BUDGET_POLICY,
         context_tokens: Mapping[str, int] | None = None,
@@ -95,6 +95,7 @@ class RoutingPlugin(CustomLogger):
             raise InvalidInputError(f"model_settings has {sorted(unknown_names)}, expected only {sorted(models)}")
         keywords = {
             "cost_weight": cost_weight,
+            "max_quality_loss": max_quality_loss,
             "monthly_budget": monthly_budget,
             "when_budget_spent": when_budget_spent,
         }

@@ -4,7 +4,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, MAX_COST_WEIGHT
+from fedrouter.policy.decision import MAX_COST_WEIGHT
 
 BudgetPolicy = Literal["cheapest", "refuse"]
 DEFAULT_BUDGET_POLICY: BudgetPolicy = "refuse"
@@ -12,9 +12,10 @@ DEFAULT_MAX_ATTEMPTS = 3
 
 
 class RoutingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """`cost_weight` applies to requests that have none. `monthly_budget` is in USD."""
+    """`cost_weight` and `max_quality_loss` apply to requests that have none. `monthly_budget` is in USD."""
 
-    cost_weight: Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_WEIGHT)] = DEFAULT_COST_WEIGHT
+    cost_weight: Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_WEIGHT)] | None = None
+    max_quality_loss: Annotated[float, msgspec.Meta(ge=0, le=1)] | None = None
     monthly_budget: Annotated[float, msgspec.Meta(gt=0, le=1e12)] | None = None
     when_budget_spent: BudgetPolicy = DEFAULT_BUDGET_POLICY
 

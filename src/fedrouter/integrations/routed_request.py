@@ -40,7 +40,14 @@ from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
 from fedrouter.integrations.usage.costs import compute_usage, get_prices
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import Prices
-from fedrouter.policy.decision import MAX_COST_WEIGHT, MAX_INPUT_TOKENS, Decision, check_parameters
+from fedrouter.policy.decision import (
+    MAX_COST_WEIGHT,
+    MAX_INPUT_TOKENS,
+    Decision,
+    apply_defaults,
+    check_parameters,
+    find_models_beyond_limit,
+)
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 
@@ -94,12 +101,17 @@ class RoutedRequest:
             profile = replace(profile, input_tokens=options.input_tokens)
         if options.max_cost is not None and profile.answer_count > 1:
             options = replace(options, max_cost=options.max_cost / profile.answer_count)
-        self.profile, self._options, self._refusal_scope = profile, options, get_refusal_scope(profile)
-        self._cost_weight = owner.settings.cost_weight if options.cost_weight is None else options.cost_weight
-        check_parameters(self._cost_weight, 0, 0)
+        cost_weight = owner.settings.cost_weight if options.cost_weight is None else options.cost_weight
+        max_loss = owner.settings.max_quality_loss if options.max_quality_loss is None else options.max_quality_loss
+        self._cost_weight, max_quality_loss, _ = apply_defaults(cost_weight, max_loss)
+        check_parameters(self._cost_weight, 0, 0, max_quality_loss)
         self._reasons = _NO_REASON
         if (budget_weight := owner.usage.budget_cost_weight) > self._cost_weight:
-            self._cost_weight, self._reasons = budget_weight, DecisionReason.BUDGET
+            # The budget states a weight, which lifts the default limit on quality loss. A stated limit stays.
+            self._cost_weight = cost_weight = budget_weight
+            self._reasons = DecisionReason.BUDGET
+        self.profile, self._refusal_scope = profile, get_refusal_scope(profile)
+        self._options = replace(options, cost_weight=cost_weight, max_quality_loss=max_loss)
         if budget_weight == MAX_COST_WEIGHT and owner.settings.when_budget_spent == "refuse":
             raise BudgetExhaustedError(f"monthly_budget={owner.settings.monthly_budget} is spent")
 
@@ -287,6 +299,8 @@ class RoutedRequest:
             and estimate.cautious_quality >= (options.min_quality or 0)
             and (options.max_cost is None or estimate.cost <= options.max_cost)
         }
+        for name in find_models_beyond_limit(estimates, *apply_defaults(options.cost_weight, options.max_quality_loss)):
+            del estimates[name]
         if turn.model not in estimates:
             return False
         saving = compute_cache_saving(turn, self._models[turn.model], estimates[turn.model].cost, input_tokens)
@@ -294,7 +308,7 @@ class RoutedRequest:
 
     def _create_options(self, preference: "_Preference") -> RouteOptions:
         options = replace(
-            self._options, cost_weight=self._cost_weight, allowed_models=preference.models,
+            self._options, allowed_models=preference.models,
             input_tokens=min(self.profile.input_tokens, MAX_INPUT_TOKENS),
             explore=self._options.explore and self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
         )  # fmt: skip

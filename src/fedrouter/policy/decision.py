@@ -1,6 +1,6 @@
 """The results of routing. This module is separate from the kernels so that an HTTP client imports no compiler."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from numbers import Integral
 
 import msgspec
@@ -8,6 +8,9 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 
 DEFAULT_COST_WEIGHT = 10.0
+# The quality that a prompt's length may cost against the bare question. See journal/quality-loss-limit.md.
+DEFAULT_MAX_LENGTH_LOSS = 0.05
+NO_QUALITY_LOSS_LIMIT = 1.0
 MAX_COST_WEIGHT = 1e12
 MAX_INPUT_TOKENS = 2**31 - 1
 
@@ -58,6 +61,19 @@ class ModelEstimate(msgspec.Struct, frozen=True, gc=False):
     cost: float
     margin: float
     cautious_quality: float = 0.0
+    output_cost: float = 0.0
+
+
+def find_models_beyond_limit(
+    estimates: Mapping[str, ModelEstimate], cost_weight: float, max_quality_loss: float, max_length_loss: float
+) -> set[str]:
+    """Return those of the eligible models in `estimates` that a request of a stated length excludes for its loss."""
+    weight, max_loss = (cost_weight, max_length_loss) if max_length_loss < 1 else (0, max_quality_loss)
+    if max_loss >= NO_QUALITY_LOSS_LIMIT or not estimates:
+        return set()
+    best = max(estimates.values(), key=lambda entry: entry.quality - entry.margin - weight * entry.output_cost)
+    threshold = best.quality - best.margin - max_loss
+    return {name for name, entry in estimates.items() if entry.quality - entry.margin < threshold}
 
 
 def parse_input_tokens(input_tokens: int | None) -> int:
@@ -71,7 +87,18 @@ def parse_input_tokens(input_tokens: int | None) -> int:
     return int(input_tokens) or 1
 
 
-def check_parameters(cost_weight: float, min_quality: float, max_cost: float) -> None:
+def apply_defaults(cost_weight: float | None, max_quality_loss: float | None) -> tuple[float, float, float]:
+    """Return `cost_weight`, `max_quality_loss` and `max_length_loss`. The last applies only if neither is stated."""
+    return (
+        float(DEFAULT_COST_WEIGHT if cost_weight is None else cost_weight),
+        float(NO_QUALITY_LOSS_LIMIT if max_quality_loss is None else max_quality_loss),
+        DEFAULT_MAX_LENGTH_LOSS if cost_weight is None and max_quality_loss is None else NO_QUALITY_LOSS_LIMIT,
+    )
+
+
+def check_parameters(
+    cost_weight: float, min_quality: float, max_cost: float, max_quality_loss: float = NO_QUALITY_LOSS_LIMIT
+) -> None:
     """Raise InvalidInputError for a value out of range, NaN included."""
     if not 0 <= cost_weight <= MAX_COST_WEIGHT:
         raise InvalidInputError(f"cost_weight={cost_weight}, expected 0 to {MAX_COST_WEIGHT:g}")
@@ -79,3 +106,5 @@ def check_parameters(cost_weight: float, min_quality: float, max_cost: float) ->
         raise InvalidInputError(f"min_quality={min_quality}, expected 0 to 1")
     if not max_cost >= 0:
         raise InvalidInputError(f"max_cost={max_cost}, expected >= 0")
+    if not 0 <= max_quality_loss <= 1:
+        raise InvalidInputError(f"max_quality_loss={max_quality_loss}, expected 0 to 1")

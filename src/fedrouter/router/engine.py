@@ -16,7 +16,7 @@ from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, create_parameters, set_row_parameters
 from fedrouter.router.audit.reader import parse_decision_id
@@ -41,7 +41,13 @@ _FILE_CHECK_INTERVAL_SECONDS = 0.1
 _MAX_CACHED_OPTIONS_COUNT = 1024
 _MAX_CACHED_OPTIONS_SIZE = 16 << 10
 _get_options_key = operator.attrgetter(
-    "cost_weight", "allowed_models", "min_quality", "max_cost", "min_table_version", "embedding_space"
+    "cost_weight",
+    "allowed_models",
+    "min_quality",
+    "max_cost",
+    "max_quality_loss",
+    "min_table_version",
+    "embedding_space",
 )
 
 _logger = logging.getLogger(__name__)
@@ -238,13 +244,13 @@ class DecisionEngine:
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
         options.check_version(table.version)
-        cost_weight = DEFAULT_COST_WEIGHT if options.cost_weight is None else options.cost_weight
-        cost_weight, min_quality, max_cost, allowed_mask, _ = table.parse_parameters(
-            cost_weight, options.min_quality, options.max_cost, options.allowed_models, explore=False
-        )
+        *limits, allowed_mask, _ = table.parse_parameters(
+            options.cost_weight, options.min_quality, options.max_cost, options.allowed_models, False,
+            options.max_quality_loss,
+        )  # fmt: skip
         if options.embedding_space not in (None, table.embedding_space.name):
             raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
-        return create_parameters(cost_weight, min_quality, max_cost, allowed_mask & self._node_mask, False)
+        return create_parameters(*limits, allowed_mask & self._node_mask, False)
 
     def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:
         self.embedder = self._loader.embedders.get_embedder(table.header.embedder)

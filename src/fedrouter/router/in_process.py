@@ -29,7 +29,7 @@ from fedrouter.errors import (
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import PathLike, create_private_directory, parse_path
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.group_commit import FeedbackQueue
@@ -184,7 +184,7 @@ class Router:
             return get_sync_state((self._member or self._join_node()).state)
 
     def route(
-        self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+        self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         options = create_options(cost_weight, keywords)
         if embedding is None:
@@ -213,9 +213,7 @@ class Router:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
         return self._latest_engine.flush_decision(decision)
 
-    def route_text(
-        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
-    ) -> Decision:
+    def route_text(self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]) -> Decision:
         """Route with the federation's embedder. By default, `input_tokens` is estimated from the length of `text`."""
         options = create_options(cost_weight, keywords)
 
@@ -228,7 +226,7 @@ class Router:
         return self.flush_decision(self._route_texts([check_text(text)], route_row))
 
     def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         options = create_options(cost_weight, keywords)
@@ -239,7 +237,7 @@ class Router:
             return _route_rows(options, input_tokens, engine, table, table.convert_embeddings(embeddings, axis_count=2))
 
     def route_text_batch(
-        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         route_rows = functools.partial(_route_rows, create_options(cost_weight, keywords), input_tokens)

@@ -22,6 +22,7 @@ class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     allowed_models: tuple[str, ...] | None = None
     min_quality: float | None = None
     max_cost: float | None = None
+    max_quality_loss: float | None = None
     min_table_version: int | None = None
     embedding_space: str | None = None
     explore: bool = True
@@ -69,6 +70,7 @@ class BatchKeywords(TypedDict, total=False):
     allowed_models: Collection[str] | None
     min_quality: float | None
     max_cost: float | None
+    max_quality_loss: float | None
     min_table_version: int | None
     embedding_space: str | None
     explore: bool
@@ -82,9 +84,9 @@ class RouteKeywords(BatchKeywords, total=False):
     input_tokens: int | None
 
 
-def create_options(cost_weight: float, keywords: Mapping[str, object]) -> RouteOptions:
+def create_options(cost_weight: float | None, keywords: Mapping[str, object]) -> RouteOptions:
     """Convert and check the arguments of a Python call. NumPy values and any collection of names are accepted."""
-    if not keywords and type(cost_weight) is float and math.isfinite(cost_weight):
+    if not keywords and (cost_weight is None or (type(cost_weight) is float and math.isfinite(cost_weight))):
         return RouteOptions(cost_weight=cost_weight)
     return convert_options({"cost_weight": cost_weight, **keywords})
 

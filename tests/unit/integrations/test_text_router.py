@@ -209,8 +209,16 @@ def test_prefill_hides_no_earlier_turn(open_text_router, model, call_id):
         ([{"role": "assistant", "content": "{}"}, *MESSAGES, prefill], "held_for_cache"),
         ([{"role": "assistant", "content": "An answer that was cut"}], "held_for_cache"),
     ):
-        decision = start_turn(text_router, [*MESSAGES, *later_messages])[1].decision
+        decision = start_turn(text_router, [*MESSAGES, *later_messages], cost_weight=10)[1].decision
         assert (decision.model, decision.reasons) == (model, (expected_reason,))
+
+
+@pytest.mark.parametrize(("options", "is_held"), [({}, False), ({"max_quality_loss": 1}, True)])
+def test_cache_holds_no_model_beyond_the_limit_on_quality_loss(open_text_router, options, is_held):
+    text_router = open_text_router(1e6)
+    start_turn(text_router, MESSAGES, allowed_models=("a",))
+    messages = [*MESSAGES, {"role": "assistant", "content": "{}"}, *MESSAGES]
+    assert (start_turn(text_router, messages, **options)[1].decision.model == "a") == is_held
 
 
 def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):

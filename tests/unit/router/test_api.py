@@ -38,9 +38,9 @@ async def read_reply(client):
     return json.loads(client.get_replies()[0][1])
 
 
-def get_expected_models(router, texts):
+def get_expected_models(router, texts, cost_weight=None):
     token_counts = list(map(estimate_token_count, texts))
-    return router.table.route_batch(router.embedder.embed_texts(texts), input_tokens=token_counts).models
+    return router.table.route_batch(router.embedder.embed_texts(texts), cost_weight, input_tokens=token_counts).models
 
 
 @pytest.fixture
@@ -141,7 +141,7 @@ def test_each_pipelined_long_prompt_gets_its_decision_or_error(router, cost_weig
             await asyncio.sleep(0)
         return client.get_replies()
 
-    expected_model = get_expected_models(router, [prompt])[0] if expected_status == 200 else None
+    expected_model = get_expected_models(router, [prompt], cost_weight)[0] if expected_status == 200 else None
     outcomes = [(status, json.loads(body).get("model")) for status, body in asyncio.run(send_requests())]
     assert outcomes == [(expected_status, expected_model)] * 3
 

@@ -181,7 +181,10 @@ def test_blended_model_without_evidence_is_explained_without_an_interval(publish
 
 
 def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_router, replay, directory):
-    embeddings, parameters = create_embeddings(10), np.array([(10, 0, np.inf, 255, 0, 0, 0)], kernels.PARAMETER_DTYPE)
+    embeddings, parameters = (
+        create_embeddings(10),
+        np.array([(10, 0, np.inf, 1, 1, 255, 0, 0, 0)], kernels.PARAMETER_DTYPE),
+    )
     with open_router() as router:
         batch = router.route_batch(embeddings)
     queries, decisions = publisher.tables[5].decide(embeddings, parameters)
@@ -260,7 +263,7 @@ def test_segment_that_never_reached_the_disk_is_a_gap(publisher, open_router, re
 
 def test_block_that_never_reached_the_disk_is_a_gap(publisher, open_router, replay, directory):
     with write_two_segments(publisher, open_router, directory)[1].open("r+b") as file:
-        file.seek(1024)
+        file.seek(HEADER_SIZE + 3 * RECORD_SIZE - 100)
         file.write(bytes(512))
     report = replay()
     assert (report.is_verified, report.replayed_count) == (True, 17)

@@ -37,7 +37,10 @@ def create_table_with_regions(vectors):
 def find_regions(data, embeddings):
     """Return the regions from the pruned search, whatever the CPU."""
     table = RoutingTable(data)
-    buffers, parameters = table.allocate_buffers(len(embeddings)), table_module.create_parameters(0, 0, 1, 3, False)
+    buffers, parameters = (
+        table.allocate_buffers(len(embeddings)),
+        table_module.create_parameters(0, 0, 1, 1, 1, 3, False),
+    )
     table.decide_into(np.ascontiguousarray(embeddings, np.float32), parameters, len(embeddings), buffers)
     return buffers.decisions["region"]
 
@@ -82,7 +85,7 @@ def test_lengths_give_the_reference_costs_and_exclude_small_contexts(batch_path)
     pool = tuple(ModelSpec(f"m{index}", 4000 * (index % 3) or None) for index in range(17))
     data = TableData(msgspec.structs.replace(data.header, models=pool), data.arrays)
     embeddings, lengths = create_embeddings(400, 64), np.random.default_rng(0).integers(0, 12, 400) * 1000
-    parameters = table_module.create_parameters(7, 0, 0.05, 2**17 - 1, False).repeat(400)
+    parameters = table_module.create_parameters(7, 0, 0.05, 1, 1, 2**17 - 1, False).repeat(400)
     parameters["input_tokens"] = lengths
     decisions = RoutingTable(data).decide(embeddings, parameters)[1]
     estimates = reference.compute_estimates(data, embeddings, lengths)

@@ -15,7 +15,7 @@ FIELD_NAME = "fedrouter"
 # SDKs and frameworks pass a caller's own values in these objects.
 CONTAINER_FIELDS = ("metadata", "litellm_metadata", "extra_body")
 
-_MODEL_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost")
+_MODEL_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost", "max_quality_loss")
 _RESTRICTION_NAMES = (*_MODEL_RESTRICTION_NAMES, "min_table_version", "embedding_space")
 _DEFAULT_OPTIONS = RouteOptions()
 # In any letter case and with any separator, such as `allowedModels` or the header `x-fedrouter-max-cost`.

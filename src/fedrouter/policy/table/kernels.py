@@ -13,6 +13,7 @@ import numpy as np
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
 from fedrouter.policy.table.packing import SLOPES_PER_PASS, PackedTable
 from fedrouter.policy.table.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
 
@@ -25,16 +26,20 @@ FLAG_EXPLORED = 2
 # The chosen model and up to three fallbacks, padded with NO_MODEL.
 RANKING_LENGTH = 4
 NO_MODEL = 255
+# Times `2 - quality`, this ranks the models beyond `max_quality_loss` by quality, and after every other model.
+BEYOND_LOSS_LIMIT_BOUND = -1e300
 
 # Bit i of `allowed_mask` allows model i. A nonzero `explore` explores. An `input_tokens` of 0 stands for
 # the typical length. With a nonzero `ignores_embedding`, the cooperative-wide estimates decide.
+# `max_quality_loss` counts from the best model, and `max_length_loss` from the choice for an empty prompt.
 PARAMETER_DTYPE = np.dtype(
     [
-        ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u8"),
+        ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("max_quality_loss", "<f4"),
+        ("max_length_loss", "<f4"), ("allowed_mask", "<u8"),
         ("explore", "<u2"), ("ignores_embedding", "<u2"), ("input_tokens", "<u4"),
     ]
 )  # fmt: skip
-PARAMETER_STRUCT = struct.Struct("<dddQHHI")
+PARAMETER_STRUCT = struct.Struct("<dddffQHHI")
 # Byte i of `ranking`, from the least significant, is the model of rank i. The struct format is "<BBHIff".
 DECISION_DTYPE = np.dtype(
     [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]
@@ -96,7 +101,7 @@ def _compute_outcomes(
     factors: Array, costs: Array, model_values: Array, model_count: int, typical_length: Any, entry: Any,
     outcomes: Array,
 ) -> Any:  # fmt: skip
-    """Fill `outcomes` with quality and cost, and return the mask of the allowed models whose context fits the prompt.
+    """Fill `outcomes` with quality, cost and output cost. Return the mask of the allowed models whose context fits.
 
     `factors` holds the cost link of each score.
     """
@@ -107,7 +112,8 @@ def _compute_outcomes(
         factor = factors[np.uint64(model_count) + np.uint64(model)]
         length_factor = factor if model_values[3, model] else np.float32(1)
         length = given_length if given_length else typical_length * length_factor
-        outcomes[1, model] = costs[model] * factor + length * model_values[0, model]
+        outcomes[2, model] = costs[model] * factor
+        outcomes[1, model] = outcomes[2, model] + length * model_values[0, model]
     overflow_mask = np.int64(0)
     for model in range(len(costs)):
         overflow_mask |= np.int64(given_length > model_values[1, model]) << model
@@ -115,17 +121,41 @@ def _compute_outcomes(
 
 
 @compile_inline
-def _rank_models(
-    outcomes: Array, margins: Array, model_count: int, entry: Any, mask: Any, max_margin: float, margin_sign: float,
-    bounds: Array,
-) -> int:  # fmt: skip
-    """Rank the eligible models with a margin below `max_margin` by `utility + margin_sign * margin`."""
+def _compute_bounds(
+    outcomes: Array, margins: Array, entry: Any, mask: Any, max_margin: float, margin_sign: float, bounds: Array
+) -> None:
+    """Set `utility + margin_sign * margin` for the eligible models with a margin below `max_margin`, and else -inf."""
     cost_weight, max_cost = entry.cost_weight, entry.max_cost
     max_margin = NO_EVIDENCE_MARGIN if entry.min_quality > 0 else max_margin
     for model in range(len(bounds)):
         quality, cost, margin = outcomes[0, model], outcomes[1, model], np.float64(margins[model])
         is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (cost <= max_cost)
         bounds[model] = quality - cost_weight * cost + margin_sign * margin if is_eligible else -np.inf
+
+
+@compile_inline
+def _apply_loss_limit(outcomes: Array, margins: Array, model_count: int, entry: Any, bounds: Array) -> Any:
+    """Lower the bounds of the models beyond the loss limit, and return the lowest quality less margin within it."""
+    has_length_limit = entry.input_tokens > 0 and entry.max_length_loss < NO_QUALITY_LOSS_LIMIT
+    max_loss, cost_weight = entry.max_quality_loss, 0.0
+    if has_length_limit:
+        max_loss, cost_weight = entry.max_length_loss, entry.cost_weight
+    best_bound = threshold = -np.inf
+    if max_loss < NO_QUALITY_LOSS_LIMIT:
+        for model in range(model_count):
+            quality = np.float64(outcomes[0, model]) - margins[model]
+            bound = quality - cost_weight * outcomes[2, model] if bounds[model] > -np.inf else -np.inf
+            threshold = quality - max_loss if bound > best_bound else threshold
+            best_bound = max(best_bound, bound)
+        for model in range(model_count):
+            quality = np.float64(outcomes[0, model]) - margins[model]
+            is_beyond = (quality < threshold) & (bounds[model] > -np.inf)
+            bounds[model] = BEYOND_LOSS_LIMIT_BOUND * (2 - quality) if is_beyond else bounds[model]
+    return threshold
+
+
+@compile_inline
+def _rank_models(bounds: Array, model_count: int) -> int:
     # An insertion into the four highest bounds, with no branch to mispredict. A shift of 32 changes nothing.
     first = second = third = fourth = -np.inf
     ranking = _EMPTY_RANKING
@@ -139,14 +169,16 @@ def _rank_models(
 
 
 @compile_inline
-def _find_explored_model(outcomes: Array, bonuses: Array, is_in_logits: Array, utilities: Array) -> int:
-    """`utilities` holds each eligible model's utility, and else -inf."""
+def _find_explored_model(
+    outcomes: Array, bonuses: Array, is_in_logits: Array, min_quality: float, utilities: Array
+) -> int:
+    """`utilities` holds each eligible model's utility, and else -inf. `min_quality` applies after the bonus."""
     best_value, best_model = -np.inf, NO_MODEL
     for model in range(len(utilities)):
         quality = np.float64(outcomes[0, model])
-        value = utilities[model] + bonuses[model] * (quality * (1 - quality) if is_in_logits[model] else 1.0)
-        if value > best_value:
-            best_value, best_model = value, model
+        bonus = bonuses[model] * (quality * (1 - quality) if is_in_logits[model] else 1.0)
+        if utilities[model] + bonus > best_value and quality + bonus >= min_quality:
+            best_value, best_model = utilities[model] + bonus, model
     return best_model
 
 
@@ -155,22 +187,26 @@ def _choose_model(
     outcomes: Array, values: Array, is_in_logits: Array, model_count: int, entry: Any, mask: Any, bounds: Array,
     decision: Any,
 ) -> None:  # fmt: skip
-    margins, max_margin = values[1], NO_EVIDENCE_MARGIN
+    margins = values[1]
     if entry.min_quality > 0:
         for model in range(model_count):
             mask &= ~(np.int64(outcomes[0, model] - values[3, model] < entry.min_quality) << model)
-    ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
-    if ranking == _EMPTY_RANKING:
-        # Models without evidence are candidates only if no other is eligible.
-        max_margin = np.inf
-        ranking = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
+    ranking, threshold = _EMPTY_RANKING, -np.inf
+    # Models without evidence are candidates only if no other is eligible.
+    for max_margin in (NO_EVIDENCE_MARGIN, np.inf):
+        if ranking == _EMPTY_RANKING:
+            _compute_bounds(outcomes, margins, entry, mask, max_margin, -1.0, bounds)
+            threshold = _apply_loss_limit(outcomes, margins, model_count, entry, bounds)
+            ranking = _rank_models(bounds, model_count)
     if entry.explore:
-        _rank_models(outcomes, margins, model_count, entry, mask, np.inf, 0.0, bounds)
-        explored_model = _find_explored_model(outcomes, values[2], is_in_logits, bounds[:model_count])
+        _compute_bounds(outcomes, margins, entry, mask, np.inf, 0.0, bounds)
+        explored_model = _find_explored_model(outcomes, values[2], is_in_logits, threshold, bounds[:model_count])
         if explored_model != ranking & 255:
-            mask &= ~(1 << explored_model)
-            fallbacks = _rank_models(outcomes, margins, model_count, entry, mask, max_margin, -1.0, bounds)
-            ranking = fallbacks << 8 | explored_model
+            fallbacks = ranking
+            for shift in (16, 8, 0):
+                if ranking >> shift & 255 == explored_model:
+                    fallbacks = ranking >> shift + 8 << shift | ranking & (1 << shift) - 1
+            ranking = (fallbacks << 8 | explored_model) & _EMPTY_RANKING
             decision.flags |= FLAG_EXPLORED
     decision.ranking = ranking
     if ranking == _EMPTY_RANKING:
@@ -192,7 +228,7 @@ def load_model_choice(
 ) -> None:  # fmt: skip
     """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them.
 
-    `outcomes` [2, M'] ends with every model's quality and cost for the last valid query.
+    `outcomes` [3, M'] ends with every model's quality, cost and output cost for the last valid query.
     """
     if len(parameters) != 1 and len(parameters) < row_count:
         raise ValueError("parameters has neither 1 nor row_count rows")

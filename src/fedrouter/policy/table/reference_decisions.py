@@ -4,6 +4,7 @@ import numpy as np
 
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
 from fedrouter.policy.table import exploration, kernels, reference
 
 
@@ -22,12 +23,17 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     limits = (parameters[name][:, None] for name in ("min_quality", "max_cost", "input_tokens"))
     is_eligible, is_candidate = reference.find_candidates(table, estimates, is_allowed & is_valid[:, None], *limits)
     utility = estimates.quality - parameters["cost_weight"][:, None] * estimates.cost
-    bounds = np.where(is_candidate, utility - estimates.margins, -np.inf)
+    quality = estimates.quality.astype(np.float64)
+    lower_quality = quality - estimates.margins
+    thresholds = _compute_thresholds(parameters, np.where(is_candidate, lower_quality, -np.inf), estimates.output_cost)
+    beyond_bounds = kernels.BEYOND_LOSS_LIMIT_BOUND * (2 - lower_quality)
+    bounds = np.where(lower_quality < thresholds, beyond_bounds, utility - estimates.margins)
+    bounds = np.where(is_candidate, bounds, -np.inf)
     best_models, rows = bounds.argmax(axis=1), np.arange(row_count)
     bonuses = exploration.compute_bonuses(table)[np.where(estimates.is_unfamiliar, -1, estimates.regions)]
-    quality = estimates.quality.astype(np.float64)
     factors = quality * (1 - quality) if table.header.format_version >= EXTENDED_FORMAT_VERSION else 1
-    models = np.where(is_eligible, utility + bonuses * factors, -np.inf).argmax(axis=1)
+    may_explore = is_eligible & (quality + bonuses * factors >= thresholds)
+    models = np.where(may_explore, utility + bonuses * factors, -np.inf).argmax(axis=1)
     is_explored = (parameters["explore"] != 0) & (models != best_models)
     bounds[rows[is_explored], models[is_explored]] = np.inf
 
@@ -47,3 +53,13 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     decisions["quality"] = has_model * estimates.quality[rows, order[:, 0]]
     decisions["cost"] = has_model * estimates.cost[rows, order[:, 0]]
     return queries.astype(np.uint8), decisions, estimates
+
+
+def _compute_thresholds(parameters: Array, lower_quality: Array, output_cost: Array) -> Array:
+    """Return [n, 1]: the lowest quality less margin within the loss limit. `lower_quality` is -inf for no candidate."""
+    has_length_limit = (parameters["input_tokens"] > 0) & (parameters["max_length_loss"] < NO_QUALITY_LOSS_LIMIT)
+    max_losses = np.where(has_length_limit, parameters["max_length_loss"], parameters["max_quality_loss"])[:, None]
+    cost_weights = np.where(has_length_limit, parameters["cost_weight"], 0)[:, None]
+    best_models = (lower_quality - cost_weights * output_cost).argmax(axis=1, keepdims=True)
+    thresholds = np.take_along_axis(lower_quality, best_models, axis=1) - max_losses
+    return np.where(max_losses < NO_QUALITY_LOSS_LIMIT, thresholds, -np.inf)

@@ -24,7 +24,7 @@ from fedrouter.numerics.compilation import is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
-from fedrouter.policy.decision import ModelEstimate, parse_input_tokens
+from fedrouter.policy.decision import ModelEstimate, apply_defaults, parse_input_tokens
 from fedrouter.policy.decision import check_parameters as check_parameters
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.blend import Blend, apply_blend
@@ -71,10 +71,12 @@ def create_status_error(status: int, subject: str = "embedding") -> FedRouterErr
 
 @functools.lru_cache(1024)
 def create_parameters(
-    cost_weight: float, min_quality: float, max_cost: float, mask: int, explore: bool
-) -> NDArray[Any]:
+    cost_weight: float, min_quality: float, max_cost: float, max_quality_loss: float, max_length_loss: float, mask: int,
+    explore: bool,
+) -> NDArray[Any]:  # fmt: skip
     """Return one read-only PARAMETER_DTYPE record."""
-    parameters = np.array([(cost_weight, min_quality, max_cost, mask, explore, 0, 0)], kernels.PARAMETER_DTYPE)
+    fields = cost_weight, min_quality, max_cost, max_quality_loss, max_length_loss, mask, explore, 0, 0
+    parameters = np.array([fields], kernels.PARAMETER_DTYPE)
     parameters.flags.writeable = False
     return parameters
 
@@ -157,44 +159,48 @@ class RoutingTable:
     def route(
         self,
         embedding: ArrayLike,
-        cost_weight: float = DEFAULT_COST_WEIGHT,
+        cost_weight: float | None = None,
         *,
         allowed_models: Collection[str] | None = None,
         min_quality: float | None = None,
         max_cost: float | None = None,
+        max_quality_loss: float | None = None,
         explore: bool = False,
         input_tokens: int | None = None,
     ) -> Decision:
         """Choose the eligible model with the highest `quality - margin - cost_weight * cost`.
 
         `input_tokens` is the length of the prompt; without it, a typical length applies. With `explore`, choose an
-        eligible model to learn about instead.
+        eligible model to learn about instead. `max_quality_loss` excludes models that far below the best eligible one.
+        Without it and `cost_weight`, those 0.05 below the choice for the bare question are excluded.
         """
-        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore)
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore, max_quality_loss)
         return self._decide_query(embedding, (*fields, False, parse_input_tokens(input_tokens)))
 
     def route_without_embedding(
         self,
-        cost_weight: float = DEFAULT_COST_WEIGHT,
+        cost_weight: float | None = None,
         *,
         allowed_models: Collection[str] | None = None,
         min_quality: float | None = None,
         max_cost: float | None = None,
+        max_quality_loss: float | None = None,
         input_tokens: int | None = None,
     ) -> Decision:
         """Decide from the cooperative-wide estimates, as for an unfamiliar query."""
-        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         embedding = np.zeros(self.embedding_space.dimension, np.float32)
         return self._decide_query(embedding, (*fields, True, parse_input_tokens(input_tokens)))
 
     def route_batch(
         self,
         embeddings: ArrayLike,
-        cost_weight: float = DEFAULT_COST_WEIGHT,
+        cost_weight: float | None = None,
         *,
         allowed_models: Collection[str] | None = None,
         min_quality: float | None = None,
         max_cost: float | None = None,
+        max_quality_loss: float | None = None,
         explore: ArrayLike = False,
         input_tokens: ArrayLike | None = None,
     ) -> BatchDecision:
@@ -202,7 +208,7 @@ class RoutingTable:
 
         `explore` and `input_tokens` each take one value for all rows or one per row.
         """
-        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False)
+        fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         rows = self.convert_embeddings(embeddings, axis_count=2)
         parameters = set_row_parameters(create_parameters(*fields), len(rows), input_tokens, explore)
         return self.create_batch_decision(self.decide(rows, parameters)[1])
@@ -211,7 +217,7 @@ class RoutingTable:
         """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
         packed = self._pack_table()
         outcomes = np.zeros_like(packed.model_values)
-        fields = 0, 0, math.inf, 0, False, embedding is None, parse_input_tokens(input_tokens)
+        fields = 0, 0, math.inf, 0, 0, 0, False, embedding is None, parse_input_tokens(input_tokens)
         rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
         buffers = self.allocate_buffers(1)
         self.decide_into(rows[None], np.array([fields], kernels.PARAMETER_DTYPE), 1, buffers, outcomes=outcomes)
@@ -219,7 +225,7 @@ class RoutingTable:
         if status != kernels.STATUS_NO_ELIGIBLE_MODEL:
             raise create_status_error(status)
         _, margins, _, min_quality_margins = packed.costs_and_margins[-1 if flags else region]
-        columns = *outcomes[:2], margins, np.maximum(outcomes[0] - min_quality_margins, 0)
+        columns = *outcomes[:2], margins, np.maximum(outcomes[0] - min_quality_margins, 0), outcomes[2]
         return dict(zip(self.models, map(ModelEstimate, *np.array(columns).tolist()), strict=False))
 
     def apply_blend(self, blend: Blend) -> "RoutingTable":
@@ -271,7 +277,7 @@ class RoutingTable:
             rows = slice(row_count)
             queries[rows], decisions[rows], estimates = decide_rows(self.data, embeddings[rows], parameters[rows])
             if outcomes is not None:
-                outcomes[:2, : len(self.models)] = estimates.quality[-1], estimates.cost[-1]
+                outcomes[:3, : len(self.models)] = estimates.quality[-1], estimates.cost[-1], estimates.output_cost[-1]
             return row_count * self.region_count
         quantize_queries, search_regions, choose_models = self._kernels or self._bind_kernels()
         quantize_queries(embeddings, row_count, queries, inverse_norms, decisions)
@@ -336,22 +342,25 @@ class RoutingTable:
 
     def parse_parameters(
         self,
-        cost_weight: float,
+        cost_weight: float | None,
         min_quality: float | None,
         max_cost: float | None,
         allowed_models: Collection[str] | None,
         explore: bool,
-    ) -> tuple[float, float, float, int, bool]:
+        max_quality_loss: float | None = None,
+    ) -> tuple[float, float, float, float, float, int, bool]:
         """Validate a request's parameters and return the arguments of `create_parameters`."""
         try:
-            limits = float(cost_weight), float(min_quality or 0), math.inf if max_cost is None else float(max_cost)
+            weight, max_loss, max_length_loss = apply_defaults(cost_weight, max_quality_loss)
+            limits = weight, float(min_quality or 0), math.inf if max_cost is None else float(max_cost), max_loss
             allowed_mask = self.get_allowed_mask(allowed_models)
         except (TypeError, ValueError, OverflowError):
             raise InvalidInputError(
-                "cost_weight, min_quality and max_cost must be numbers, and allowed_models a list of names"
+                "cost_weight, min_quality, max_cost and max_quality_loss must be numbers, and allowed_models a list of "
+                "names"
             ) from None
         check_parameters(*limits)
-        return *limits, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
+        return *limits, max_length_loss, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
 
     def _decide_query(self, embedding: ArrayLike, fields: tuple[Any, ...]) -> Decision:
         embeddings = self.convert_embeddings(embedding, axis_count=1)[None]

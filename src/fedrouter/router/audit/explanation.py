@@ -8,6 +8,7 @@ import msgspec
 
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT, ModelEstimate, find_models_beyond_limit
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import AuditRecord
@@ -15,7 +16,7 @@ from fedrouter.router.options import DecisionReason
 
 Outcome = Literal[
     "chosen", "fallback", "lower_bound_too_low", "not_allowed", "no_evidence", "below_min_quality", "above_max_cost",
-    "context_too_short",
+    "context_too_short", "above_max_quality_loss",
 ]  # fmt: skip
 
 
@@ -58,6 +59,8 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     cost_weight: float
     min_quality: float | None
     max_cost: float | None
+    max_quality_loss: float | None
+    max_length_loss: float | None
     models: list[ModelExplanation]
 
 
@@ -71,7 +74,7 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     cost_weight, arrays = float(parameters["cost_weight"]), table.data.arrays
     models = []
     for index, name in enumerate(table.models):
-        quality, cost, margin, cautious_quality = msgspec.structs.astuple(estimates[name])
+        quality, cost, margin, cautious_quality, _ = msgspec.structs.astuple(estimates[name])
         has_evidence = margin < NO_EVIDENCE_MARGIN
         quality_error = 2 * float(arrays.quality_deviations[row, index]) if has_evidence else None
         if name in ranked_models:
@@ -86,6 +89,11 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
                 int(arrays.sample_counts[row, index]), int(arrays.firm_counts[row, index]),
             )
         )  # fmt: skip
+    max_losses = float(parameters["max_quality_loss"]), float(parameters["max_length_loss"] if input_tokens else 1)
+    models = _mark_quality_losses(models, estimates, cost_weight, *max_losses)
+    max_quality_loss, max_length_loss = (
+        round(loss, 6) if loss < NO_QUALITY_LOSS_LIMIT else None for loss in max_losses
+    )
     return Explanation(
         decision_id=get_short_decision_id(decision_id),
         time=datetime.fromtimestamp(record.time_ms / 1000, UTC),
@@ -103,8 +111,28 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
         cost_weight=cost_weight,
         min_quality=float(parameters["min_quality"]) or None,
         max_cost=float(parameters["max_cost"]) if math.isfinite(parameters["max_cost"]) else None,
+        max_quality_loss=max_quality_loss,
+        max_length_loss=max_length_loss,
         models=sorted(models, key=lambda entry: math.inf if entry.lower_bound is None else -entry.lower_bound),
     )
+
+
+def _mark_quality_losses(
+    models: list[ModelExplanation], estimates: dict[str, ModelEstimate], *parameters: float
+) -> list[ModelExplanation]:
+    """A fallback model beyond the limit gets this outcome too, since it explains why a higher bound did not win."""
+    names = [
+        entry.model
+        for entry in models
+        if entry.outcome in ("chosen", "fallback", "lower_bound_too_low") and entry.lower_bound is not None
+    ]
+    excluded_models = find_models_beyond_limit({name: estimates[name] for name in names}, *parameters)
+    return [
+        msgspec.structs.replace(entry, outcome="above_max_quality_loss")
+        if entry.outcome != "chosen" and entry.model in excluded_models
+        else entry
+        for entry in models
+    ]
 
 
 def _find_exclusion(

@@ -11,7 +11,8 @@ from numpy.typing import NDArray
 from fedrouter.errors import InvalidAuditLogError, InvalidInputError, NotFoundError
 from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.policy.table.kernels import STATUS_NOT_FINITE, STATUS_ZERO_VECTOR
+from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
+from fedrouter.policy.table.kernels import PARAMETER_DTYPE, STATUS_NOT_FINITE, STATUS_ZERO_VECTOR
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
 from fedrouter.router.context import CONTEXT_DTYPE
@@ -58,6 +59,14 @@ def get_contexts(records: Array) -> Array:
     )
 
 
+def get_parameters(records: Array) -> Array:
+    """Return a copy of the PARAMETER_DTYPE records. Before format version 5, none limits the quality loss."""
+    parameters = np.zeros(len(records), PARAMETER_DTYPE)
+    parameters["max_quality_loss"] = parameters["max_length_loss"] = NO_QUALITY_LOSS_LIMIT
+    parameters[list(records.dtype["parameters"].names or ())] = records["parameters"]
+    return parameters
+
+
 def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
     """Return the quantized queries, as embeddings that give the same decisions again."""
     return np.asarray(records["query"][:, :dimension].astype(np.float32, order="C") - np.float32(QUERY_ZERO_POINT))
@@ -99,4 +108,4 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     if find_erased_records(records, header.dimension)[0]:
         raise NotFoundError(f"the query of decision_id={decision_id} was erased", "erased")
     context, query = get_contexts(records)[0], get_queries(records, header.dimension)[0]
-    return AuditRecord(header, int(record["time_ms"]), record["parameters"], record["decision"], context, query)
+    return AuditRecord(header, int(record["time_ms"]), get_parameters(records)[0], record["decision"], context, query)

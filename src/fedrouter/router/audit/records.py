@@ -18,6 +18,7 @@ _PARAMETER_OFFSET = 4
 _DECISION_OFFSET = _PARAMETER_OFFSET + PARAMETER_DTYPE.itemsize // 4
 _CONTEXT_OFFSET = _DECISION_OFFSET + DECISION_DTYPE.itemsize // 4
 _CONTEXT_SIZE = CONTEXT_DTYPE.itemsize
+_VERSION_4_PARAMETER_DTYPE = np.dtype([field for field in PARAMETER_DTYPE.descr if not field[0].endswith("_loss")])
 
 
 class DecisionRows(NamedTuple):
@@ -43,7 +44,7 @@ def get_record_dtype(dimension: int, format_version: int = AUDIT_FORMAT_VERSION)
             ("checksum", "<u4"),
             ("sequence", "<u4"),
             ("time_ms", "<u8"),
-            ("parameters", PARAMETER_DTYPE),
+            ("parameters", PARAMETER_DTYPE if format_version > 4 else _VERSION_4_PARAMETER_DTYPE),
             ("decision", DECISION_DTYPE),
             *([("context", CONTEXT_DTYPE)] if format_version > 1 else []),
             ("query", "u1", (dimension + 3) // 4 * 4),

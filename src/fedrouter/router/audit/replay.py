@@ -14,7 +14,13 @@ from fedrouter.errors import FedRouterError
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.reader import find_erased_records, find_unwritten_records, get_queries, read_records
+from fedrouter.router.audit.reader import (
+    find_erased_records,
+    find_unwritten_records,
+    get_parameters,
+    get_queries,
+    read_records,
+)
 from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.segments import (
     HEADER_SIZE,
@@ -135,7 +141,7 @@ def _replay_segment(
         recorded = records["decision"].copy()
         # A query with NaN has no quantized form, and is recorded as the zero vector.
         recorded["status"][recorded["status"] == kernels.STATUS_NOT_FINITE] = kernels.STATUS_ZERO_VECTOR
-        _, replayed = table.decide(get_queries(records, header.dimension), records["parameters"].copy())
+        _, replayed = table.decide(get_queries(records, header.dimension), get_parameters(records))
         is_erased = is_intact & find_erased_records(records, header.dimension)
         is_mismatch = is_intact & ~is_erased & (recorded.view("V16") != replayed.view("V16"))
         is_unwritten = find_unwritten_records(records, is_intact, header.dimension)

@@ -23,7 +23,8 @@ from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 # Version 2 adds each request's context to its record.
 # Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
-AUDIT_FORMAT_VERSION = 4
+# Version 5 adds the limits of quality loss to the parameters.
+AUDIT_FORMAT_VERSION = 5
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")

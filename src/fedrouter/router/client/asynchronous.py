@@ -6,7 +6,7 @@ from typing import Self, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.dispatcher import Dispatcher
 from fedrouter.router.client.nodes import NodePool
@@ -22,26 +22,26 @@ class AsyncRouterClient(NodePool):
     _dispatcher: Dispatcher | None = None
 
     async def route(
-        self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+        self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         return await self._send_request(
             wire.create_route_request(embedding, cost_weight, keywords, self.highest_version)
         )
 
     async def route_text(
-        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+        self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         return await self._send_request(wire.create_text_request(text, cost_weight, keywords, self.highest_version))
 
     async def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         request = wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords, self.highest_version)
         return await self._send_request(request)
 
     async def route_text_batch(
-        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         request = wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords, self.highest_version)

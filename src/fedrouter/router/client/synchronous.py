@@ -12,7 +12,7 @@ from typing import Self, TypeVar, Unpack
 from numpy.typing import ArrayLike
 
 from fedrouter.errors import RetryLaterError
-from fedrouter.policy.decision import DEFAULT_COST_WEIGHT, BatchDecision, Decision
+from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
@@ -124,24 +124,22 @@ class RouterClient(NodePool):
         return {node: [] for node in self.nodes}
 
     def route(
-        self, embedding: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
+        self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         return self._send_request(wire.create_route_request(embedding, cost_weight, keywords, self.highest_version))
 
-    def route_text(
-        self, text: str, cost_weight: float = DEFAULT_COST_WEIGHT, **keywords: Unpack[RouteKeywords]
-    ) -> Decision:
+    def route_text(self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]) -> Decision:
         return self._send_request(wire.create_text_request(text, cost_weight, keywords, self.highest_version))
 
     def route_batch(
-        self, embeddings: ArrayLike, cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         request = wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords, self.highest_version)
         return self._send_request(request)
 
     def route_text_batch(
-        self, texts: Iterable[str], cost_weight: float = DEFAULT_COST_WEIGHT, *, input_tokens: ArrayLike | None = None,
+        self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         request = wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords, self.highest_version)

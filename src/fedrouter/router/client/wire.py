@@ -46,7 +46,7 @@ class Request(msgspec.Struct, Generic[ReplyT], gc=False):
 
 
 def create_route_request(
-    embedding: ArrayLike, cost_weight: float, keywords: RouteKeywords, min_version: int = 0
+    embedding: ArrayLike, cost_weight: float | None, keywords: RouteKeywords, min_version: int = 0
 ) -> Request[Decision]:
     options = _encode_json(_create_options(cost_weight, keywords, min_version))
     body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
@@ -54,7 +54,7 @@ def create_route_request(
 
 
 def create_text_request(
-    text: str, cost_weight: float, keywords: RouteKeywords, min_version: int = 0
+    text: str, cost_weight: float | None, keywords: RouteKeywords, min_version: int = 0
 ) -> Request[Decision]:
     options = _encode_json(_create_options(cost_weight, keywords, min_version))
     body = b'{"query":%b,%b' % (_encode_json(check_text(text)), options[1:])
@@ -63,7 +63,7 @@ def create_text_request(
 
 def create_text_batch_request(
     texts: Iterable[str],
-    cost_weight: float,
+    cost_weight: float | None,
     input_tokens: ArrayLike | None,
     keywords: BatchKeywords,
     min_version: int = 0,
@@ -77,7 +77,7 @@ def create_text_batch_request(
 
 def create_batch_request(
     embeddings: ArrayLike,
-    cost_weight: float,
+    cost_weight: float | None,
     input_tokens: ArrayLike | None,
     keywords: BatchKeywords,
     min_version: int = 0,
@@ -145,7 +145,7 @@ class ReplyParser:
         self.is_keep_alive = self._parser.should_keep_alive()
 
 
-def _create_options(cost_weight: float, keywords: BatchKeywords, min_version: int) -> RouteOptions:
+def _create_options(cost_weight: float | None, keywords: BatchKeywords, min_version: int) -> RouteOptions:
     """A node below `min_version` then replies 503, and neither a decision nor an error from its outdated table."""
     options = create_options(cost_weight, keywords)
     if min_version > (options.min_table_version or 0):
