@@ -169,7 +169,7 @@ def test_node_stores_nothing_into_a_mapping_that_its_disk_refuses(publisher, ope
     wait_until(lambda: router.table.version == 6)
 
 
-@pytest.mark.parametrize("earlier_process", [None, "stopped", "running"])
+@pytest.mark.parametrize("earlier_process", [None, "stopped"])
 def test_feedback_index_is_not_mapped_into_memory(open_router, directory, earlier_process):
     """SQLite maps the index of a write-ahead log, which release 0.3.3 used, and stores into it even on closing."""
     decision_ids = (router := open_router()).route_batch(EMBEDDINGS).decision_ids
@@ -178,9 +178,6 @@ def test_feedback_index_is_not_mapped_into_memory(open_router, directory, earlie
         feedback_files._close_indexes()
         with closing(sqlite3.connect(next(directory.glob("feedback-index/*.sqlite")))) as connection:
             connection.executescript("PRAGMA journal_mode = WAL; SELECT * FROM offsets")
-            if earlier_process == "running":
-                router.record_feedback(decision_ids[1], 1, 0)
-                feedback_files._close_indexes()
     for decision_id in decision_ids:
         router.record_feedback(decision_id, 1, 0)
     assert len(read_feedback_rows(directory)) == len(decision_ids)

@@ -244,7 +244,7 @@ def test_refusal_that_depends_on_the_table_is_final_only_if_no_other_node_answer
         assert simulation.now < 101 and simulation.attempt_counts[0] == 3
 
 
-def test_feedback_passes_a_node_of_an_older_release_but_not_an_erasure():
+def test_feedback_passes_a_node_that_lacks_its_table_but_not_an_erasure():
     request = wire.create_feedback_request("id", 0.5, 0.1, None, {})
     assert request.body == b'{"decision_id":"id","quality":0.5,"cost":0.1}'  # It refuses unknown fields.
     for behavior, expected_count in (((400, "invalid_input"), 3), ((404, "erased"), 1), ((409, "conflict"), 1)):

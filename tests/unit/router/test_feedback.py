@@ -1,6 +1,7 @@
 import asyncio
 import base64
 import concurrent.futures
+import hashlib
 import json
 import multiprocessing
 import os
@@ -21,6 +22,7 @@ from fedrouter.router.erasure import ErasureRequest, erase_node_records
 from fedrouter.router.feedback import files, keys
 from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.messages import Feedback
+from fedrouter.router.migration.decision_keys import derive_earlier_keys
 from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings, fail_writing, read_feedback_rows
 
@@ -102,15 +104,15 @@ def test_credentials_alone_do_not_decrypt_a_decision_id(publisher, open_router, 
 
 def test_callers_token_alone_does_not_decrypt_a_decision_id(publisher, open_router, directory):
     parts = parse_decision_id(open_router(feedback_secret=b"token").route(EMBEDDINGS[0]).decision_id)
-    assert decrypt_token([keys.derive_key(b"token")], *parts) is None
+    assert decrypt_token(derive_earlier_keys(b"token"), *parts) is None
     assert decrypt_token([keys.derive_key(b"token", publisher.credentials.public_key)], *parts) is not None
     assert keys.derive_key(b"token", "key").hex().startswith("7fd17b0d5b276b75")
 
 
 def test_id_of_release_0_3_0_is_accepted_with_the_token(publisher, open_router, directory, monkeypatch):
-    derive_key = keys.derive_key
+    earlier_key = hashlib.scrypt(b"token", salt=b"fedrouter decision ID, format 1", n=2**13, r=8, p=1, dklen=32)
     with monkeypatch.context() as patch:
-        patch.setattr(keys, "derive_key", lambda secret, public_key="": derive_key(secret))
+        patch.setattr(keys, "derive_key", lambda secret, public_key: earlier_key)
         with open_router(feedback_secret=b"token") as router:
             decision = router.route(EMBEDDINGS[0])
     shutil.rmtree(directory)

@@ -22,8 +22,6 @@ from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList, change_blocked_models
-from fedrouter.router.state.locks import open_private_file, try_lock_file
-from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.version_floor import VersionFloor
 from tests.support.routing import read_feedback_rows
@@ -45,36 +43,17 @@ def test_block_list_opens(tmp_path):
     assert change_blocked_models(tmp_path, added_models=["c"]) == ["a", "c"]
 
 
-def test_block_list_stays_readable_for_processes_of_release_0_2(tmp_path):
+def test_block_list_of_version_1_applies_and_is_converted_once_the_coordinator_has_it(tmp_path):
     (directory := tmp_path / "data").mkdir()
-
-    def read_files():
-        return [
-            json.loads(path.read_text())
-            for path in (directory / "blocked-models.json", *tmp_path.glob("floor/*.blocked"))
-        ]
-
     shutil.copy(FIXTURE_DIRECTORY.parent / "blocked-models-v1.json", directory / "blocked-models.json")
-    (directory / "blocked-models.path").touch()
-    with open_private_file(directory / FOLLOWER_LOCK_NAME) as follower_lock:
-        assert try_lock_file(follower_lock)
-        change_blocked_models(directory, added_models=["c"], removed_models=["a"])
-    (file,) = read_files()
-    assert (file["format_version"], file["models"]) == (1, ["b", "c"])
-
-    (floor_directory := tmp_path / "floor").mkdir()
     block_list = BlockList(
-        NodeSettings(credentials=CREDENTIALS, data_directory=directory, floor_directory=floor_directory)
+        NodeSettings(credentials=CREDENTIALS, data_directory=directory, floor_directory=tmp_path / "floor")
     )
-    assert not block_list.update_copies()
-    block_list.update_copies(block_list.read_blocks())
-    assert block_list.update_copies()
-    assert read_files() == [file, file]
-    assert not (directory / "blocked-models.path").exists()
-
-    change_blocked_models(directory, removed_models=["b"])
-    assert not block_list.update_copies()
-    assert (block_list.get_models(), [file["format_version"] for file in read_files()]) == ({"c"}, [2, 2])
+    assert (block_list.update_copies(), block_list.get_models()) == (False, {"a", "b"})
+    assert block_list.update_copies(block_list.read_blocks())
+    paths = directory / "blocked-models.json", *tmp_path.glob("floor/*.blocked")
+    assert [json.loads(path.read_text())["format_version"] for path in paths] == [2, 2]
+    assert change_blocked_models(directory, added_models=["c"], removed_models=["a"]) == ["b", "c"]
 
 
 @pytest.mark.parametrize("name", ["data", "data-v2", "data-v3", "data-v4"])

@@ -170,7 +170,7 @@ class Call(Generic[ReplyT]):
         )
 
     def _record_error(self, node: Node, error: FedRouterError, now: float) -> None:
-        # Only the deciding node knows a short decision ID, and a node of release 0.2 refuses a whole one.
+        # Only the deciding node knows a short decision ID, and only a node with the decision's table its fallbacks.
         if self.request.node_hash is not None and error.code in ("not_found", "invalid_input"):
             self._running_nodes.remove(node)
             self.wake_time, self._error = now, self._error or error

@@ -7,7 +7,6 @@ each hit is checked against that file, and it is built again if it is missing or
 
 import os
 import sqlite3
-from contextlib import suppress
 from io import FileIO
 
 import msgspec
@@ -62,9 +61,7 @@ class FeedbackIndex:
             open_private_file(path).close()
         self._connection = sqlite3.connect(path, check_same_thread=False)
         # A write-ahead log is used through a mapping, which raises SIGBUS on a full copy-on-write disk.
-        # A running process of release 0.3.3 or earlier can keep the file in that mode.
-        with suppress(sqlite3.OperationalError):
-            self._connection.execute("PRAGMA journal_mode = DELETE")
+        self._connection.execute("PRAGMA journal_mode = DELETE")
         self._connection.executescript(_SCHEMA)
         self._recent_offsets: dict[str, int] = {}
         self.size, self._tail_digest = 0, b""

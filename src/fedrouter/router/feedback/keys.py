@@ -14,17 +14,19 @@ _RETRY_SECONDS = 0.25
 _CLOSE_TIMEOUT_SECONDS = 2.0
 
 
+def stretch_secret(secret: bytes, salt: bytes) -> bytes:
+    """Scrypt makes it slow to guess a weak secret from a decision ID."""
+    return hashlib.scrypt(secret, salt=salt, n=2**13, r=8, p=1, dklen=_KEY_SIZE)
+
+
 @functools.lru_cache(16)
-def derive_key(secret: bytes, public_key: str = "") -> bytes:
-    """Nodes with one `secret` get one key. Scrypt makes it slow to guess a weak secret from a decision ID.
+def derive_key(secret: bytes, public_key: str) -> bytes:
+    """Nodes with one `secret` get one key.
 
     A server's secret is its callers' token, so the key also depends on the federation's `public_key`, which is in the
-    nodes' credentials and in no reply to a caller. Release 0.3.0 derived its keys without it.
+    nodes' credentials and in no reply to a caller.
     """
-    salt = (
-        b"fedrouter decision ID, format 2\0" + public_key.encode() if public_key else b"fedrouter decision ID, format 1"
-    )
-    return hashlib.scrypt(secret, salt=salt, n=2**13, r=8, p=1, dklen=_KEY_SIZE)
+    return stretch_secret(secret, b"fedrouter decision ID, format 2\0" + public_key.encode())
 
 
 def derive_stream_key(key: bytes, stream_id: str) -> bytes:

@@ -26,8 +26,9 @@ from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
-from fedrouter.router.feedback.keys import choose_key, derive_key, load_keys
+from fedrouter.router.feedback.keys import choose_key, load_keys
 from fedrouter.router.messages import Feedback, FeedbackReceipt
+from fedrouter.router.migration.decision_keys import derive_earlier_keys
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_store import TableStore
@@ -104,8 +105,7 @@ class FeedbackLog:
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
         if record := decrypt_token(self._keys, stream_id, sequence, token):
             return record
-        # The keys of release 0.3.0, whose servers stripped the secret and whose Routers did not.
-        earlier_keys = [derive_key(self._secret), derive_key(self._secret.strip())] if self._secret else []
+        earlier_keys = derive_earlier_keys(self._secret) if self._secret else []
         self._keys = list(dict.fromkeys(self._keys + earlier_keys + load_keys(self._data_directory)))
         return decrypt_token(self._keys, stream_id, sequence, token)
 

@@ -4,18 +4,12 @@ The follower keeps one copy beside the second floor and one at the coordinator. 
 copy counts, so a restore lifts no block, and a change may start from an outdated copy. But the coordinator's copy lifts
 no block of a list that it has yet to confirm. A change writes both files on the node, so either can replace a damaged
 other one.
-
-A process of release 0.2 may share the data directory, and refuses every request once a file has format version 2. So a
-file of version 1 is converted only by a change, and not while such a process is the follower.
 """
 
 import os
 import time
 from collections.abc import Collection, Sequence
-from contextlib import suppress
-from io import FileIO
 from pathlib import Path
-from typing import ClassVar
 
 import msgspec
 
@@ -23,15 +17,15 @@ from fedrouter.errors import InvalidInputError, RetryLaterError, convert_os_erro
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blocks
+from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.identity import load_identity
-from fedrouter.router.state.locks import try_lock_file
+from fedrouter.router.state.locks import is_file_locked
+from fedrouter.router.state.release_lock import check_release
 from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
 from fedrouter.router.state.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
-# A follower of release 0.2 writes this file, and a later one deletes it.
-_VERSION_1_FOLLOWER_FILE_NAME = "blocked-models.path"
 _CHECK_INTERVAL_SECONDS = 0.1
 _BACKUP_TIMEOUT_SECONDS = 2.0
 
@@ -43,18 +37,8 @@ class _BlockFile(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_fi
     is_backed_up: bool = False
 
 
-class _BlockFileVersion1(msgspec.Struct, frozen=True, forbid_unknown_fields=True, tag_field="format_version", tag=1):
-    models: frozenset[str]
-    change_time_ms: int = 0
-    is_backed_up: ClassVar[bool] = False
-
-    @property
-    def blocks(self) -> Blocks:
-        return dict.fromkeys(self.models, Block(self.change_time_ms, is_blocked=True))
-
-
 _MISSING_FILE = _BlockFile({}, is_backed_up=True)
-_DECODER: msgspec.json.Decoder[_BlockFile | _BlockFileVersion1] = msgspec.json.Decoder(_BlockFile | _BlockFileVersion1)
+_DECODER: msgspec.json.Decoder[_BlockFile | BlockFileVersion1] = msgspec.json.Decoder(_BlockFile | BlockFileVersion1)
 
 
 class BlockList:
@@ -65,7 +49,6 @@ class BlockList:
         self.copy_path = self._paths[1]
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
-        self._backed_up_file: _BlockFile | _BlockFileVersion1 | None = None
 
     def get_models(self) -> frozenset[str]:
         """Return the same object until the set changes."""
@@ -80,11 +63,9 @@ class BlockList:
 
     def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
         """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
-        with suppress(OSError):  # A read-only disk refuses this even if the file is missing.
-            self._paths[0].with_name(_VERSION_1_FOLLOWER_FILE_NAME).unlink()
         file, copy = _read_files(self._paths)
         if backed_up_blocks is None and file and file == copy:
-            return file.is_backed_up or file == self._backed_up_file
+            return file.is_backed_up
         with lock_directory(self._paths[0].parent):
             files = _read_files(self._paths)
             local_blocks = merge_blocks(*(file.blocks for file in files if file))
@@ -93,18 +74,14 @@ class BlockList:
                 # The coordinator's unblock may only seem later, if the clock was wrong on a restored node.
                 for model in _get_blocked_models(local_blocks) - _get_blocked_models(blocks):
                     blocks[model] = Block(blocks[model].change_time_ms + 1, is_blocked=True)
-            new_file = next(filter(None, files))
-            if isinstance(new_file, _BlockFile) or new_file.blocks != blocks:
-                new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
-            elif blocks == backed_up_blocks:
-                self._backed_up_file = new_file
+            new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
             paths = [path for path, file in zip(self._paths, files, strict=True) if file != new_file]
             # One file puts the blocks in force. The next call repeats a failed write of the other.
             if len(errors := _write_files(paths, new_file)) == len(self._paths):
                 raise errors[paths[0]]
         if blocks != local_blocks:
             time.sleep(_CHECK_INTERVAL_SECONDS)
-        return new_file.is_backed_up or new_file == self._backed_up_file
+        return new_file.is_backed_up
 
 
 def get_judge_model_path(data_directory: Path) -> Path:
@@ -120,6 +97,7 @@ def change_blocked_models(
 
     On a running node, this also waits a short time for the coordinator's copy.
     """
+    check_release(data_directory)
     path = data_directory / _FILE_NAME
     with lock_directory(data_directory):
         paths = path, *_find_copy_paths(data_directory)
@@ -130,11 +108,9 @@ def change_blocked_models(
         blocks |= {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
         if len(blocks) > MAX_BLOCK_COUNT:
             raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
-        has_follower = _has_follower(data_directory)
-        needs_version_1 = has_follower and (data_directory / _VERSION_1_FOLLOWER_FILE_NAME).exists()
-        models = _get_blocked_models(blocks)
-        file = _BlockFileVersion1(models, time_ms) if needs_version_1 else _BlockFile(blocks)
-        if removed_models or needs_version_1:
+        has_follower = is_file_locked(data_directory / FOLLOWER_LOCK_NAME)
+        models, file = _get_blocked_models(blocks), _BlockFile(blocks)
+        if removed_models:
             _write_file(path, file)  # Such a change must not apply from the copy alone.
             errors = _write_files(paths[1:], file)
         elif len(errors := _write_files(paths, file)) == len(paths):
@@ -162,24 +138,16 @@ def _find_copy_paths(data_directory: Path) -> list[Path]:
     return [path] if path.parent.is_dir() and path.parent.stat().st_uid == data_directory.stat().st_uid else []
 
 
-def _has_follower(data_directory: Path) -> bool:
-    try:
-        with FileIO(data_directory / FOLLOWER_LOCK_NAME) as file:
-            return not try_lock_file(file)
-    except OSError:
-        return False
-
-
 def _get_blocked_models(blocks: Blocks) -> frozenset[str]:
     return frozenset(model for model, block in blocks.items() if block.is_blocked)
 
 
-def _write_file(path: Path, file: _BlockFile | _BlockFileVersion1) -> None:
+def _write_file(path: Path, file: _BlockFile) -> None:
     # The node may run as another user than the command. Both directories are private.
     write_file_atomically(path, msgspec.json.encode(file, order="deterministic"), mode=0o644)
 
 
-def _write_files(paths: Sequence[Path], file: _BlockFile | _BlockFileVersion1) -> dict[Path, OSError]:
+def _write_files(paths: Sequence[Path], file: _BlockFile) -> dict[Path, OSError]:
     """Try each of `paths`, and return the errors."""
     errors = {}
     for path in paths:
@@ -190,9 +158,9 @@ def _write_files(paths: Sequence[Path], file: _BlockFile | _BlockFileVersion1) -
     return errors
 
 
-def _read_files(paths: Sequence[Path]) -> list[_BlockFile | _BlockFileVersion1 | None]:
+def _read_files(paths: Sequence[Path]) -> list[_BlockFile | None]:
     """Return None for an unreadable file if another is intact. A missing file says nothing about the lost blocks."""
-    files: list[_BlockFile | _BlockFileVersion1 | None] = []
+    files: list[_BlockFile | None] = []
     errors = []
     for path in paths:
         try:
@@ -205,9 +173,10 @@ def _read_files(paths: Sequence[Path]) -> list[_BlockFile | _BlockFileVersion1 |
     return files
 
 
-def _read_file(path: Path) -> _BlockFile | _BlockFileVersion1:
+def _read_file(path: Path) -> _BlockFile:
     try:
-        return _DECODER.decode(path.read_bytes())
+        file = _DECODER.decode(path.read_bytes())
+        return file if isinstance(file, _BlockFile) else _BlockFile(file.convert_blocks())
     except FileNotFoundError:
         return _MISSING_FILE
     except (OSError, ValueError) as error:

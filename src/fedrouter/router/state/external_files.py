@@ -2,10 +2,9 @@
 
 import os
 from contextlib import suppress
-from io import FileIO
 from pathlib import Path
 
-from fedrouter.router.state.locks import try_lock_file
+from fedrouter.router.state.locks import is_file_locked
 from fedrouter.router.state.table_store import save_changed_file
 
 # A file with this suffix holds the path of the data directory that uses the file without it.
@@ -22,7 +21,7 @@ def register_external_file(path: Path, data_directory: Path) -> None:
     orphans = []
     for owner_path in path.parent.glob(f"*{path.suffix}{_OWNER_SUFFIX}"):
         with suppress(OSError):
-            if not os.path.exists(owner_path.read_bytes()) and not _is_locked(owner_path.with_suffix("")):
+            if not os.path.exists(owner_path.read_bytes()) and not is_file_locked(owner_path.with_suffix("")):
                 orphans.append((owner_path.stat().st_mtime_ns, owner_path))
     for _, owner_path in sorted(orphans)[:-_RETAINED_ORPHAN_COUNT]:
         if (orphan_path := owner_path.with_suffix("")) != path:
@@ -32,9 +31,3 @@ def register_external_file(path: Path, data_directory: Path) -> None:
     with suppress(OSError):
         save_changed_file(owner_path := Path(f"{path}{_OWNER_SUFFIX}"), os.fsencode(data_directory.resolve()))
         owner_path.touch()
-
-
-def _is_locked(path: Path) -> bool:
-    with suppress(FileNotFoundError), FileIO(path) as file:
-        return not try_lock_file(file)
-    return False

@@ -3,7 +3,7 @@
 import fcntl
 import os
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
@@ -35,6 +35,15 @@ def try_lock_file(file: FileIO, operation: int = fcntl.LOCK_EX) -> bool:
     except BlockingIOError:
         return False
     return True
+
+
+def is_file_locked(path: Path) -> bool:
+    """Return whether a process holds a lock on `path`, which need not exist."""
+    with suppress(FileNotFoundError), FileIO(path) as file:
+        if not try_lock_file(file):
+            return True
+        fcntl.flock(file, fcntl.LOCK_UN)  # A child that was forked meanwhile would keep the lock.
+    return False
 
 
 @contextmanager

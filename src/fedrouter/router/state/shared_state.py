@@ -13,7 +13,8 @@ from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.locks import hold_lock, open_private_file, try_lock_file
+from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.release_lock import STATE_FILE_NAME, lock_release, lock_state_file
 from fedrouter.router.state.version_floor import open_floors
 
 # Indices of the words. Only the holder of the follower lock changes them, and the version never falls.
@@ -28,26 +29,26 @@ _INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
 # A lower bound of the time: that of a coordinator's last reply, plus the follower's running time since. It can fall.
 COORDINATOR_TIME_MS = 7
 _SIZE = 64
-_FILE_NAME = "state"
 FOLLOWER_LOCK_NAME = "sync.lock"
 
 
 class _WordFile:
     """Each process holds a shared lock on the file, so the first process of a node can tell that it is the first."""
 
-    def __init__(self, path: Path, is_required: bool = True) -> None:
-        """Unless `is_required`, a file that cannot be cleared is replaced with memory that forked children share."""
-        self.path, self._file, self._is_mapped = path, open_private_file(path), True
-        self.status = os.fstat(self._file.fileno())
-        # Converting a lock is not atomic, so a second lock serializes the processes that attach.
-        with open_private_file(path.with_name(f"{path.name}.lock")) as guard, hold_lock(guard):
+    def __init__(self, path: Path, is_in_data_directory: bool = False) -> None:
+        """In the data directory, a file that cannot be cleared is replaced with memory that forked children share."""
+        self.path, self._is_mapped = path, True
+        with lock_state_file(path):
+            self._release_file = lock_release(path.parent) if is_in_data_directory else None
+            self._file = open_private_file(path)
+            self.status = os.fstat(self._file.fileno())
             if try_lock_file(self._file):
                 # The file may come from a backup. An overwrite needs free space only on a copy-on-write file system.
                 size = 8 * RETIREMENT_VERSION if os.fstat(self._file.fileno()).st_size >= _SIZE else _SIZE
                 try:
                     os.pwrite(self._file.fileno(), bytes(size), 0)
                 except OSError:
-                    if is_required:
+                    if not is_in_data_directory:
                         self._file.close()
                         raise
                     self._is_mapped = False
@@ -87,12 +88,14 @@ class _WordFile:
         self.words.release()
         self._mapping.close()
         self._file.close()
+        if self._release_file is not None:
+            self._release_file.close()
 
 
 def read_stored_word(data_directory: Path, index: int) -> int | None:
     """Read a word without joining the node. Return None if no node has used `data_directory`."""
     try:
-        return int.from_bytes((data_directory / _FILE_NAME).read_bytes()[8 * index : 8 * index + 8], sys.byteorder)
+        return int.from_bytes((data_directory / STATE_FILE_NAME).read_bytes()[8 * index : 8 * index + 8], sys.byteorder)
     except FileNotFoundError:
         return None
 
@@ -101,7 +104,7 @@ class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
         self._files = [
-            _WordFile(settings.data_directory / _FILE_NAME, is_required=False),
+            _WordFile(settings.data_directory / STATE_FILE_NAME, is_in_data_directory=True),
             _WordFile(floor_path.with_suffix(".state")),
         ]
         self._highest_version = 0

@@ -185,7 +185,7 @@ class Synchronizer:
             self._save_change_log(self._change_log.extend(reply.changes))
         if reply.delta is not None and self._table is not None:
             content = apply_table_delta(self._table.table.data, reply.delta)
-            # Another release may encode the table differently. The next poll then gets all of it.
+            # If the result differs from the signed table, the next poll gets all of it.
             self._has_delta_failed = content is None
             if content is not None:
                 self._accept_table(self.store.verify_table(content))

@@ -1,0 +1,1 @@
+"""Reads what earlier releases stored in a node's data directory."""

@@ -1,0 +1,61 @@
+"""Keeps processes of two releases from sharing a data directory.
+
+Each process holds a shared lock on the node's state file, and one on an empty file that is named after its release.
+Unlike a file's content, a name needs no free block, and a lock ends with its process.
+"""
+
+import fcntl
+import functools
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from importlib import metadata
+from io import FileIO
+from pathlib import Path
+
+from fedrouter.errors import ConflictError
+from fedrouter.router.state.locks import hold_lock, is_file_locked, open_private_file
+
+STATE_FILE_NAME = "state"
+
+
+@functools.cache
+def _get_release() -> str:
+    return metadata.version("fedrouter")
+
+
+def check_release(data_directory: Path) -> None:
+    """Raise ConflictError if processes of another release are running on `data_directory`."""
+    if (data_directory / STATE_FILE_NAME).exists():
+        with lock_state_file(data_directory / STATE_FILE_NAME):
+            _check_locks(data_directory)
+
+
+@contextmanager
+def lock_state_file(path: Path) -> Iterator[None]:
+    """Serialize the processes that test or convert their locks on `path`, because neither is atomic."""
+    with open_private_file(path.with_name(f"{path.name}.lock")) as guard, hold_lock(guard):
+        yield
+
+
+def _check_locks(data_directory: Path) -> None:
+    if is_file_locked(data_directory / STATE_FILE_NAME) and not is_file_locked(_get_lock_path(data_directory)):
+        raise ConflictError(
+            f"data_directory={str(data_directory)!r} is in use by a process of another release than {_get_release()}; "
+            "stop all of its processes, and start them again with one release",
+            "release_conflict",
+        )
+
+
+def lock_release(data_directory: Path) -> FileIO:
+    """Return this release's locked file. Call this inside `lock_state_file`."""
+    _check_locks(data_directory)
+    file = open_private_file(own_path := _get_lock_path(data_directory))
+    fcntl.flock(file, fcntl.LOCK_SH)
+    for path in set(data_directory.glob("release-*.lock")) - {own_path}:
+        with suppress(OSError):
+            path.unlink()
+    return file
+
+
+def _get_lock_path(data_directory: Path) -> Path:
+    return data_directory / f"release-{_get_release()}.lock"
