@@ -4,7 +4,7 @@ UV_VERSION := 0.14.1
 INSTALL := $(BIN)/uv pip install --quiet --compile-bytecode --python $(BIN)/python --constraints requirements.lock
 # "auto" would count cores that this process may not use.
 CORE_COUNT := $(shell env -u OMP_NUM_THREADS nproc)
-PYTEST_OPTIONS := --maxprocesses 12 --dist worksteal
+PYTEST_OPTIONS := --maxprocesses 24 --dist worksteal
 PYTEST := $(BIN)/pytest $(PYTEST_OPTIONS)
 
 .PHONY: demo install lint lock test test-lowest test-replicated
@@ -42,7 +42,7 @@ test-lowest: install
 # A test runs three store machines, so it gets two cores.
 test-replicated: install
 	scripts/install-servers.sh
-	$(PYTEST) --numprocesses $$((($(CORE_COUNT) + 1) / 2)) -m replicated
+	$(PYTEST) --numprocesses $$((($(CORE_COUNT) + 1) / 2)) --maxprocesses 12 -m replicated
 
 lock: $(BIN)/uv
 	$(BIN)/uv pip compile --quiet --universal --python-version 3.11 --no-header --no-annotate \

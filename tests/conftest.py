@@ -71,7 +71,7 @@ def pytest_collection_modifyitems(items):
         # On few cores, two campaigns at once starve each other while they compile the kernels.
         return
     share_size = len(items) // worker_count
-    campaigns = [item for item in items if item.path.name == "test_campaign.py"]
+    campaigns = [item for item in items if item.path.name in ("test_campaign.py", "test_tls_closed_loop.py")]
     items[:] = [item for item in items if item not in campaigns]
     for index, campaign in enumerate(campaigns):
         items.insert(index * share_size, campaign)
