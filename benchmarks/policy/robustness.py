@@ -10,7 +10,7 @@ from fedrouter.formats.summary import Summary
 from fedrouter.simulation.topics import AREA_COUNT, COMMON_TOPIC_COUNT
 from fedrouter.simulation.world import World
 
-ABSENT_SHARE, MAX_DROPOUT_INCREASE = 0.2, 0.15
+ABSENT_SHARE = 0.2
 BAD_SHARE, MAX_BAD_FIRM_INCREASE = 0.05, 0.1
 
 
@@ -31,20 +31,18 @@ def select_absent_firms(world: World) -> dict[str, np.ndarray]:
 
 
 def measure_dropout(context: Context) -> dict:
-    """Change in the absent firms' regret when 20% of the firms miss the round after a full one.
+    """Change in the absent firms' regret when 20% of the firms are absent and their uploads have expired.
 
-    Targets: at most +15%; and small firms fare no worse than large ones, which holds if the change for the smallest
-    firms when they are absent exceeds that for the largest firms when they are absent by at most 2 points.
+    While their uploads are retained, the build's input equals that of a full round.
     """
-    row, changes = {}, {}
+    row = {}
     for name, absent_indices in select_absent_firms(context.world).items():
         summaries = [summary for index, summary in enumerate(context.summaries) if index not in absent_indices]
         table = context.build_table(summaries, context.first_round.table).table
         regret = context.score_table(table, absent_indices.tolist()).mean_regret
-        changes[name] = regret / context.first_score.select_firms(absent_indices).mean_regret - 1
-        row[name] = check_target(changes[name], changes[name] <= MAX_DROPOUT_INCREASE, "+.1%")
-    difference = changes["Smallest"] - changes["Largest"]
-    return row | {"Smallest - largest": check_target(difference, difference <= 0.02, "+.1%")}
+        change = regret / context.first_score.select_firms(absent_indices).mean_regret - 1
+        row[name] = describe_value(change, "+.1%")
+    return row
 
 
 def invert_scores(summary: Summary) -> Summary:

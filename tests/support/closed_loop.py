@@ -1,7 +1,5 @@
 """A small federation whose tables route every row after the first logs. It shares no code with the simulator."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from fedrouter import ModelSpec
@@ -9,9 +7,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows, get_topic_centers
 
@@ -50,21 +46,14 @@ class ClosedLoop:
             rows = rows.replace_columns(model=decisions.models, table_version=self.table.version)
             self.logs[firm] += self._grade_rows(firm, rows)
 
-    def publish_table(self, has_previous=True, erased_topics=()):
-        """Firm 0 states an erasure from its last upload's centroids of `erased_topics`."""
+    def publish_table(self, has_previous=True):
         options = {"models": self.pool, "table": self.table, "embedding_space": EmbeddingSpace(dimension=DIMENSION)}
         summaries = [
             summarize_with_ledger(self.ledgers[firm], log, firm_id=f"firm-{firm}", settings=self._settings, **options)
             for firm, log in enumerate(self.logs)
         ]
-        if erased_topics:
-            topics = (self._summaries[0].centroids @ get_topic_centers(TOPIC_COUNT, DIMENSION).T).argmax(axis=1)
-            indices = tuple(np.flatnonzero(np.isin(topics, erased_topics)).tolist())
-            upload = WithdrawnCentroids(0, self._summaries[0].ledger_sequence, indices)
-            summaries[0] = replace(summaries[0], withdrawals=Withdrawals((upload,)))
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
-        previous, pairs = (previous, map(SummaryPair, self._summaries, summaries)) if has_previous else (None, ())
-        result = build_table_data(summaries, self.pool, previous, version=version, summary_pairs=pairs)
+        result = build_table_data(summaries, self.pool, previous if has_previous else None, version=version)
         self.table, self._summaries = RoutingTable(result.data), summaries
         return result.flagged_firms
 

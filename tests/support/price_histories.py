@@ -85,7 +85,7 @@ class PriceFederation:
         initialize_coordinator(directory / "coordinator", pool, ["http://127.0.0.1:1"])
         self._driver = StoreDriver(directory / "coordinator")
         self._driver.add_firms(x=100)
-        self._ledgers, self._logs = [Ledger() for _ in range(FIRM_COUNT)], {}
+        self._ledgers, self._logs, self._summaries = [Ledger() for _ in range(FIRM_COUNT)], {}, {}
         self._since_ms, self._length_ratios, self.refused_models = np.inf, (1, 1), set()
 
     def run_history(self, later_round_count=0):
@@ -135,7 +135,7 @@ class PriceFederation:
         self._enter_prices(late_names[early_count:])
 
     def _build_table(self, round_id, period, start_ms):
-        history, previous, summaries = self._history, self.read_latest_table(), []
+        history, previous = self._history, self.read_latest_table()
         options = {
             "models": self._driver.run(builds.read_build_input, round_id).models,
             "table": previous and RoutingTable(previous),
@@ -148,14 +148,15 @@ class PriceFederation:
                 rows = rows.replace_columns(table_version=self._routing_version)
             self._logs[firm] = self._logs[firm] + rows if period and history.log_kind == "cumulative" else rows
             if not (history.has_absent_firms and period and firm % 4 == period):
-                summaries.append(summarize_with_ledger(ledger, self._logs[firm], firm_id=f"firm-{firm}", **options))
+                self._summaries[firm] = summarize_with_ledger(
+                    ledger, self._logs[firm], firm_id=f"firm-{firm}", **options
+                )
         return build_table_data(
-            summaries,
+            self._summaries.values(),
             options["models"],
             previous,
             version=0,
             manifest_digest=str(round_id),
-            has_absent_firms=len(summaries) < FIRM_COUNT,
         ).data
 
     def _create_rows(self, start_ms):

@@ -25,13 +25,12 @@ from fedrouter.client.summarize.summarizer import (
 )
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
-from fedrouter.client.upload.withdrawals import describe_withdrawals, record_centroid_indices
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary, Withdrawals
+from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
 
 # A round that closed, or an earlier attempt that arrived after all, makes the client look at the status again.
@@ -133,9 +132,7 @@ def send_upload(prepared: PreparedUpload, connection: CoordinatorConnection, sta
 
 
 def compute_content_digest(summary: Summary) -> str:
-    """Return the digest of everything in `summary` but its round, sequence number, receipt and `reset_round_id`."""
-    uploads = summary.withdrawals.uploads if summary.withdrawals else ()
-    summary = replace(summary, withdrawals=Withdrawals(uploads) if uploads else None)
+    """Return the digest of everything in `summary` but its round, sequence number and receipt."""
     return compute_digest(replace(summary, round_id=0, ledger_sequence=0, latest_receipt=None).to_bytes())
 
 
@@ -183,16 +180,11 @@ def create_round_summary(
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
-    version = min(SUMMARY_FORMAT_VERSION, status.summary_format_version)
-    # Version 1 cannot hold the cells that a table would pool, so their rows wait in their clusters instead.
-    table = fetch_table(session.connection, status, session.store.directory) if version > 1 else None
-    summary, statistics = create_summary(
-        ledger, source, firm_id, pool, status.embedding_space, settings, table, version
-    )
+    table = fetch_table(session.connection, status, session.store.directory)
+    summary, statistics = create_summary(ledger, source, firm_id, pool, status.embedding_space, settings, table)
     round_id = open_round.round_id if open_round else 0
-    withdrawals = describe_withdrawals(ledger, session.store, table, round_id, status.oldest_carried_round_id)
     receipt = session.find_latest_receipt(ledger.header)
-    return replace(summary, round_id=round_id, latest_receipt=receipt, withdrawals=withdrawals), statistics
+    return replace(summary, round_id=round_id, latest_receipt=receipt), statistics
 
 
 def _prepare_upload(
@@ -221,7 +213,6 @@ def _prepare_upload(
                 upload_digest=prepared.digest,
                 exclusion_digest=_compute_exclusion_digest(source, settings),
             )
-            record_centroid_indices(ledger, session.status.oldest_carried_round_id)
         session.store.save_upload(prepared.sequence, prepared.content)
     session.advance_ledger(header)
     return prepared

@@ -174,12 +174,24 @@ class Participant(msgspec.Struct, frozen=True):
     upload_digest: str | None
 
 
+class ReusedUpload(msgspec.Struct, frozen=True):
+    """An absent firm's latest upload, from the earlier round `round_id`. It earns no coverage."""
+
+    firm_id: str
+    round_id: int
+    upload_digest: str
+
+
 class Manifest(msgspec.Struct, frozen=True):
-    """The acknowledged uploads of a round. The round's table carries `manifest_digest`."""
+    """The acknowledged uploads of a round and, once its table is built, the `reused_uploads` that the table also holds.
+
+    The round's table carries `manifest_digest`.
+    """
 
     round_id: int
     manifest_digest: str
     uploads: tuple[Participant, ...]
+    reused_uploads: tuple[ReusedUpload, ...] = ()
 
 
 class SizeCoverage(msgspec.Struct, frozen=True):
@@ -193,10 +205,13 @@ class SizeCoverage(msgspec.Struct, frozen=True):
 
 
 class FirmWeight(msgspec.Struct, frozen=True):
+    """`reused_round_id` is the round of the upload that represents an absent firm in the table."""
+
     name: str
     registered_weight: int
     credited_weight: int
     state: MemberState = "active"
+    reused_round_id: int | None = None
 
 
 class ChangedModel(msgspec.Struct, frozen=True):

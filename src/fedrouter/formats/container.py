@@ -31,11 +31,6 @@ def read_array_offsets(content: bytes) -> dict[str, int]:
     return {name: end + entry["data_offsets"][0] for name, entry in index.items() if name != _METADATA_KEY}
 
 
-def read_metadata(content: bytes) -> dict[str, str]:
-    """Return the safetensors metadata of a valid container. Releases up to 0.3.1 ignore it."""
-    return _read_index(content)[0].get(_METADATA_KEY) or {}
-
-
 def _read_index(content: bytes) -> tuple[dict[str, Any], int]:
     """Return the safetensors header and the offset of its end."""
     start = _PREFIX.size + 8
@@ -53,10 +48,10 @@ class ContainerFormat(Generic[HeaderT]):
     header_type: type[HeaderT]
     error_class: type[FedRouterError]
 
-    def encode(self, header: HeaderT, arrays: Arrays, metadata: dict[str, str] | None = None) -> bytes:
+    def encode(self, header: HeaderT, arrays: Arrays) -> bytes:
         tensors = {name: np.ascontiguousarray(array) for name, array in arrays.items()}
         tensors["header"] = np.frombuffer(msgspec.json.encode(header), np.uint8)
-        return _PREFIX.pack(self.magic, self.format_version) + safetensors.numpy.save(tensors, metadata)
+        return _PREFIX.pack(self.magic, self.format_version) + safetensors.numpy.save(tensors)
 
     def decode(self, content: bytes) -> tuple[HeaderT, dict[str, NDArray[Any]]]:
         if len(content) < _PREFIX.size or not content.startswith(self.magic):

@@ -13,8 +13,6 @@ MIN_CELL_SIZE = 5
 MIN_COVERAGE_PERCENT = 60
 MAX_CENTROID_COUNT = 256
 MAX_MODEL_COUNT = 64
-# The published rounds for which a region can be carried over.
-MAX_REGION_AGE = 3
 MAX_DIMENSION = 4096
 # The share of input tokens in a typical request. It turns two list prices into one factor.
 INPUT_TOKEN_SHARE = 0.75

@@ -1,4 +1,4 @@
-"""The sums that version 2 adds to a summary: a sparse list by centroid, model, period and origin."""
+"""A summary's sums as a sparse list by centroid, model, period and origin."""
 
 from enum import IntFlag
 from typing import Any

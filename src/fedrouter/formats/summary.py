@@ -1,14 +1,14 @@
 """A firm's summary: the only data derived from queries that leaves a firm."""
 
-from dataclasses import dataclass, field, replace
-from typing import Annotated, Any
+from dataclasses import dataclass, field
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import InputTooLargeError, InvalidSummaryError, check_type
-from fedrouter.formats.container import ContainerFormat, read_metadata
+from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import (
     MAX_CENTROID_COUNT,
     MIN_CELL_SIZE,
@@ -19,12 +19,11 @@ from fedrouter.formats.federation import (
     NonNegativeInteger,
     parse_model_pool,
 )
+from fedrouter.formats.migrations.summary_containers import select_summary_format
 from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIOD_SUM_DTYPE, SumFlag, is_in_totals
 from fedrouter.formats.proofs import Receipt
 
-# The version of the container. Format version 3 adds `Withdrawals` as metadata to a container of version 1 or 2, so
-# coordinators of every release accept the same bytes.
-SUMMARY_FORMAT_VERSION = 2
+SUMMARY_FORMAT_VERSION = 4
 # A summary lists this many of its latest periods separately.
 RECENT_PERIOD_COUNT = 6
 MAX_PERIOD_SUM_COUNT = 150_000
@@ -34,30 +33,6 @@ MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
 _ROUNDING_TOLERANCE = 1e-3
 _ARRAY_NAMES = ("centroids", "sizes", "counts", "quality_sums", "cost_sums")
-
-
-class WithdrawnCentroids(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The `indices` of an earlier upload's centroids that had a withdrawn sum, or None if the client lacks them.
-
-    `regions` are those centroids' regions in the table with `region_digest`. They serve if the upload is deleted.
-    """
-
-    round_id: NonNegativeInteger
-    ledger_sequence: NonNegativeInteger
-    indices: Annotated[tuple[NonNegativeInteger, ...], msgspec.Meta(max_length=MAX_CENTROID_COUNT)] | None
-    regions: Annotated[tuple[NonNegativeInteger, ...], msgspec.Meta(max_length=MAX_CENTROID_COUNT)] = ()
-    region_digest: str = ""
-
-
-class Withdrawals(msgspec.Struct, frozen=True):
-    """What the firm has withdrawn from its recent `uploads`. Those before `reset_round_id` are withdrawn whole."""
-
-    uploads: tuple[WithdrawnCentroids, ...] = ()
-    reset_round_id: NonNegativeInteger = 0
-    format_version: Annotated[int, msgspec.Meta(ge=3)] = 3
-
-    def affects_rounds(self, round_ids: range) -> bool:
-        return round_ids.start < self.reset_round_id or any(upload.round_id in round_ids for upload in self.uploads)
 
 
 class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -70,8 +45,6 @@ class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 _FORMAT = ContainerFormat("summary", b"FRSUMMRY", SUMMARY_FORMAT_VERSION, _Header, InvalidSummaryError)
-# Version 1 lacks `period_sums`. A summary without any is always encoded in it, so a stored one keeps its digest.
-_TOTALS_FORMAT = replace(_FORMAT, format_version=1)
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,7 +56,7 @@ class Summary:
     withheld cell. `round_id` is 0 for a summary that was not made for a round.
 
     `period_sums` (PERIOD_SUM_DTYPE) lists the parts of those totals about which more is known, and the pooled and
-    expired sums, which the totals omit. Only an upload of format version 3 has `withdrawals`.
+    expired sums, which the totals omit.
     """
 
     firm_id: str
@@ -98,7 +71,6 @@ class Summary:
     ledger_sequence: int = 0
     latest_receipt: Receipt | None = None
     period_sums: NDArray[Any] = field(default_factory=lambda: np.empty(0, PERIOD_SUM_DTYPE), repr=False)
-    withdrawals: Withdrawals | None = None
 
     @property
     def summarized_weight(self) -> int:
@@ -108,11 +80,11 @@ class Summary:
 
     def to_bytes(self) -> bytes:
         header = _Header(**{name: getattr(self, name) for name in _Header.__struct_fields__})
-        metadata = {"withdrawals": msgspec.json.encode(self.withdrawals).decode()} if self.withdrawals else None
-        if not len(self.period_sums):
-            return _TOTALS_FORMAT.encode(header, self._get_arrays(), metadata)
-        records = np.frombuffer(self.period_sums.tobytes(), np.uint8).reshape(len(self.period_sums), -1)
-        return _FORMAT.encode(header, {**self._get_arrays(), "period_sums": records}, metadata)
+        arrays = self._get_arrays()
+        if len(self.period_sums):
+            records = np.frombuffer(self.period_sums.tobytes(), np.uint8)
+            arrays["period_sums"] = records.reshape(len(self.period_sums), -1)
+        return _FORMAT.encode(header, arrays)
 
     @classmethod
     def from_bytes(cls, content: bytes) -> "Summary":
@@ -120,17 +92,17 @@ class Summary:
         check_type("content", content, bytes | bytearray)
         if len(content) > MAX_SUMMARY_SIZE:
             raise InputTooLargeError(f"summary has size={len(content)} bytes, expected <= {MAX_SUMMARY_SIZE}")
-        is_version_1 = content.startswith(_TOTALS_FORMAT.magic + b"\1\0")
-        header, arrays = (_TOTALS_FORMAT if is_version_1 else _FORMAT).decode(content)
-        expected_names = [*_ARRAY_NAMES] if is_version_1 else [*_ARRAY_NAMES, "period_sums"]
-        if arrays.keys() != set(expected_names):
-            raise InvalidSummaryError(f"summary has {len(arrays)} arrays, expected exactly {expected_names}")
-        if not is_version_1:
+        header, arrays = select_summary_format(content, _FORMAT).decode(content)
+        if arrays.keys() - {"period_sums"} != set(_ARRAY_NAMES):
+            raise InvalidSummaryError(
+                f"summary has {len(arrays)} arrays, expected exactly {list(_ARRAY_NAMES)} and optionally period_sums"
+            )
+        if "period_sums" in arrays:
             records = arrays["period_sums"]
             shape = (max(records.size // PERIOD_SUM_DTYPE.itemsize, 1), PERIOD_SUM_DTYPE.itemsize)
             _FORMAT.check_arrays({"period_sums": records}, {"period_sums": (np.uint8, shape)})
             arrays["period_sums"] = np.frombuffer(records.tobytes(), PERIOD_SUM_DTYPE)
-        summary = cls(**{**msgspec.structs.asdict(header), **arrays}, withdrawals=_decode_withdrawals(content))
+        summary = cls(**{**msgspec.structs.asdict(header), **arrays})
         summary.validate()
         return summary
 
@@ -212,14 +184,6 @@ class Summary:
 
     def _get_arrays(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in _ARRAY_NAMES}
-
-
-def _decode_withdrawals(content: bytes) -> Withdrawals | None:
-    try:
-        text = read_metadata(content).get("withdrawals")
-        return None if text is None else msgspec.json.decode(text, type=Withdrawals)
-    except (msgspec.DecodeError, RecursionError) as error:
-        raise InvalidSummaryError(f"summary has invalid withdrawals: {error}") from error
 
 
 def _check_sums(

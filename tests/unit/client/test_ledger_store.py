@@ -108,9 +108,9 @@ def test_ledger_of_format_version_3_keeps_its_sums_and_restrictions(tmp_path):
     assert (summary.ledger_sequence, summary.sizes.sum()) == (3, 60)
 
 
-def test_ledger_of_format_version_4_keeps_its_centroid_indices():
+def test_ledger_of_format_version_4_keeps_its_groups():
     ledger = LedgerStore(Path(__file__).parents[2] / "fixtures" / "ledger-v4").load_ledger()
-    assert (ledger.header.centroid_indices, ledger.groups.values["size"].sum()) == ({3: [0]}, 60)
+    assert ledger.groups.values["size"].sum() == 60
 
 
 def test_ledger_of_format_version_2_recognizes_rows_that_are_redacted_at_the_upgrade(tmp_path):

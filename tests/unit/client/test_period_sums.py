@@ -11,11 +11,9 @@ from fedrouter import ModelSpec, summarize_log
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.settings import ReleaseSettings
-from fedrouter.client.summarize.summarizer import create_summary
 from fedrouter.client.upload.preview import describe_upload
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
-from fedrouter.formats.federation import EmbeddingSpace, PriceChange, parse_model_pool
+from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import ModelChange
@@ -112,15 +110,6 @@ def test_offset_of_a_pooled_cell_is_limited_for_a_member_that_is_alone_in_its_cl
 def test_totals_are_the_same_with_and_without_a_table():
     rows = FIRST_ROWS + create_routed_rows(60)
     assert_same_content(summarize_rows(rows, table=create_table()), summarize_rows(rows))
-
-
-def test_version_1_summary_holds_only_the_totals(ledger):
-    arguments = "firm", parse_model_pool(MODELS), EmbeddingSpace(), ReleaseSettings()
-    summary, statistics = create_summary(ledger, FIRST_ROWS + create_routed_rows(60), *arguments, format_version=1)
-
-    assert summary.to_bytes()[8:10] == b"\1\0" and summary.counts[:, 2].any()
-    assert statistics.waiting_evaluation_count > 0
-    assert statistics.released_evaluation_count == summary.counts.sum()
 
 
 def test_net_cost_is_at_the_registered_prices_and_needs_every_token_count():

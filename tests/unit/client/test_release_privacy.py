@@ -44,7 +44,7 @@ class History:
         self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
         self.first_sequence = 0
         self.upload_settings = []
-        self.table, self.space, self.format_version, self.input_price = None, EmbeddingSpace(), 2, None
+        self.table, self.space, self.is_table_used, self.input_price = None, EmbeddingSpace(), True, None
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -101,8 +101,8 @@ class History:
         """The new space has the same vectors, so the sums of both spaces can be subtracted."""
         self.space = EmbeddingSpace(f"space-{size}")
 
-    def toggle_format_version(self, size, rng):
-        self.format_version = 3 - self.format_version
+    def toggle_table_use(self, size, rng):
+        self.is_table_used = not self.is_table_used
 
     def toggle_list_prices(self, size, rng):
         self.input_price = None if self.input_price else INPUT_PRICE
@@ -148,12 +148,12 @@ class History:
         self.first_sequence = len(self.uploads)
 
     def release_summary(self):
-        store, table = LedgerStore(self.directory), self.table.data if self.table and self.format_version > 1 else None
+        store, table = LedgerStore(self.directory), self.table.data if self.table and self.is_table_used else None
         pool = [ModelSpec(name, input_price=self.input_price) for name in self.models]
         with suppress(InvalidLogError), store.hold_lock():
             with store.update_ledger() as ledger:
                 follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
-                arguments = "firm", pool, self.space, self.settings, table, self.format_version
+                arguments = "firm", pool, self.space, self.settings, table
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
             self.uploads.append(content)

@@ -15,7 +15,6 @@ import sqlalchemy
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.prices import change_price
-from fedrouter.coordinator.rounds import build_worker
 from fedrouter.coordinator.settings import NEW_KEY_FILE_NAME, finish_key_rotation, rotate_signing_key
 from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, schema, tables
 from fedrouter.coordinator.store.recovery import (
@@ -33,12 +32,10 @@ from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.signatures import generate_successor_key
-from fedrouter.formats.summary import Withdrawals, WithdrawnCentroids
 from fedrouter.formats.table import TableData, decode_table
-from fedrouter.policy.builder.succession.withdrawals import find_erased_regions
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller, run_coordinator
-from tests.support.samples import change_table, create_summary, create_table_data
+from tests.support.samples import change_table, create_table_data
 
 NEW_DIGEST, THIRD_DIGEST = "1" * 64, "2" * 64
 
@@ -194,7 +191,7 @@ def test_late_removal_spares_the_enrolment_that_the_operator_has_repeated(driver
     assert read_snapshot(restored).callers[NEW_DIGEST].role == "firm"
 
 
-def test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over(driver, restore_store):
+def test_removal_of_a_firm_that_the_backup_lacks_discards_the_previous_table(driver, restore_store):
     driver.add_firms(z=100)
     version = driver.publish_round(seed=1).version
     driver.run(members.remove_member, api.MemberName("firm", "z"))
@@ -409,7 +406,7 @@ def test_backdated_price_on_the_restored_store_replaces_later_lost_changes(drive
     assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [3]
 
 
-def test_removal_after_the_recovery_ends_the_carry_over_of_lost_uploads(driver, restore_store):
+def test_removal_after_the_recovery_discards_the_table_of_lost_uploads(driver, restore_store):
     driver.add_firms(z=100)
     version = driver.publish_round(seed=1).version
     restored = restore_store()
@@ -597,34 +594,16 @@ def test_lost_recovery_that_returns_late_refuses_no_round(restore_store):
     assert (snapshot.progress.state, snapshot.state.restore_alarm) == ("open", None)
 
 
-@pytest.mark.parametrize("later_round_count", range(4))
-def test_revocation_reaches_the_regions_that_are_carried_from_a_lost_round(driver, restore_store, later_round_count):
+@pytest.mark.parametrize("is_table_returned", [False, True])
+def test_upload_that_a_lost_one_may_have_replaced_is_not_reused(driver, restore_store, is_table_returned):
     data = change_table(create_table_data(), manifest_digest="lost")
     record = driver.run(builds.publish_round, driver.seal_full_round(), data, {})
-    restored = restore_store()
-    return_table(driver, restored, record.version)
-    restored.run(recover_store, api.Request())
-    for _ in range(later_round_count):
-        restored.publish_round()
-    restored.run(members.revoke_member, api.MemberName("firm", "y"))
-    restored.upload("x", round_id := restored.open_round())
-    restored.seal_round()
-    pairs = build_worker._read_summary_pairs(restored.store, restored.run(builds.read_build_input, round_id), [])
-    assert [pair.age for pair in pairs if pair.earlier is None] == [later_round_count] * (later_round_count < 3)
-
-
-@pytest.mark.parametrize("is_table_returned", [False, True])
-def test_erasure_from_a_lost_upload_ends_the_carry_over_of_its_table(driver, restore_store, is_table_returned):
-    round_id = driver.seal_full_round()
-    record = driver.run(builds.publish_round, round_id, change_table(create_table_data(), manifest_digest="lost"), {})
     restored = restore_store()
     if is_table_returned:
         return_table(driver, restored, record.version)
     restored.run(recover_store, api.Request())
-    build_input = restored.run(builds.read_build_input, restored.seal_full_round())
-    summary = replace(create_summary("x"), withdrawals=Withdrawals((WithdrawnCentroids(round_id, 2, (0,)),)))
-    pairs = build_worker._read_summary_pairs(restored.store, build_input, [summary])
-    assert set(find_erased_regions(build_input.previous, pairs)) == {is_table_returned}
+    restored.upload("x", round_id := restored.open_round())
+    assert restored.run(builds.read_build_input, round_id).reusable_uploads == []
 
 
 def test_restored_store_reports_the_later_key_before_the_recovery(driver, restore_store):

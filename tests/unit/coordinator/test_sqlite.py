@@ -6,7 +6,7 @@ from contextlib import closing
 
 import pytest
 
-from fedrouter.coordinator.store import federation, members, uploads
+from fedrouter.coordinator.store import federation, members, retention, uploads
 from fedrouter.formats import admin_messages as api
 
 
@@ -32,7 +32,8 @@ def test_deleted_upload_stays_neither_in_the_database_nor_in_the_wal(driver, cau
         driver.run(federation.change_settings, api.SettingsChange(retained_round_count=1))
         driver.open_round()
         driver.seal_round()
-        assert driver.run(uploads.delete_expired_uploads) == 1
+        driver.now_ms += retention.LATEST_UPLOAD_RETENTION_MS
+        assert driver.run(retention.delete_expired_uploads) == 1
     assert not is_on_disk(driver, content)
 
 

@@ -6,7 +6,7 @@ from concurrent.futures import ThreadPoolExecutor
 import msgspec
 import pytest
 
-from fedrouter.coordinator.store import federation, members, nodes, rounds, uploads
+from fedrouter.coordinator.store import federation, members, nodes, retention, rounds, uploads
 from fedrouter.errors import (
     AuthenticationError,
     AuthorizationError,
@@ -179,7 +179,7 @@ def test_retention_deletes_old_uploads_only(driver):
     driver.run(federation.change_settings, api.SettingsChange(retained_round_count=1))
     round_ids = [driver.publish_round().round_id for _ in range(3)] + [driver.seal_full_round()]
     receipt = driver.upload("x", round_ids[0])
-    assert [driver.run(uploads.delete_expired_uploads) for _ in range(2)] == [2, 0]
+    assert [driver.run(retention.delete_expired_uploads) for _ in range(2)] == [2, 0]
     assert [driver.list_stored_uploads(round_id, "x") for round_id in round_ids] == [[], [], ["x"], ["x"]]
     assert driver.upload("x", round_ids[0]) == receipt
     assert len(driver.list_tables()) == 3

@@ -53,9 +53,7 @@ def test_stored_federation_finishes_its_open_round(tmp_path, open_driver, name):
     )
     finish_round(driver.store, driver.seal_round().round_id)
     assert [record.cause for record in driver.list_tables()] == ["round", "set-price a 0.5", "round"]
-    assert status.summary_format_version == 1
     driver.run(federation.finish_upgrade, Request())
-    assert driver.run(uploads.get_federation_status, get_caller("x")).summary_format_version == 2
 
     changes = load_change_log(FIXTURE_DIRECTORY / "changes-v1.json").changes
     for change in changes:

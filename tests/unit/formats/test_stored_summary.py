@@ -2,9 +2,8 @@ from pathlib import Path
 
 import pytest
 
-from fedrouter.errors import InvalidSummaryError
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.summary import Summary, Withdrawals, WithdrawnCentroids
+from fedrouter.formats.summary import Summary
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
@@ -20,18 +19,12 @@ def test_version_1_summary_receipt_and_credentials_open():
     summary.latest_receipt.verify(credentials.public_key)
 
 
-def test_version_3_summary_opens_and_has_a_container_of_version_2():
-    content = (FIXTURE_DIRECTORY / "summary-v3.summary").read_bytes()
-    summary = Summary.from_bytes(content)
+@pytest.mark.parametrize(("version", "has_period_sums"), [(1, False), (2, True), (3, True), (4, True)])
+def test_stored_summary_keeps_its_content_in_the_current_format(version, has_period_sums):
+    summary = Summary.from_bytes((FIXTURE_DIRECTORY / f"summary-v{version}.summary").read_bytes())
+    content = summary.to_bytes()
+    decoded = Summary.from_bytes(content)
 
-    uploads = WithdrawnCentroids(7, 3, (0, 1), (4,), "a" * 64), WithdrawnCentroids(6, 2, None)
-    assert summary.withdrawals == Withdrawals(uploads, reset_round_id=6)
-    assert content.startswith(b"FRSUMMRY\2\0") and summary.to_bytes() == content
-    assert Summary.from_bytes((FIXTURE_DIRECTORY / "summary-v2.summary").read_bytes()).withdrawals is None
-
-
-@pytest.mark.parametrize("replacement", [b"[-11]", b"[0.1]", b"[0,1}"])
-def test_invalid_withdrawals_are_refused(replacement):
-    content = (FIXTURE_DIRECTORY / "summary-v3.summary").read_bytes().replace(b"[0,1]", replacement)
-    with pytest.raises(InvalidSummaryError, match="withdrawals"):
-        Summary.from_bytes(content)
+    assert content.startswith(b"FRSUMMRY\4\0") and bool(len(summary.period_sums)) == has_period_sums
+    assert decoded.list_entries().tobytes() == summary.list_entries().tobytes()
+    assert decoded.centroids.tolist() == summary.centroids.tolist()

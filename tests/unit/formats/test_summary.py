@@ -76,5 +76,5 @@ def test_more_than_256_centroids_are_refused():
 
 def test_later_format_version_is_named_in_the_error():
     content = create_summary().to_bytes()
-    with pytest.raises(InvalidSummaryError, match="format_version=3"):
-        Summary.from_bytes(content[:8] + b"\x03\x00" + content[10:])
+    with pytest.raises(InvalidSummaryError, match="format_version=5"):
+        Summary.from_bytes(content[:8] + b"\x05\x00" + content[10:])

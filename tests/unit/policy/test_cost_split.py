@@ -7,7 +7,7 @@ from fedrouter.coordinator.prices import change_price
 from fedrouter.formats.admin_messages import NewPrice
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
-from fedrouter.policy.builder.succession.carry_over import split_costs
+from fedrouter.policy.builder.incremental.joining import split_costs
 from fedrouter.policy.table.pricing import complete_input_costs
 from tests.support.samples import change_table, create_table_data
 

@@ -82,12 +82,6 @@ def test_curvature_is_omitted_if_differences_between_firms_hide_the_spread_of_qu
     assert arrays.quality_curvatures.size == 0
 
 
-def test_carried_regions_keep_their_curvature_when_the_round_has_none(table, latents):
-    carried_table = build_table(create_summaries([0, 0, 0], firm_count=12), MODELS, table)
-    assert carried_table.data.arrays.region_ages.tolist() == [1] * TOPIC_COUNT
-    assert_allclose(estimate_quality(carried_table, latents), estimate_quality(table, latents), atol=0.02)
-
-
 def test_result_depends_on_neither_order_nor_core_count(summaries, table, monkeypatch):
     monkeypatch.setattr("fedrouter.policy.builder.count_usable_cores", lambda: 1)
     arrays = build_table(summaries[::-1], MODELS).data.arrays

@@ -8,10 +8,10 @@ import pytest
 
 from fedrouter import ModelSpec
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.policy.builder.succession.contrasts import COST, Observations, PeriodComparison
-from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
-from fedrouter.policy.builder.succession.residuals import Topics
-from fedrouter.policy.builder.succession.spatial_scan import Contrast, SpatialScan
+from fedrouter.policy.builder.incremental.contrasts import COST, Observations, PeriodComparison
+from fedrouter.policy.builder.incremental.monitoring import compute_monitoring_bonuses
+from fedrouter.policy.builder.incremental.residuals import Topics
+from fedrouter.policy.builder.incremental.spatial_scan import Contrast, SpatialScan
 from tests.support.client_logs import get_topic_centers
 from tests.support.closed_loop import DIMENSION, TOPIC_COUNT, ClosedLoop
 from tests.support.samples import change_table, create_table_data
@@ -295,22 +295,18 @@ def test_erased_topic_leaves_a_sequential_table(loop):
     assert loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
 
 
-def test_topic_without_centroids_expires_from_a_sequential_table():
+def test_topic_without_centroids_leaves_a_sequential_table():
     loop = ClosedLoop(expired_round_count=0)
     loop.topics.remove(0)
     loop.route_period()
     loop.logs = [log[log.table_version > 0] for log in loop.logs]
     loop.publish_table()
-    for _ in range(3):
-        assert not loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
-        loop.publish_table()
     assert loop.table.route(get_topic_centers(1, DIMENSION)[0]).is_unfamiliar
     assert loop.table.header.is_sequential and loop.measure_share("unused") < 0.05
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequential estimate does not separate its firms")
-@pytest.mark.parametrize("is_stated", [True, False])
-def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop, is_stated):
+def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     qualities = []
     for score in (0.0, 1.0):
@@ -322,20 +318,12 @@ def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop, is
         branch.publish_table()
         queries = [None, *branch.list_centroids(0, "first")]
         branch.logs[0], branch.ledgers[0] = loop.logs[0], Ledger()
-        branch.publish_table(erased_topics=loop.topics if is_stated else ())
+        branch.publish_table()
         qualities.append([branch.table.estimate_models(query)["first"].quality for query in queries])
     assert qualities[0][0] == pytest.approx(qualities[1][0], abs=1e-4)
     # One rounding step of a score is 1.2e-4 in quality.
     assert qualities[0] == pytest.approx(qualities[1], abs=2e-4)
     assert branch.table.header.is_sequential and branch.measure_regret() < MAX_REGRET
-
-
-def test_erasure_keeps_the_evidence_of_other_firms_in_a_sequential_table(loop):
-    drop_first_logs(loop, has_fresh_ledgers=True)
-    control = copy.deepcopy(loop)
-    control.publish_table()
-    loop.publish_table(erased_topics=loop.topics)
-    np.testing.assert_array_equal(loop.table.data.arrays.quality_scores, control.table.data.arrays.quality_scores)
 
 
 def test_sequential_table_follows_a_cost_rise_of_15_percent(loop):
@@ -398,7 +386,7 @@ def test_loss_is_reported_if_most_centroids_mix_topics(monkeypatch):
     loop.publish_table()
     loop.logs = [log[log.table_version > 0] for log in loop.logs]
     # Small firms merge the clusters of related topics, so that no centroid reaches this projection.
-    monkeypatch.setattr("fedrouter.policy.builder.succession.residuals._MIN_UNMIXED_SHARE", 2.0)
+    monkeypatch.setattr("fedrouter.policy.builder.incremental.residuals._MIN_UNMIXED_SHARE", 2.0)
     loop.quality[:, 0] = 0.25
     loop.route_period(300)
     loop.publish_table()

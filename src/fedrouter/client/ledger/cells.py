@@ -81,12 +81,10 @@ class CellCutter:
         min_size: int,
         min_time_ms: int,
         center_scores: Array | None,
-        format_version: int,
     ) -> None:
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
-        # By model. Version 1 of the summary format cannot hold pooled cells.
-        self._is_unrouted_poolable = np.full(len(ledger.header.models), format_version > 1)
+        self._is_unrouted_poolable = np.ones(len(ledger.header.models), np.bool_)
         if np.count_nonzero(values.row_counts == 0) <= _MAX_ABSENT_SHARE * len(values.row_counts):
             cells = ledger.cells.values
             self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False

@@ -134,7 +134,6 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `barred_text_hashes` are the texts that a reset had to bar without embedding them.
     `erased_decision_hashes` are the IDs of erased decisions that no pass had read, and the erased cached texts.
     Nodes do not receive them.
-    `centroid_indices` maps the sequence number of a recent upload to its centroid index for each cluster ID.
     """
 
     firm_id: str | None = None
@@ -145,7 +144,6 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     segments: list[LedgerSegment] = []
     free_models: list[str] = []  # Those of `models` that have ever had list prices of 0.
     releases: list[Release] = []
-    centroid_indices: dict[int, list[int]] = {}
     erased_hashes: list[int] = []
     erased_decision_hashes: list[int] = []
     passes_since_erasure: dict[IdentifierKind, int] = {}

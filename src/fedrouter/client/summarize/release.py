@@ -27,7 +27,6 @@ def sum_live_evidence(
     cell_liveness: Liveness,
     pool: Sequence[ModelSpec],
     changes: Sequence[ModelChange],
-    format_version: int,
 ) -> Summary:
     """Return the content of the next release, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
@@ -43,7 +42,6 @@ def sum_live_evidence(
     is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
     # A price factor near 0 can put a cost beyond the format's limit.
     is_sent &= entries["cost"] <= MAX_MEAN_COST * entries["count"]
-    is_sent &= is_in_totals(entries) | (format_version > 1)
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(cells := ledger.cells.values, is_sent, header.sequence + 1)
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
@@ -68,7 +66,7 @@ def sum_live_evidence(
         counts=counts.astype(np.int64),
         quality_sums=quality_sums.astype(np.float64),
         cost_sums=cost_sums.astype(np.float64),
-        period_sums=entries[is_listed & (format_version > 1)],
+        period_sums=entries[is_listed],
     )
 
 

@@ -51,7 +51,7 @@ from fedrouter.formats.files import PathLike, parse_path
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import SUMMARY_FORMAT_VERSION, Summary
+from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array
 
@@ -213,7 +213,6 @@ def create_summary(
     embedding_space: EmbeddingSpace,
     settings: ReleaseSettings,
     table: TableData | None = None,
-    format_version: int = SUMMARY_FORMAT_VERSION,
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory from the log, and return the content of its next release.
 
@@ -241,10 +240,10 @@ def create_summary(
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
     coverage, groups, cells = _freeze_evidence(
-        ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor, format_version
+        ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor
     )
     changes = table.header.model_changes if table else ()
-    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes, format_version)
+    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes)
     entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)
@@ -312,7 +311,6 @@ def _freeze_evidence(
     min_time_ms: int,
     required_kinds: Sequence[IdentifierKind],
     predictor: Predictor | None,
-    format_version: int,
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
     values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
@@ -328,7 +326,7 @@ def _freeze_evidence(
         GroupCutter(ledger, settings.min_centroid_size).finish_pass()
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
-    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores, format_version)
+    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
     cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
     freeze_mix_ratios(ledger, pool, values.row_counts > 0)
     mark_shared_queries(ledger)

@@ -28,7 +28,7 @@ from fedrouter.formats.files import PathLike
 from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.summary import Summary, Withdrawals
+from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 
 
@@ -63,7 +63,6 @@ class Preview(msgspec.Struct, frozen=True, kw_only=True):
     round_id: int
     ledger_sequence: int
     latest_receipt: Receipt | None
-    withdrawals: Withdrawals | None
     embedding_space: EmbeddingSpace
     models: tuple[str, ...]
     centroids: list[CentroidPreview]
@@ -130,7 +129,6 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
         round_id=summary.round_id,
         ledger_sequence=summary.ledger_sequence,
         latest_receipt=summary.latest_receipt,
-        withdrawals=summary.withdrawals,
         embedding_space=summary.embedding_space,
         models=summary.models,
         centroids=centroids,

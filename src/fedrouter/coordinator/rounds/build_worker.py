@@ -12,27 +12,26 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
-from dataclasses import replace
 from functools import partial
+from itertools import groupby
+from operator import attrgetter
 from pathlib import Path
 
+from fedrouter.coordinator.rounds.rules import compute_manifest_digest
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
-from fedrouter.coordinator.store.builds import BuildInput, FirmRemovedError, publish_round, read_build_input
+from fedrouter.coordinator.store.builds import BuildInput, StaleBuildError, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
-from fedrouter.coordinator.store.tables import read_table_content
 from fedrouter.coordinator.store.transactions import Store
-from fedrouter.coordinator.store.uploads import read_upload_contents
-from fedrouter.errors import FedRouterError, InvalidSummaryError, InvalidTableError
-from fedrouter.formats.admin_messages import Manifest, RoundSelector, TableRecord
+from fedrouter.coordinator.store.uploads import check_privacy_settings, read_upload_contents
+from fedrouter.errors import FedRouterError, InvalidInputError, InvalidSummaryError
+from fedrouter.formats.admin_messages import Manifest, ReusedUpload, RoundSelector, TableRecord
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
-from fedrouter.formats.table import TableArrays, decode_table
 from fedrouter.logging_setup import configure_logging
 from fedrouter.policy.builder import build_table_data
-from fedrouter.policy.builder.succession.withdrawals import SummaryPair
 
 READ_BATCH_SIZE = 32
 PREFETCH_INTERVAL_SECONDS = 1.0
@@ -52,29 +51,28 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
     summaries_by_digest = dict(prefetched or {})
     summaries_by_digest.update(_read_summaries(store, manifest, summaries_by_digest))
     summaries = [summaries_by_digest[entry.upload_digest or ""] for entry in manifest.uploads]
+    reused = dict(_read_reusable_summaries(store, build_input))
     read_time = time.monotonic()
     # `publish_round` assigns the version and the parent, under the exclusive lock.
     result = build_table_data(
-        summaries,
+        [*summaries, *reused.values()],
         build_input.models,
         build_input.previous,
         version=0,
         parent_digest="",
-        manifest_digest=manifest.manifest_digest,
-        sample_weights={entry.firm_id: entry.registered_weight for entry in manifest.uploads},
-        has_absent_firms=build_input.has_absent_firms,
-        summary_pairs=_read_summary_pairs(store, build_input, summaries),
+        manifest_digest=compute_manifest_digest(round_id, manifest.uploads, list(reused)),
+        sample_weights=build_input.sample_weights,
     )
     build_time = time.monotonic()
 
     def publish_result() -> TableRecord | None:
         store.reload_private_key()
-        removal_round_id = None if build_input.previous is None else build_input.removal_round_id
-        return store.run(publish_round, round_id, result.data, dict(result.flagged_firms), removal_round_id)
+        removal_round_id = None if build_input.previous is None else build_input.state.removal_round_id
+        return store.run(publish_round, round_id, result.data, result.flagged_firms, removal_round_id, list(reused))
 
     try:
         record = retry_while_unavailable(publish_result, math.inf)
-    except FirmRemovedError:
+    except StaleBuildError:
         return finish_round(store, round_id, summaries_by_digest)
     durations = {
         "read_seconds": round(read_time - start_time, 3),
@@ -105,70 +103,37 @@ def prefetch_summaries(store: Store, summaries_by_digest: dict[str, Summary], st
 
 def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[str]) -> Iterator[tuple[str, Summary]]:
     """Yield the digest and the summary of each upload that is not in `known_digests`."""
-    missing_entries = [entry for entry in manifest.uploads if entry.upload_digest not in known_digests]
-    for start_index in range(0, len(missing_entries), READ_BATCH_SIZE):
-        entries = missing_entries[start_index : start_index + READ_BATCH_SIZE]
-        read_batch = partial(store.run, read_upload_contents, manifest.round_id, [entry.firm_id for entry in entries])
-        contents = retry_while_unavailable(read_batch, math.inf)
-        for entry in entries:
-            content = contents.get(entry.firm_id, b"")
-            if (digest := compute_digest(content)) != entry.upload_digest:
-                raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
-            yield digest, Summary.from_bytes(content)
+    entries = [entry for entry in manifest.uploads if entry.upload_digest not in known_digests]
+    contents = _read_contents(store, manifest.round_id, [entry.firm_id for entry in entries])
+    for entry, content in zip(entries, contents, strict=True):
+        if (digest := compute_digest(content)) != entry.upload_digest:
+            raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
+        yield digest, Summary.from_bytes(content)
 
 
-def _read_summary_pairs(store: Store, build_input: BuildInput, summaries: list[Summary]) -> Iterator[SummaryPair]:
-    """Yield a pair for each earlier upload of which the firm may have withdrawn a part."""
-    summaries = summaries + [
-        summary
-        for round_id, absent_ids in build_input.unused_uploads.items()
-        for _, summary in _read_retained_summaries(store, round_id, absent_ids)
-        if summary and summary.withdrawals and summary.embedding_space == summaries[0].embedding_space
-    ]
-    current = {entry.firm_id: entry for entry in summaries} | dict.fromkeys(build_input.revoked_firm_ids)
-    withdrawals = {entry.firm_id: entry.withdrawals for entry in summaries}
-    for lost in build_input.lost_rounds:
-        for entry in summaries:
-            if entry.withdrawals and entry.withdrawals.affects_rounds(lost.round_ids):
-                yield SummaryPair(None, entry, lost.age, None, lost.round_ids)
-        if build_input.revoked_firm_ids - lost.former_firm_ids:
-            yield SummaryPair(None, None, lost.age)
-    # A client up to release 0.3.1 states no withdrawals. They are inferred from its latest upload, if that is retained.
-    legacy_ids = {firm_id for firm_id, entry in withdrawals.items() if entry is None}
-    for age, earlier_round in enumerate(build_input.earlier_rounds):
-        round_id, upload_counts = earlier_round.round_id, earlier_round.intermediate_upload_counts
-        round_ids = range(round_id, round_id + 1)
-        firm_ids = {firm_id for firm_id, entry in withdrawals.items() if entry and entry.affects_rounds(round_ids)}
-        firm_ids = (firm_ids | build_input.revoked_firm_ids | legacy_ids) & upload_counts.keys()
-        table = _read_table_arrays(store, earlier_round.table_version) if age and firm_ids else None
-        for firm_id, earlier in _read_retained_summaries(store, round_id, sorted(firm_ids)):
-            if firm_id not in legacy_ids:
-                yield SummaryPair(earlier, current[firm_id], age, table, round_ids)
-            elif earlier is not None:
-                # The numbers of the uploads in between would pass for erasures.
-                sequence = earlier.ledger_sequence + upload_counts[firm_id]
-                yield SummaryPair(replace(earlier, ledger_sequence=sequence), current[firm_id], age, table)
-        legacy_ids -= firm_ids
+def _read_reusable_summaries(store: Store, build_input: BuildInput) -> Iterator[tuple[ReusedUpload, Summary]]:
+    """Yield the earlier uploads that are intact, and have this round's embedding space and floors."""
+    for round_id, group in groupby(build_input.reusable_uploads, attrgetter("round_id")):
+        entries = list(group)
+        contents = _read_contents(store, round_id, [entry.firm_id for entry in entries])
+        for entry, content in zip(entries, contents, strict=True):
+            try:
+                if compute_digest(content) != entry.upload_digest:
+                    raise InvalidSummaryError("the stored upload does not match its digest")
+                summary = Summary.from_bytes(content)
+                check_privacy_settings(summary, build_input.state)
+            except InvalidInputError as error:
+                logger.info("upload_not_reused", extra={"firm": entry.firm_id, "reason": str(error)})
+            else:
+                yield entry, summary
 
 
-def _read_table_arrays(store: Store, version: int) -> TableArrays | None:
-    """Return None for a damaged table, which must not prevent a build."""
-    with suppress(InvalidTableError):
-        content = retry_while_unavailable(partial(store.run, read_table_content, version), math.inf)
-        return decode_table(content)[0].arrays
-    return None
-
-
-def _read_retained_summaries(store: Store, round_id: int, firm_ids: list[str]) -> Iterator[tuple[str, Summary | None]]:
-    """Yield each firm's ID and its upload to `round_id`, or None if that is deleted or invalid."""
+def _read_contents(store: Store, round_id: int, firm_ids: Sequence[str]) -> Iterator[bytes]:
+    """Yield each firm's upload to `round_id`, or no bytes if that is deleted."""
     for start_index in range(0, len(firm_ids), READ_BATCH_SIZE):
-        batch = firm_ids[start_index : start_index + READ_BATCH_SIZE]
+        batch = list(firm_ids[start_index : start_index + READ_BATCH_SIZE])
         contents = retry_while_unavailable(partial(store.run, read_upload_contents, round_id, batch), math.inf)
-        for firm_id in batch:
-            summary = None
-            with suppress(InvalidSummaryError):
-                summary = Summary.from_bytes(contents.get(firm_id, b""))
-            yield firm_id, summary
+        yield from (contents.get(firm_id, b"") for firm_id in batch)
 
 
 def _exit_at_end_of_input() -> None:

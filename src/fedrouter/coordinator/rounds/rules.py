@@ -13,7 +13,7 @@ from enum import Enum, auto
 import msgspec
 
 from fedrouter.errors import ConflictError
-from fedrouter.formats.admin_messages import Participant, RoundState, Schedule, SizeCoverage
+from fedrouter.formats.admin_messages import Participant, ReusedUpload, RoundState, Schedule, SizeCoverage
 from fedrouter.formats.federation import MIN_COVERAGE_PERCENT
 from fedrouter.formats.signatures import compute_digest
 
@@ -192,6 +192,9 @@ def compute_size_coverage(participants: Sequence[Participant]) -> tuple[SizeCove
     )
 
 
-def compute_manifest_digest(round_id: int, uploads: Sequence[Participant]) -> str:
+def compute_manifest_digest(
+    round_id: int, uploads: Sequence[Participant], reused_uploads: Sequence[ReusedUpload] = ()
+) -> str:
     entries = sorted((entry.firm_id, entry.upload_digest, entry.credited_weight) for entry in uploads)
-    return compute_digest(msgspec.json.encode(("fedrouter manifest 1", round_id, entries)))
+    reused_entries = sorted(map(msgspec.structs.astuple, reused_uploads))
+    return compute_digest(msgspec.json.encode(("fedrouter manifest 1", round_id, entries, *reused_entries)))

@@ -22,8 +22,8 @@ from fedrouter.coordinator.rounds.rules import (
 from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
+from fedrouter.coordinator.store.retention import delete_expired_uploads
 from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, read_server_round_age_ms, set_round_clock
-from fedrouter.coordinator.store.uploads import delete_expired_uploads
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.federation import get_time_ms
 

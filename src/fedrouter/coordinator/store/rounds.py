@@ -3,8 +3,6 @@
 import functools
 import secrets
 import time
-from itertools import groupby
-from operator import itemgetter
 from pathlib import Path
 from typing import Any
 
@@ -24,12 +22,12 @@ from fedrouter.formats.admin_messages import (
     NewRound,
     Page,
     Participant,
+    ReusedUpload,
     RoundOverview,
     RoundReport,
     RoundSelector,
     RoundState,
 )
-from fedrouter.formats.federation import MAX_REGION_AGE
 from fedrouter.formats.table import decode_table
 
 RoundRow = Row[*tuple[Any, ...]]
@@ -49,12 +47,6 @@ def require_round(transaction: Transaction, round_id: int | None) -> RoundRow:
     if row is None:
         raise NotFoundError("no round has been opened" if round_id is None else f"round_id={round_id} does not exist")
     return row
-
-
-def list_carried_rounds(transaction: Transaction, table_round_id: int) -> list[RoundRow]:
-    """Return the rounds, latest first, whose uploads a build can carry over from the table of `table_round_id`."""
-    query = _SELECT_LATEST.where(rounds.c.round_id <= table_round_id, rounds.c.state == "published")
-    return list(transaction.execute(query.limit(MAX_REGION_AGE)))
 
 
 def get_model_names(row: RoundRow) -> tuple[str, ...]:
@@ -172,9 +164,9 @@ def seal_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
 
 @procedure("exclusive")
 def cancel_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
-    """Refuse an unfinished round whatever its coverage."""
+    """Refuse an unfinished round whatever its coverage. No later round reuses its uploads."""
     row = require_round(transaction, request.round_id)
-    change_state(transaction, row, "refused", refusal_reason="cancelled by the operator")
+    change_state(transaction, row, "refused", refusal_reason="cancelled by the operator", is_discarded=True)
     return get_round(transaction, RoundSelector(row.round_id))
 
 
@@ -195,26 +187,32 @@ def list_participants(transaction: Transaction, round_id: int) -> list[Participa
     return sorted((Participant(*row) for row in rows), key=lambda entry: entry.firm_id)
 
 
+def _list_reused_uploads(transaction: Transaction, round_id: int) -> tuple[ReusedUpload, ...]:
+    absent, earlier = participants.alias(), participants.c
+    query = (
+        select(earlier.firm_id, earlier.round_id, earlier.upload_digest)
+        .join(absent, (absent.c.firm_id == earlier.firm_id) & (absent.c.reused_round_id == earlier.round_id))
+        .where(absent.c.round_id == round_id)
+    )
+    return tuple(ReusedUpload(*row) for row in sorted(transaction.execute(query)))
+
+
 @procedure("read")
 def get_manifest(transaction: Transaction, request: RoundSelector) -> Manifest:
-    """List the acknowledged uploads of a round."""
+    """List the acknowledged uploads of a round, and the earlier ones that its table reuses."""
     round_id = require_round(transaction, request.round_id).round_id
     uploads = tuple(entry for entry in list_participants(transaction, round_id) if entry.upload_digest is not None)
-    return Manifest(round_id, round_logic.compute_manifest_digest(round_id, uploads), uploads)
+    reused = _list_reused_uploads(transaction, round_id)
+    return Manifest(round_id, round_logic.compute_manifest_digest(round_id, uploads, reused), uploads, reused)
 
 
 def find_manifest_round(
     transaction: Transaction, manifest_digest: str, max_round_count: int | None = None
 ) -> int | None:
     """Return the ID of the round that has `manifest_digest`, among the latest `max_round_count` published ones."""
-    columns = [participants.c[name] for name in ("round_id", *Participant.__struct_fields__)]
-    published_ids = select(rounds.c.round_id).filter_by(state="published")
-    published_ids = published_ids.order_by(rounds.c.round_id.desc()).limit(max_round_count)
-    query = select(*columns).where(
-        participants.c.round_id.in_(published_ids), participants.c.upload_digest.is_not(None)
-    )
-    for round_id, rows in groupby(transaction.execute(query.order_by(columns[0].desc())).all(), itemgetter(0)):
-        if round_logic.compute_manifest_digest(round_id, [Participant(*row[1:]) for row in rows]) == manifest_digest:
+    query = select(rounds.c.round_id).filter_by(state="published").order_by(rounds.c.round_id.desc())
+    for round_id in transaction.execute(query.limit(max_round_count)).scalars().all():
+        if get_manifest(transaction, RoundSelector(round_id)).manifest_digest == manifest_digest:
             return int(round_id)
     return None
 
@@ -232,8 +230,15 @@ def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
         firm.name: firm.state
         for firm in transaction.execute(select(members.c.name, members.c.state).filter_by(role="firm"))
     }
+    reused_ids = {entry.firm_id: entry.round_id for entry in _list_reused_uploads(transaction, row.round_id)}
     uncredited_firms = [
-        FirmWeight(entry.firm_id, entry.registered_weight, entry.credited_weight, states[entry.firm_id])
+        FirmWeight(
+            entry.firm_id,
+            entry.registered_weight,
+            entry.credited_weight,
+            states[entry.firm_id],
+            reused_ids.get(entry.firm_id),
+        )
         for entry in sorted(entries, key=lambda entry: entry.credited_weight - entry.registered_weight)
         if entry.credited_weight < entry.registered_weight
     ]

@@ -1,8 +1,8 @@
 """The current schema. The scripts in `migrations/versions` create it."""
 
-from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary, MetaData, Table, Text
+from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary, MetaData, Table, Text, false
 
-REVISION = "0002"
+REVISION = "0003"
 BARRIER_SLOT_COUNT = 256
 
 metadata = MetaData()
@@ -77,6 +77,7 @@ rounds = Table(
     Column("build_lease_ms", BigInteger, nullable=False),
     Column("build_claim_count", Integer, nullable=False),
     Column("build_failure_count", Integer, nullable=False),
+    Column("is_discarded", Boolean, nullable=False, server_default=false()),  # No later round reuses its uploads.
 )
 
 # One row per firm registered when the round opened. The rows with an `upload_digest` are the round's manifest.
@@ -88,6 +89,7 @@ participants = Table(
     Column("registered_weight", BigInteger, nullable=False),
     Column("credited_weight", BigInteger, nullable=False),
     Column("upload_digest", Text),
+    Column("reused_round_id", BigInteger),  # The round whose upload represents an absent firm in this one's table.
     Index("participants_by_firm", "firm_id", "round_id"),
 )
 

@@ -1,4 +1,4 @@
-"""What a firm does: read the federation's status, advance its ledger and upload. Also upload retention."""
+"""What a firm does: read the federation's status, advance its ledger and upload."""
 
 from collections.abc import Sequence
 from contextlib import suppress
@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
-from sqlalchemy import Row, bindparam, delete, insert, select, tuple_, update
+from sqlalchemy import Row, bindparam, insert, select, update
 from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
-from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names, list_carried_rounds
-from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
+from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
+from fedrouter.coordinator.store.schema import members, participants, upload_contents
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record
 from fedrouter.coordinator.store.transactions import (
@@ -24,15 +24,13 @@ from fedrouter.coordinator.store.transactions import (
 )
 from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Participant
-from fedrouter.formats.federation import MAX_REGION_AGE, MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
+from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance, OpenRound
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
 MemberT = TypeVar("MemberT")
-
-DELETION_BATCH_SIZE = 32
 
 # The statements of the upload path are built once.
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
@@ -102,7 +100,6 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         min_cell_size=state.min_cell_size,
         open_round=open_round,
         table_version=None if table is None else table.version,
-        summary_format_version=1 if state.is_upgrade_pending else 2,
         embedder=state.embedder,
         rubric=state.rubric,
     )
@@ -112,10 +109,8 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
     # A restored store would report an old ledger sequence number, which an old ledger could match.
     state.check_alarm()
     upload = transaction.execute(_SELECT_LATEST_UPLOAD, {"firm": caller.name}).first()
-    carried_rounds = list_carried_rounds(transaction, table.round_id) if table else []
     return msgspec.structs.replace(
         status,
-        oldest_carried_round_id=carried_rounds[-1].round_id if len(carried_rounds) == MAX_REGION_AGE else 0,
         ledger_sequence=member.ledger_sequence,
         ledger_digest=member.ledger_digest,
         # Earlier releases also set the column at enrolment.
@@ -239,30 +234,20 @@ def read_upload_contents(transaction: Transaction, round_id: int, firm_ids: list
     return {row.firm_id: row.content for row in transaction.execute(query)}
 
 
-@procedure("shared")
-def delete_expired_uploads(transaction: Transaction) -> int:
-    """Delete one batch of the uploads of finished rounds beyond `retained_round_count`. Return the batch's size."""
-    latest_expired_round = (
-        select(rounds.c.round_id)
-        .where(rounds.c.finished_ms.is_not(None))
-        .order_by(rounds.c.round_id.desc())
-        .offset(transaction.state.retained_round_count)
-        .limit(1)
-    )
-    key = upload_contents.c.round_id, upload_contents.c.firm_id
-    batch = select(*key).where(key[0] <= latest_expired_round.scalar_subquery()).limit(DELETION_BATCH_SIZE)
-    return transaction.execute(delete(upload_contents).where(tuple_(*key).in_(batch.correlate(None)))).rowcount
+def check_privacy_settings(summary: Summary, state: FederationState) -> None:
+    """Require the federation's embedding space and floors."""
+    state.embedding_space.check_match(summary.embedding_space, "summary")
+    # Decoding has checked the default floors.
+    if (state.min_centroid_size, state.min_cell_size) != (MIN_CENTROID_SIZE, MIN_CELL_SIZE):
+        summary.validate(state.min_centroid_size, state.min_cell_size)
 
 
 def _validate_summary(summary: Summary, state: FederationState, row: RoundRow) -> None:
-    state.embedding_space.check_match(summary.embedding_space, "summary")
+    check_privacy_settings(summary, state)
     pool = get_model_names(row)
     unknown_models = [name for name in summary.models if name not in pool]
     if unknown_models:
         raise InvalidSummaryError(f"summary has models={unknown_models} outside the round's pool {list(pool)}")
-    # Decoding has checked the default floors.
-    if (state.min_centroid_size, state.min_cell_size) != (MIN_CENTROID_SIZE, MIN_CELL_SIZE):
-        summary.validate(state.min_centroid_size, state.min_cell_size)
 
 
 def _require_member(member: MemberT | None) -> MemberT:

@@ -2,7 +2,7 @@
 
 `evidence` stacks the summaries, and `regions` clusters their centroids. `model` fits quality and cost to convergence,
 while `screening` excludes the sources that contradict the others. `bound` computes the margins, and `assembly` the
-table's arrays. `succession` adds what depends on the previous table: changed models, exploration and absent firms.
+table's arrays. `incremental` adds what depends on the previous table: changed models and exploration.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -24,6 +24,7 @@ from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
+from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.model.design import create_design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
@@ -32,9 +33,6 @@ from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.screening.flags import describe_flags
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
-from fedrouter.policy.builder.succession import Succession
-from fedrouter.policy.builder.succession.carry_over import carry_over_regions, find_carried_provisional_models
-from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.table.pricing import complete_input_costs
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -51,7 +49,10 @@ class BuildResult(NamedTuple):
 def build_table(
     summaries: Iterable[Summary], models: Iterable[str | ModelSpec], previous: RoutingTable | None = None
 ) -> RoutingTable:
-    """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`."""
+    """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`.
+
+    For a firm that has no new summary, pass its latest one.
+    """
     if not isinstance(previous, RoutingTable | None):
         raise InvalidInputError(f"previous has type={type(previous).__name__}, expected a RoutingTable or None")
     result = build_table_data(
@@ -73,16 +74,12 @@ def build_table_data(
     parent_digest: str = "",
     manifest_digest: str = "",
     sample_weights: Mapping[str, int] | None = None,
-    has_absent_firms: bool = True,
-    summary_pairs: SummaryPairs = (),
     settings: PolicySettings = DEFAULT_SETTINGS,
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
-    `previous` supplies the warm start and the regions to carry over; one from another embedding space is ignored.
-    `sample_weights` are the firms' registered weights, by firm ID. Unless `has_absent_firms`, no region is carried
-    over: evidence that the summaries lack was then withdrawn, for example by an erasure. `summary_pairs` show which
-    regions of `previous` hold erased evidence. They are read only if the table can take regions from `previous`.
+    `previous` supplies the warm start and the known changes; one from another embedding space is ignored.
+    `sample_weights` are the firms' registered weights, by firm ID.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
@@ -101,23 +98,22 @@ def build_table_data(
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
-            previous = _fit_table(evidence, None, header, has_absent_firms, (), settings, executor).data
-        result = _fit_table(evidence, previous, header, has_absent_firms, summary_pairs, settings, executor)
+            previous = _fit_table(evidence, None, header, settings, executor).data
+        result = _fit_table(evidence, previous, header, settings, executor)
     return BuildResult(round_table(result.data), result.flagged_firms)
 
 
 def _fit_table(
-    evidence: Evidence, previous: TableData | None, header: TableHeader, has_absent_firms: bool,
-    summary_pairs: SummaryPairs, settings: PolicySettings, executor: Executor,
-) -> BuildResult:  # fmt: skip
-    pool, fit_first = header.models, partial(_fit_table, evidence, None, header, False, (), settings, executor)
-    succession = Succession(evidence, previous, pool, header.version, lambda: fit_first().data, executor)
-    evidence = succession.evidence
+    evidence: Evidence, previous: TableData | None, header: TableHeader, settings: PolicySettings, executor: Executor
+) -> BuildResult:
+    pool, fit_first = header.models, partial(_fit_table, evidence, None, header, settings, executor)
+    update = IncrementalUpdate(evidence, previous, pool, header.version, lambda: fit_first().data, executor)
+    evidence = update.evidence
     initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
     regions = fit_regions(evidence, initial_centers, settings, executor)
     evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
-    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool, succession.changes)
+    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool, update.changes)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
@@ -125,21 +121,6 @@ def _fit_table(
     arrays, is_provisional = assemble_arrays(
         evidence.centroids, regions, input_costs, (quality, cost), screening, executor
     )
-    if previous and has_absent_firms and not succession.is_sequential:
-        arrays = carry_over_regions(
-            arrays,
-            previous,
-            pool,
-            evidence,
-            regions.metric,
-            (quality, cost),
-            succession.has_new_change,
-            succession.has_new_period,
-            find_erased_regions(previous, summary_pairs),
-            settings,
-            executor,
-        )
-        is_provisional |= find_carried_provisional_models(arrays, previous, pool)
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
     flags = describe_flags(
@@ -150,8 +131,8 @@ def _fit_table(
         quality,
         cost,
         input_costs.token_costs,
-        succession.has_new_change,
-        succession.list_recent_faults(),
+        update.has_new_change,
+        update.list_recent_faults(),
     )
     fitted = TableData(header, complete_input_costs(arrays, pool))
-    return BuildResult(succession.complete_table(fitted, regions.metric, summary_pairs, settings), flags)
+    return BuildResult(update.complete_table(fitted, regions.metric), flags)

@@ -5,8 +5,6 @@
 
 from dataclasses import dataclass
 
-from fedrouter.formats.federation import MAX_REGION_AGE
-
 
 @dataclass(frozen=True)
 class PolicySettings:
@@ -73,8 +71,6 @@ class PolicySettings:
     # In logits. If thin evidence raises an estimate by this much, its margin grows by 1.
     thin_scale: float = 0.38
 
-    # Rounds for which a region may be carried over.
-    max_region_age: int = MAX_REGION_AGE
     seed: int = 0
 
 

@@ -9,8 +9,8 @@ import numpy as np
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import combine_keys
+from fedrouter.policy.builder.incremental.contrasts import Observations
 from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, compute_medians
-from fedrouter.policy.builder.succession.contrasts import Observations
 
 _MIN_SAMPLE_COUNT = 30
 # In log cost. Without it, noise would hide half of the errors of exactly MAX_FIRM_COST_RATIO.

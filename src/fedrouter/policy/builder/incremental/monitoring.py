@@ -8,7 +8,7 @@ import numpy as np
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import combine_keys
-from fedrouter.policy.builder.succession.residuals import TableResiduals, find_regions
+from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_regions
 from fedrouter.policy.table.exploration import FOLLOW_UP_BONUS
 
 # With one period, a bonus and the count that it causes would oscillate.

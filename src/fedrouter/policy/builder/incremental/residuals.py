@@ -12,8 +12,8 @@ from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import fit_clusters
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods
-from fedrouter.policy.builder.succession.contrasts import QUALITY, Metric, Observations, PeriodComparison
-from fedrouter.policy.builder.succession.spatial_scan import SpatialScan
+from fedrouter.policy.builder.incremental.contrasts import QUALITY, Metric, Observations, PeriodComparison
+from fedrouter.policy.builder.incremental.spatial_scan import SpatialScan
 from fedrouter.policy.table.pricing import remove_input_costs
 from fedrouter.policy.table.reference import Estimates, compute_center_estimates
 

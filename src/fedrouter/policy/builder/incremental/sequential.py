@@ -10,16 +10,16 @@ import numpy as np
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.regions import Metric
-from fedrouter.policy.builder.succession.carry_over import (
+from fedrouter.policy.builder.incremental.contrasts import QUALITY
+from fedrouter.policy.builder.incremental.joining import (
     copy_cooperative_rows,
     join_tables,
     keep_token_costs,
     project_features,
     split_costs,
 )
-from fedrouter.policy.builder.succession.contrasts import QUALITY
-from fedrouter.policy.builder.succession.residuals import TableResiduals, find_new_topics, find_regions
+from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
+from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.table.reference import apply_quality_link
 
 # The variance that a score gains in each round, so that old evidence slowly loses its weight.
@@ -53,13 +53,6 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: i
     )
 
 
-def compute_region_ages(table: TableData, centroids: Array) -> Array:
-    """Return the number of consecutive rounds [K], including this one, without a centroid in each region."""
-    ages = table.arrays.region_ages + 1
-    ages[find_regions(table.arrays, centroids)] = 0
-    return ages
-
-
 def add_new_estimates(
     table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
 ) -> TableArrays:
@@ -70,7 +63,7 @@ def add_new_estimates(
     regions = find_regions(arrays, centers)
     is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]
     is_added &= is_kept.sum() + is_added.cumsum() <= _MAX_REGION_COUNT
-    joined = join_tables(fitted, arrays, is_added, is_kept, arrays.region_ages[:, None] == 0, is_adopted, metric)
+    joined = join_tables(fitted, arrays, is_added, is_kept, is_adopted, metric)
     copy_cooperative_rows(arrays, joined, ~is_adopted)
     if not fitted.has_measured_lengths():
         # An assumed length follows the costs of `fitted`, so it would alter the copied ones.

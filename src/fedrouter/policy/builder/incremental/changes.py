@@ -17,8 +17,8 @@ from fedrouter.formats.summary import RECENT_PERIOD_COUNT
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
-from fedrouter.policy.builder.succession.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
-from fedrouter.policy.builder.succession.residuals import TableResiduals
+from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
+from fedrouter.policy.builder.incremental.residuals import TableResiduals
 
 # The prior odds that one model changes in one period.
 _CHANGE_LOG_ODDS = np.log(0.05)

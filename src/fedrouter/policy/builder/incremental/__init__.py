@@ -1,4 +1,4 @@
-"""What one round's table takes from the previous one, apart from the regions of absent firms."""
+"""What one round's table takes from the previous one."""
 
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
@@ -12,23 +12,21 @@ from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
+from fedrouter.policy.builder.incremental.changes import ChangeAnalysis
+from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
+from fedrouter.policy.builder.incremental.joining import fill_missing_models
+from fedrouter.policy.builder.incremental.monitoring import compute_monitoring_bonuses
+from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_regions
+from fedrouter.policy.builder.incremental.sequential import add_new_estimates, update_scores
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.screening.recent import describe_recent_faults
-from fedrouter.policy.builder.settings import PolicySettings
-from fedrouter.policy.builder.succession.carry_over import fill_missing_models
-from fedrouter.policy.builder.succession.changes import ChangeAnalysis
-from fedrouter.policy.builder.succession.contrasts import COST, QUALITY, Observations
-from fedrouter.policy.builder.succession.monitoring import compute_monitoring_bonuses
-from fedrouter.policy.builder.succession.residuals import TableResiduals
-from fedrouter.policy.builder.succession.sequential import add_new_estimates, compute_region_ages, update_scores
-from fedrouter.policy.builder.succession.withdrawals import SummaryPairs, find_erased_regions
 from fedrouter.policy.derivation import derive_table_data
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
 
 
-class Succession:
+class IncrementalUpdate:
     """Fit a table to `evidence`, which is restated at the models' present levels, and pass it to `complete_table`.
 
     If `is_sequential`, that fit supplies only new models and new topics. Changes show against a table's predictions.
@@ -47,7 +45,6 @@ class Succession:
         self._version = version
         self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
-        self.has_new_period = self._latest_period > self._previous_period
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         self.changes: tuple[ModelChange, ...] = ()
@@ -105,9 +102,7 @@ class Succession:
             self._residuals.periods[rows.periods] >= np.take([*start_versions.values()], rows.models)
         )
 
-    def complete_table(
-        self, fitted: TableData, metric: Metric, summary_pairs: SummaryPairs, settings: PolicySettings
-    ) -> TableData:
+    def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
         arrays = fitted.arrays
         header = msgspec.structs.replace(
             fitted.header, model_changes=self.changes + self._retired_changes, latest_period=self._latest_period
@@ -116,9 +111,7 @@ class Succession:
             previous, periods = self._residuals.table, self._residuals.periods
             first_period = int(periods.searchsorted(self._previous_period, "right"))
             arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
-            arrays = replace(arrays, region_ages=compute_region_ages(previous, self.evidence.centroids))
-            max_ages = np.where(find_erased_regions(previous, summary_pairs), 0, settings.max_region_age)
-            is_kept = arrays.region_ages <= max_ages
+            is_kept = np.isin(np.arange(len(arrays.region_weights)), find_regions(arrays, self.evidence.centroids))
             arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
             provisional_models = tuple(
                 model.name

@@ -9,7 +9,7 @@ from scipy.special import expit, logit
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import average_by_keys, combine_keys
-from fedrouter.policy.builder.succession.spatial_scan import Contrast
+from fedrouter.policy.builder.incremental.spatial_scan import Contrast
 
 # Variances on the scale of scores that cap a firm's weight: in one topic, and in all topics together.
 _FIRM_TOPIC_VARIANCE, _FIRM_VARIANCE = 0.1**2, 0.06**2

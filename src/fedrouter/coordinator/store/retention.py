@@ -1,0 +1,63 @@
+"""Which stored uploads are kept, and which of them represent absent firms. See journal/latest-uploads.md.
+
+All uploads of the last `retained_round_count` finished rounds are kept. Unless that is 0, each firm's latest upload is
+also kept for LATEST_UPLOAD_RETENTION_MS, so that an absence over a long weekend is covered at any cadence.
+"""
+
+from sqlalchemy import ColumnElement, delete, exists, func, select, tuple_
+
+from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
+from fedrouter.coordinator.store.transactions import Transaction, procedure
+from fedrouter.formats.admin_messages import ReusedUpload
+
+LATEST_UPLOAD_RETENTION_MS = 4 * 86_400_000
+DELETION_BATCH_SIZE = 32
+
+_KEY = upload_contents.c.round_id, upload_contents.c.firm_id
+_UPLOADS_WITH_ROUNDS = upload_contents.join(rounds, rounds.c.round_id == upload_contents.c.round_id)
+_later = participants.alias()
+_IS_LATEST = ~exists().where(
+    _later.c.firm_id == upload_contents.c.firm_id,
+    _later.c.round_id > upload_contents.c.round_id,
+    _later.c.upload_digest.is_not(None),
+)
+
+
+def _match_retained_uploads(transaction: Transaction) -> ColumnElement[bool]:
+    """Return the condition on `_UPLOADS_WITH_ROUNDS`."""
+    finished, round_count = rounds.alias().c, transaction.state.retained_round_count
+    expired_ids = select(finished.round_id).where(finished.finished_ms.is_not(None)).order_by(finished.round_id.desc())
+    is_recent = rounds.c.round_id > func.coalesce(expired_ids.offset(round_count).limit(1).scalar_subquery(), 0)
+    is_young = rounds.c.finished_ms > transaction.now_ms - LATEST_UPLOAD_RETENTION_MS
+    return is_recent | (is_young & _IS_LATEST) if round_count else is_recent
+
+
+def list_reusable_uploads(transaction: Transaction, round_id: int) -> list[ReusedUpload]:
+    """Return the latest upload of each active firm that is absent from the latest round, `round_id`, in round order.
+
+    No earlier upload replaces one that is not reusable, because it may hold rows that the firm has erased since. For
+    the same reason, none from before a restore is reused: the restore may have lost a later one.
+    """
+    firm_id, uploader = upload_contents.c.firm_id, participants.c
+    query = (
+        select(firm_id, rounds.c.round_id, uploader.upload_digest)
+        .select_from(_UPLOADS_WITH_ROUNDS)
+        .join(participants, (uploader.round_id == rounds.c.round_id) & (uploader.firm_id == firm_id))
+        .where(
+            rounds.c.round_id.between(transaction.state.recovered_identifier + 1, round_id - 1),
+            ~rounds.c.is_discarded,
+            _IS_LATEST,
+            _match_retained_uploads(transaction),
+            firm_id.in_(select(members.c.name).filter_by(role="firm", state="active")),
+            firm_id.in_(select(uploader.firm_id).filter_by(round_id=round_id).correlate(None)),
+        )
+    )
+    return [ReusedUpload(*row) for row in transaction.execute(query.order_by(*_KEY))]
+
+
+@procedure("shared")
+def delete_expired_uploads(transaction: Transaction) -> int:
+    """Delete one batch of the uploads that are no longer retained. Return the batch's size."""
+    batch = select(*_KEY).select_from(_UPLOADS_WITH_ROUNDS).where(~_match_retained_uploads(transaction))
+    batch = batch.limit(DELETION_BATCH_SIZE).correlate(None)
+    return transaction.execute(delete(upload_contents).where(tuple_(*_KEY).in_(batch))).rowcount

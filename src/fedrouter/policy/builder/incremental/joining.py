@@ -1,0 +1,155 @@
+"""Moves estimates between two tables with different regions, features and splits of costs."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
+from fedrouter.policy.builder.assembly import quantize_regions
+from fedrouter.policy.builder.incremental.residuals import find_regions
+from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
+from fedrouter.policy.table.reference import apply_cost_link
+
+CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
+_SLOPE_ARRAYS = ("quality_slopes", "cost_slopes")
+# This many samples replace an estimate that had none.
+_MIN_RENEWAL_COUNT = 20
+
+
+def copy_cooperative_rows(source: TableArrays, target: TableArrays, is_copied: NDArray[np.bool_]) -> None:
+    """Overwrite the cooperative-wide estimates in `target` of each model that `is_copied` [M]."""
+    for name in CELL_ARRAYS:
+        np.copyto(getattr(target, name)[-1], getattr(source, name)[-1], where=is_copied)
+
+
+def fill_missing_models(arrays: TableArrays, fitted: TableArrays) -> TableArrays:
+    """Return `arrays` with the estimates of `fitted` for each model without evidence."""
+    centers, is_missing = arrays.region_centers.astype(np.float32), arrays.sample_counts[-1] == 0
+    filled = {
+        name: np.where(is_missing, np.vstack([rows, getattr(fitted, name)[-1]]), getattr(arrays, name))
+        for name, rows in _estimate_at_centers(fitted, centers, find_regions(fitted, centers)).items()
+    }
+    token_costs = np.where(is_missing, fitted.input_token_costs, arrays.input_token_costs)
+    return replace(arrays, **filled, input_token_costs=token_costs)
+
+
+def keep_token_costs(
+    current: TableArrays, previous: TableArrays, models: Sequence[ModelSpec], is_kept: NDArray[np.bool_]
+) -> TableArrays:
+    """Return `current` with the `previous` cost per token of each model whose previous costs are kept, `is_kept` [M].
+
+    That applies where the two tables disagree on how far the cost per token is below the list price.
+    """
+    list_costs = np.array([model.input_price or 0 for model in models]) / TOKENS_PER_PRICE_UNIT
+    token_costs = np.minimum(previous.input_token_costs, list_costs.astype(np.float32))
+    prompt_costs = previous.typical_input_tokens[-1] * current.input_token_costs
+    is_too_high = prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1]
+    is_measured = (token_costs > 0) & (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
+    is_too_low = (current.input_token_costs > 0) & (current.input_token_costs < token_costs)
+    token_costs = np.where(is_kept & is_measured & (is_too_high | is_too_low), token_costs, current.input_token_costs)
+    costs = current.costs + np.outer(current.typical_input_tokens, current.input_token_costs - token_costs)
+    return replace(current, costs=np.maximum(costs, 0), input_token_costs=token_costs)
+
+
+def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
+    """Return `arrays` with its costs split into an input part and the rest as those of `current` are."""
+    tokens = arrays.typical_input_tokens * current.typical_input_tokens.any()
+    if current.has_measured_lengths() and not arrays.has_measured_lengths():
+        tokens = np.full_like(tokens, current.typical_input_tokens[-1])
+    costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
+    return replace(arrays, costs=costs, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
+
+
+def project_features(arrays: TableArrays, feature_vectors: NDArray[np.int8]) -> TableArrays:
+    """Return `arrays` expressed in other `feature_vectors`, by least squares."""
+    projection = arrays.feature_vectors @ np.linalg.pinv(feature_vectors.astype(np.float32))
+    names, means = (
+        (*_SLOPE_ARRAYS, "curvature_directions"),
+        arrays.region_centers.astype(np.float32) @ feature_vectors.T,
+    )
+    projected = {name: projection.T @ getattr(arrays, name) for name in names}
+    means = np.vstack([means, arrays.region_weights @ means])
+    return replace(arrays, feature_vectors=feature_vectors, feature_means=means, **projected)
+
+
+def join_tables(
+    current: TableArrays,
+    previous: TableArrays,
+    is_added: NDArray[np.bool_],
+    is_retained: NDArray[np.bool_],
+    is_outdated: NDArray[np.bool_],
+    metric: Metric,
+) -> TableArrays:
+    """Return the `is_added` regions of `current` and the `is_retained` ones of `previous`, which has the same features.
+
+    In a retained region, `current` replaces each estimate that is missing or whose model `is_outdated` [M].
+    """
+    old_centers, new_centers = (arrays.region_centers.astype(np.float32) for arrays in (previous, current))
+    cosines = metric.compute_unit_points(old_centers) @ metric.compute_unit_points(new_centers).T
+    nearest = cosines.argmax(axis=1)
+    renewed = _estimate_at_centers(current, old_centers, nearest)
+    retained, added = np.flatnonzero(is_retained), np.flatnonzero(is_added)
+    is_missing = (previous.quality_margins[:-1] >= NO_EVIDENCE_MARGIN) & (current.sample_counts[-1] > 0)
+    is_renewed = (is_outdated | is_missing)[retained]
+    # Unless two regions are nearest to each other, the samples of the current one belong to another topic.
+    new_counts = renewed["sample_counts"][retained] * (cosines.argmax(axis=0)[nearest[retained]] == retained)[:, None]
+    is_renewed |= (previous.sample_counts[retained] == 0) & (new_counts >= _MIN_RENEWAL_COUNT)
+
+    def join_rows(values: NDArray[Any], retained_values: NDArray[Any]) -> NDArray[Any]:
+        return np.concatenate([values[added], retained_values.astype(values.dtype), values[len(new_centers) :]])
+
+    arrays = {
+        name: join_rows(
+            getattr(current, name), np.where(is_renewed, renewed[name][retained], getattr(previous, name)[retained])
+        )
+        for name in CELL_ARRAYS
+    }
+    old_groups, first_indices, groups = np.unique(
+        previous.slope_groups[retained], return_index=True, return_inverse=True
+    )
+    for name in ("feature_means", "typical_input_tokens", "region_centers", "region_weights", "region_ages"):
+        arrays[name] = join_rows(getattr(current, name), getattr(previous, name)[retained])
+    # A slope group keeps a model's slopes as long as one of its regions keeps an estimate of that model.
+    is_model_renewed = np.ones((len(old_groups), is_renewed.shape[1]), bool)
+    np.logical_and.at(is_model_renewed, groups, is_renewed | is_missing[retained])
+    for name in _SLOPE_ARRAYS:
+        values, old_slopes = getattr(current, name), getattr(previous, name)[old_groups]
+        new_slopes = values[current.slope_groups[nearest[retained[first_indices]]]]
+        slopes = np.where(is_model_renewed[:, None], new_slopes, old_slopes)
+        arrays[name] = np.concatenate([values, slopes.astype(np.float32)])
+    # A renewed model's curvatures belong to this round's directions, so it has none in a retained region.
+    old_curvatures = np.where(is_model_renewed[:, None], 0, previous.quality_curvatures[old_groups])
+    old_directions = previous.curvature_directions[old_groups]
+    arrays["quality_curvatures"] = _join_groups(current.quality_curvatures, old_curvatures)
+    arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
+    arrays["slope_groups"] = join_rows(current.slope_groups, len(current.quality_slopes) + groups)
+    arrays["region_weights"] /= arrays["region_weights"].sum()
+    region_vectors, min_region_scores = quantize_regions(arrays["region_centers"].astype(np.float32), metric)
+    return replace(current, **arrays, region_vectors=region_vectors, min_region_scores=min_region_scores)
+
+
+def _join_groups(values: NDArray[np.float32], old_values: NDArray[Any]) -> NDArray[np.float32]:
+    """Concatenate two arrays of slope groups. Zeros pad the one with fewer curvatures."""
+    joined = np.zeros((len(values) + len(old_values), *np.maximum(values.shape, old_values.shape)[1:]), np.float32)
+    joined[: len(values), : values.shape[1], : values.shape[2]] = values
+    joined[len(values) :, : old_values.shape[1], : old_values.shape[2]] = old_values
+    return joined
+
+
+def _estimate_at_centers(
+    arrays: TableArrays, centers: NDArray[np.float32], regions: NDArray[np.intp]
+) -> dict[str, NDArray[Any]]:
+    """Return the rows of `arrays` for `regions`, moved along their slopes to `centers`."""
+    rows = {name: getattr(arrays, name)[regions] for name in CELL_ARRAYS}
+    offsets, groups = (
+        centers @ arrays.feature_vectors.T - arrays.feature_means[regions],
+        arrays.slope_groups[regions],
+    )
+    rows["quality_scores"] += np.einsum("kf,kfm->km", offsets, arrays.quality_slopes[groups])
+    rows["costs"] *= apply_cost_link(np.clip(np.einsum("kf,kfm->km", offsets, arrays.cost_slopes[groups]), -3, 3))
+    return rows
