@@ -14,7 +14,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, Table, delete, insert, select, true
+from sqlalchemy import ColumnElement, Table, delete, insert, inspect, select, true
 
 from fedrouter.coordinator import settings as directories
 from fedrouter.coordinator.settings import Settings, load_settings, open_store, retry_while_unavailable
@@ -129,7 +129,9 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
 def _select_rows(transaction: Transaction, table: Table, condition: ColumnElement[bool]) -> Rows:
-    query = select(table).where(condition).order_by(*table.primary_key)
+    # The source stays unmigrated, so it may lack columns. The target fills in their defaults.
+    columns = [table.c[column["name"]] for column in inspect(transaction.connection).get_columns(table.name)]
+    query = select(*columns).where(condition).order_by(*table.primary_key)
     return [dict(row) for row in transaction.execute(query).mappings()]
 
 

@@ -128,7 +128,7 @@ class TableArrays:
     firm_covariance: NDArray[np.float32] = _define_array(np.float32, "M M", is_optional=True)
     # In logits: what exploration may pay for a grade that could show a silent improvement.
     monitoring_bonuses: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
-    # The most unrouted evidence that a round has had; see `policy.builder.succession`.
+    # The most unrouted evidence that a round has had; see `policy.builder.incremental`.
     unrouted_strengths: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
 
     def __post_init__(self) -> None:
@@ -139,10 +139,6 @@ class TableArrays:
 
     def get_mapping(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in ARRAY_SPECS}
-
-    def compute_region_digest(self) -> str:
-        """Return a digest that the tables with the same regions share."""
-        return compute_digest(self.region_vectors.tobytes())
 
     def compute_typical_costs(self) -> NDArray[np.float32]:
         """Return the whole cost [K + 1, M] of a query of typical length, at the prices at registration."""

@@ -100,7 +100,7 @@ def test_offset_of_a_pooled_cell_is_limited_for_a_member_that_is_alone_in_its_cl
     ledger.cluster_centers.extend(1)[:] = ledger.cluster_centers.values[0]
     center_scores = np.zeros((2, len(MODELS), 2))
     center_scores[1, :, 1] = 6
-    CellCutter(ledger, compute_current_values(ledger), 5, 0, center_scores, 2).freeze_cells(
+    CellCutter(ledger, compute_current_values(ledger), 5, 0, center_scores).freeze_cells(
         np.array([True, False]), np.ones(25)
     )
     cell = ledger.cells.values[-1]

@@ -107,7 +107,7 @@ def publish_rows(driver, ledger, rows):
     round_id = driver.seal_full_round()
     build_input = driver.run(builds.read_build_input, round_id)
     summary = summarize_rows(rows, ledger, build_input.models)
-    result = build_table_data([summary], build_input.models, build_input.previous, version=0, has_absent_firms=False)
+    result = build_table_data([summary], build_input.models, build_input.previous, version=0)
     driver.run(builds.publish_round, round_id, result.data, {})
     driver.now_ms += HOUR_MS
 

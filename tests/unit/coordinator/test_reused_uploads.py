@@ -10,6 +10,7 @@ from fedrouter.coordinator.store import builds, embedders, federation, members, 
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import EmbeddingSpace
+from tests.support.samples import create_table_data
 
 DAY_MS = 86_400_000
 
@@ -104,9 +105,11 @@ def test_exactly_the_latest_retained_upload_of_each_absent_active_firm_is_reusab
         uploads = driver.run(builds.read_build_input, round_id).reusable_uploads
         assert sorted((entry.firm_id, entry.round_id) for entry in uploads) == sorted(expected.items())
         reuse_count += len(uploads)
-        if rng.random() < 0.2 or driver.seal_round().state == "sealed":
+        if rng.random() < 0.2:
             driver.run(rounds.cancel_round, api.RoundSelector())
             discarded_ids.add(round_id)
+        elif driver.seal_round().state == "sealed":
+            driver.run(builds.publish_round, round_id, create_table_data(), {})
         if rng.random() < 0.7:
             driver.run(retention.delete_expired_uploads)
     assert reuse_count > 10
