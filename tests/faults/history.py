@@ -18,6 +18,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.embedders import load_embedder
+from fedrouter.formats.admin_messages import ReusedUpload
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -166,6 +167,7 @@ class RoundRead(Event):
     registered_weight: int
     acknowledged_weight: int
     manifest: tuple[ManifestEntry, ...]
+    reused_uploads: tuple[ReusedUpload, ...] = ()
     manifest_digest: str = ""
     table_version: int | None = None
     refusal_reason: str | None = None

@@ -110,6 +110,7 @@ class Observer:
             registered_weight=report.registered_weight,
             acknowledged_weight=manifest_weight if report.state == "open" else report.credited_weight,
             manifest=manifest,
+            reused_uploads=reply.reused_uploads,
             manifest_digest=reply.manifest_digest,
             table_version=report.table_version,
             refusal_reason=report.refusal_reason,

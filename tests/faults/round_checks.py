@@ -110,7 +110,7 @@ def _list_revoked_firms(changes, event):
 
 
 def check_weight_is_counted_once(history):
-    """A firm that was revoked before the opening adds nothing to the registered weight."""
+    """An upload earns coverage in its own round only. A firm revoked before the opening has no registered weight."""
     weights, changes = history.setup.sample_weights, history.get_events(PermanentChange)
     for read in history.get_events(RoundRead):
         revoked_weights = np.cumsum([0, *map(weights.get, _list_revoked_firms(changes, read))])
@@ -118,9 +118,33 @@ def check_weight_is_counted_once(history):
         if len({entry.firm_id for entry in read.manifest}) != len(read.manifest):
             yield f"round_id={read.round_id} lists a firm twice"
         known_entries = [entry for entry in read.manifest if entry.upload_digest in history.contents]
+        if any(history.decode_summary(entry.upload_digest).round_id != read.round_id for entry in known_entries):
+            yield f"round_id={read.round_id} credits an upload to another round"
         weight = sum(compute_credit(history, entry.firm_id, entry.upload_digest) for entry in known_entries)
         if read.acknowledged_weight != weight or read.registered_weight not in registered_weights:
             yield f"{read} should have acknowledged_weight={weight} and one of registered_weights={registered_weights}"
+
+
+def check_tables_hold_one_upload_per_firm(history):
+    """A reused upload is its absent firm's latest, and that firm was not revoked before the round's first upload."""
+    reads, uploads = _list_published_reads(history), group_by(history.get_events(Upload), "round_id")
+    receipts = [upload.receipt for upload in history.get_events(Upload) if upload.receipt]
+    for read in reads:
+        firm_ids = [entry.firm_id for entry in (*read.manifest, *read.reused_uploads)]
+        if len(set(firm_ids)) != len(firm_ids):
+            yield f"the table of round_id={read.round_id} holds two uploads of a firm"
+        start_time = min((upload.start_time for upload in uploads.get(read.round_id, ())), default=0)
+        changes = get_surviving_events(history, PermanentChange)
+        revoked_ids = {change.revoked_firm_id for change in changes if change.end_time < start_time}
+        for entry in read.reused_uploads:
+            sent = {(upload.firm_id, upload.digest) for upload in uploads.get(entry.round_id, ())}
+            round_ids = [receipt.round_id for receipt in receipts if receipt.firm_id == entry.firm_id]
+            if (entry.firm_id, entry.upload_digest) not in sent or entry.round_id >= read.round_id:
+                yield f"round_id={read.round_id} reuses {entry}, which was sent to no earlier round"
+            if any(entry.round_id < round_id < read.round_id for round_id in round_ids):
+                yield f"round_id={read.round_id} reuses {entry}, which a later upload has replaced"
+            if entry.firm_id in revoked_ids:
+                yield f"round_id={read.round_id} reuses {entry} of a revoked firm"
 
 
 def check_coverage_decides_the_outcome(history):
@@ -175,7 +199,8 @@ def check_tables_come_from_published_rounds(history):
         table, expected_counts = tables[version][0], {}
         if table.header.manifest_digest != reads[0].manifest_digest:
             yield f"table version={version} lacks the manifest_digest of round_id={reads[0].round_id}"
-        for entry in reads[0].manifest:
+        entries = *reads[0].manifest, *reads[0].reused_uploads
+        for entry in entries:
             if entry.upload_digest in history.contents:
                 summary = history.decode_summary(entry.upload_digest)
                 pooled = summary.period_sums[has_flag(summary.period_sums, SumFlag.POOLED)]
@@ -186,10 +211,10 @@ def check_tables_come_from_published_rounds(history):
         is_count_equal = all(
             count == expected_counts[name] for name, count in counts.items() if expected_counts.get(name)
         )
-        if table.header.firm_count != len(reads[0].manifest) or not is_count_equal:
+        if table.header.firm_count != len(entries) or not is_count_equal:
             yield (
                 f"table version={version} has firm_count={table.header.firm_count} and sample_counts={counts}, "
-                f"expected {len(reads[0].manifest)} and {expected_counts}"
+                f"expected {len(entries)} and {expected_counts}"
             )
 
 
@@ -215,6 +240,7 @@ CHECKS = (
     check_acknowledged_uploads_are_durable,
     check_refused_uploads_are_not_counted,
     check_weight_is_counted_once,
+    check_tables_hold_one_upload_per_firm,
     check_coverage_decides_the_outcome,
     check_round_states_only_advance,
     check_one_round_is_unfinished,

@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedrouter.formats.admin_messages import ReusedUpload
 from fedrouter.formats.federation import parse_model_pool
 from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE
 from fedrouter.formats.signatures import generate_private_key, generate_successor_key
@@ -22,6 +23,7 @@ from tests.faults.history import (
     LatestVersionRead,
     LedgerReset,
     NodeState,
+    PermanentChange,
     StoreRestore,
     TableRead,
 )
@@ -61,6 +63,17 @@ def omit_retired_model(history, fault_kind, publication_time=25):
     history.events.append(LatestVersionRead(version=20, **during(publication_time - 1)))
     history.add_fault("node-0", fault_kind)
     history.add_decision_without_best_model(31)
+
+
+def reuse_upload(history, upload, **changes):
+    """Round 2 lists `upload` as reused."""
+    reused_uploads = (ReusedUpload(upload.firm_id, upload.round_id, upload.digest),)
+    history.change_event(history.reads[1], reused_uploads=reused_uploads, **changes)
+
+
+def revoke_small_firm(history):
+    fields = {"retired_model": "x", "repriced_model": "a", "price_factor": 1.0, "table_version": 10}
+    history.events.append(PermanentChange(revoked_firm_id="small", **fields, **during(8)))
 
 
 OPEN_AND_EMPTY = {"state": "open", "manifest": (), "acknowledged_weight": 0, "table_version": None}
@@ -176,6 +189,14 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.change_event(h.reads[2], acknowledged_weight=80),
         lambda h: h.change_event(h.reads[2], acknowledged_weight=80, manifest=h.reads[2].manifest * 2),
         lambda h: h.change_event(h.reads[2], registered_weight=40),
+        lambda h: h.change_event(h.reads[1], manifest=h.reads[0].manifest),
+        lambda h: reuse_upload(h, h.add_upload(1, "small", 2), acknowledged_weight=100),
+    ],
+    "check_tables_hold_one_upload_per_firm": [
+        lambda h: reuse_upload(h, h.uploads[0]),
+        lambda h: reuse_upload(h, h.uploads[2]),
+        lambda h: reuse_upload(h, (h.add_upload(0, "small", 0.1), h.add_upload(1, "small", 2))[0]),
+        lambda h: (revoke_small_firm(h), reuse_upload(h, h.add_upload(1, "small", 2))),
     ],
     "check_coverage_decides_the_outcome": [
         lambda h: h.change_event(h.reads[0], acknowledged_weight=59),
@@ -197,6 +218,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.replace_second_table(parent_version=10, sample_count=2 * 264),
         lambda h: h.change_event(h.reads[1], manifest_digest="0" * 64),
         lambda h: h.replace_second_table(parent_version=10, sample_count=263),
+        lambda h: reuse_upload(h, h.add_upload(1, "small", 2)),
         lambda h: h.add_discarded_table(cause="round"),
         lambda h: h.add_discarded_round(sample_count=2 * 264),
     ],
