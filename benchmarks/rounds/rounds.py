@@ -20,9 +20,10 @@ from functools import partial
 import httpx
 
 from benchmarks.rounds import workload
-from fedrouter.formats.messages import FederationStatus, TablePoll
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, FederationStatus
 from fedrouter.formats.table import decode_table
 from fedrouter.http.transport import CoordinatorConnection
+from tests.support.coordinator import create_poll, poll_table
 
 SENDER_PROCESS_COUNT = 4
 PROBE_THREAD_COUNT = 16
@@ -52,6 +53,7 @@ def stall_upload(credentials, round_id, content):
         context = ssl.create_default_context(cadata=credentials.ca_certificate)
         connection = context.wrap_socket(connection, server_hostname=url.host)
     head = f"PUT /v1/rounds/{round_id}/upload HTTP/1.1\r\nhost: {url.host}\r\ncontent-length: {len(content)}\r\n"
+    head += f"{PROTOCOL_HEADER_NAME}: {PROTOCOL_VERSION}\r\n"
     connection.sendall(
         f"{head}authorization: Bearer {credentials.token}\r\n\r\n".encode() + content[: len(content) // 2]
     )
@@ -94,8 +96,8 @@ def measure_build(admin, round_id, upload, probe_rate):
         CoordinatorConnection(credentials) as uploader,
         ThreadPoolExecutor(2) as executor,
     ):
-        table = poller.send_request("POST", POLL_PATH, TablePoll("probe")).content
-        poll = TablePoll("probe", decode_table(table)[1] if table else None)
+        table = poll_table(credentials, name="probe")
+        poll = create_poll(poller, "probe", decode_table(table)[1] if table else None)
         polls, repeats = (
             executor.submit(probe_until, stop_event, send_request, probe_rate)
             for send_request in (

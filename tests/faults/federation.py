@@ -10,6 +10,7 @@ import numpy as np
 from fedrouter import RouterClient
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION
 from fedrouter.formats.proofs import Receipt
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.node_requests import get_served_version
@@ -28,7 +29,8 @@ def connect_to(url):
 
 def encode_request_head(method, path, token, body_size):
     authorization = f"Authorization: Bearer {token}\r\n" if token else ""
-    return f"{method} {path} HTTP/1.1\r\nHost: test\r\n{authorization}Content-Length: {body_size}\r\n\r\n".encode()
+    headers = f"Host: test\r\n{PROTOCOL_HEADER_NAME}: {PROTOCOL_VERSION}\r\n{authorization}Content-Length: {body_size}"
+    return f"{method} {path} HTTP/1.1\r\n{headers}\r\n\r\n".encode()
 
 
 def read_until_closed(connection):

@@ -14,6 +14,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from fedrouter.errors import AuthorizationError
+from fedrouter.formats.messages import PROTOCOL_HEADERS
 from tests.faults.federation import DIMENSION, Federation, connect_to, encode_request_head, read_until_closed
 from tests.faults.mutations import FUZZ_SETTINGS, mutate_bytes, mutate_container, mutate_json
 from tests.support.cluster import run_cluster
@@ -30,7 +31,7 @@ PROOF = {"version": 1, "digest": "0" * 64, "signature": "AAAA"}
 RECEIPT = {"round_id": 1, "firm_id": "firm-0", "upload_digest": "0" * 64, "credited_weight": 1, "signature": "AAAA"}
 COORDINATOR_BODIES = {
     "/v1/ledger": {"expected_sequence": 0, "new_sequence": 1, "ledger_digest": "0" * 64, "latest_receipt": RECEIPT},
-    "/v1/tables/poll": {"node_name": "node", "served_table": PROOF},
+    "/v1/tables/poll": {"node_name": "node", "served_table": PROOF, "wait_seconds": 0, "node": {"node_id": "1"}},
     "/v1/admin/members/add": {"members": [{"role": "node", "name": "x", "token_digest": "1" * 64}]},
     "/v1/admin/members/revoke": {"role": "node", "name": "x"},
     "/v1/admin/firms/set-weight": {"name": "absent", "sample_weight": 5},
@@ -48,7 +49,7 @@ def federation(tmp_path_factory):
         federation = Federation(cluster, [800] * 4)
         federation.publish_round()
         federation.report = federation.admin.open_round()
-        with httpx.Client(trust_env=False, timeout=60) as federation.http:
+        with httpx.Client(headers=PROTOCOL_HEADERS, trust_env=False, timeout=60) as federation.http:
             yield federation
         for process in cluster.processes:
             assert federation.control.is_running(process.name)

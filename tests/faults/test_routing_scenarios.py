@@ -8,7 +8,6 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import RetryLaterError
-from fedrouter.formats.messages import TablePoll
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults import decision_checks, replay_checks
 from tests.faults.checker import check_history
@@ -19,6 +18,7 @@ from tests.faults.observer import Observer
 from tests.faults.processes import erase_third_floors, is_ready
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import create_poll
 
 ROUTING_CHECKS = (*decision_checks.CHECKS, *replay_checks.CHECKS)
 SOURCE_NAMES = ("router-0", "router-1", "failover-client-0", "failover-client-async-0", "ordered-client-0")
@@ -156,7 +156,7 @@ def test_restored_store_publishes_nothing_until_admin_recover(federation, tmp_pa
     wait_until(lambda: admin.get_status().restore_alarm)
     with CoordinatorConnection(federation.firms[0], retry_seconds=0) as connection:
         calls = [
-            lambda: connection.send_request("POST", "/v1/tables/poll", TablePoll("empty-node")),
+            lambda: connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "empty-node")),
             lambda: connection.send_request("GET", "/v1/federation"),
         ]
         for call in calls:

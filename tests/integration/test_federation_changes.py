@@ -16,13 +16,14 @@ import fedrouter
 from fedrouter.errors import AuthenticationError, ConflictError, FedRouterError
 from fedrouter.formats.admin_messages import NewEmbeddingSpace
 from fedrouter.formats.credentials import load_credentials
-from fedrouter.formats.messages import FederationStatus, TablePoll
+from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import DIMENSION, Federation
 from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import create_poll
 from tests.support.embedder import get_test_model_directory, get_test_spec
 
 QUERY = np.ones(DIMENSION)
@@ -66,7 +67,7 @@ def test_signing_key_is_rotated_and_old_decisions_replay(create_cluster, tmp_pat
     federation.send_upload(firm, report).verify(firm.public_key)
     with CoordinatorConnection(firm) as connection:
         forged_proof = TableProof(2 * version, "0" * 64).sign(leaked_key)
-        connection.send_request("POST", "/v1/tables/poll", TablePoll("node", forged_proof))
+        connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "node", forged_proof))
     status = federation.admin.get_status()
     assert (status.key_rotation_count, status.restore_alarm) == (2, None)
     run_admin(federation, "node", "add", "new", "--output", tmp_path / "new.json")

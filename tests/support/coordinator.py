@@ -13,10 +13,13 @@ from fedrouter.coordinator.settings import initialize_coordinator, load_settings
 from fedrouter.coordinator.store import builds, members, rounds, tables, uploads
 from fedrouter.errors import FedRouterError
 from fedrouter.formats import admin_messages as api
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.messages import PROTOCOL_HEADERS, NodeState, TablePoll
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.table import decode_table
+from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
 from tests.support.samples import create_summary, create_table_data
@@ -88,6 +91,24 @@ class StoreDriver:
         return sorted(self.run(uploads.read_upload_contents, round_id, list(names)))
 
 
+def authorize(credentials):
+    return {"authorization": f"Bearer {credentials.token}", **PROTOCOL_HEADERS}
+
+
+def create_poll(connection, name="node", served_table=None, wait_seconds=0.0):
+    """Return the poll of a starting node that holds the current change log."""
+    digest = connection.exchange_changes(ChangeLog()).compute_prefix_digests()[-1]
+    return TablePoll(name, served_table, wait_seconds, NodeState(node_id=name, change_digest=digest, is_starting=True))
+
+
+def poll_table(credentials, served_table=None, wait_seconds=0.0, name="node"):
+    """Return the bytes of a table after `served_table`, or no bytes."""
+    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
+        poll = create_poll(connection, name, served_table, wait_seconds)
+        reply = decode_poll_reply(connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=120))
+        return reply if isinstance(reply, bytes) else b""
+
+
 def find_free_port():
     with socket.create_server(("127.0.0.1", 0)) as listener:
         return listener.getsockname()[1]
@@ -102,7 +123,7 @@ class CoordinatorProcess:
         self.admin = AdminClient(load_credentials(self.credentials_path))
         self.url = self.admin.credentials.coordinator_urls[0]
         self.port = httpx.URL(self.url).port
-        self.http = httpx.Client(base_url=self.url, trust_env=False, timeout=60)
+        self.http = httpx.Client(base_url=self.url, headers=PROTOCOL_HEADERS, trust_env=False, timeout=60)
         command = [*FEDROUTER_COMMAND, "coordinator", "serve", f"--directory={directory}", f"--port={self.port}"]
         with self.log_path.open("ab") as log_file:
             self.process = subprocess.Popen([*command, *arguments], stdout=subprocess.DEVNULL, stderr=log_file)

@@ -121,7 +121,8 @@ def rotate_admin_token(directory: DirectoryOption, as_json: JsonOption = False) 
 def rotate_signing_key(
     directory: DirectoryOption,
     ignore_old_nodes: Annotated[
-        bool, typer.Option("--ignore-old-nodes", help="After a leak: nodes of release 0.2 get no more tables.")
+        bool,
+        typer.Option("--ignore-old-nodes", help="After a leak: wait for no node that has not polled since a recovery."),
     ] = False,
     as_json: JsonOption = False,
 ) -> None:

@@ -1,7 +1,6 @@
 """Answers the long polls of routing nodes from memory."""
 
 import asyncio
-import gzip
 import logging
 import math
 import time
@@ -20,7 +19,7 @@ from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.embedders import read_embedder_file
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.members import MEMBER_KEY_PREFIX, Caller
-from fedrouter.coordinator.store.nodes import NodePoll, record_polls, store_blocks
+from fedrouter.coordinator.store.nodes import NodePoll, record_clients, record_polls, store_blocks
 from fedrouter.coordinator.store.tables import read_table_content
 from fedrouter.errors import (
     AuthenticationError,
@@ -35,8 +34,10 @@ from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import (
     HEARTBEAT_SECONDS,
+    PROTOCOL_VERSION,
     Blocks,
     NodeState,
+    OutdatedPoll,
     PollReply,
     TableDelta,
     TablePoll,
@@ -62,10 +63,8 @@ _INCOMPLETE_LOG_ALARMS = recovery.UNKNOWN_TOKEN_EVIDENCE, recovery.LONG_ADOPTION
 
 logger = logging.getLogger(__name__)
 
-_compress_gzip = partial(gzip.compress, compresslevel=6)
-
-# A table, the confirmation that no newer one exists, a reply, or a stream of POLL_STREAM_MEDIA_TYPE.
-PollAnswer = bytes | None | PollReply | AsyncIterator[bytes]
+# The confirmation that no newer table exists, a reply, or a stream of POLL_STREAM_MEDIA_TYPE.
+PollAnswer = None | PollReply | AsyncIterator[bytes]
 
 
 class _TableMissingError(Exception):
@@ -102,46 +101,51 @@ class TableDistributor:
         self._renewals = _CallCache(follower, capacity=1)
         self._pending_polls: dict[tuple[str, ...], NodePoll] = {}
         self._refusal_times_ms: dict[tuple[str, str | None], int] = {}
+        self._client_versions: dict[str, int] = {}
         self._adoption_lock = asyncio.Lock()
         self._table_request_time = -math.inf
         self._table_suppliers: set[Caller] = set()
         self.waiting_poll_count = 0
 
-    async def poll_table(self, caller: Caller, poll: TablePoll, accepts_gzip: bool) -> PollAnswer:
+    async def poll_table(self, caller: Caller, poll: TablePoll) -> PollAnswer:
         """Take from the node what the store lacks, and only then give the node what it lacks."""
         if not 0 <= poll.wait_seconds < math.inf:
             raise InvalidInputError(f"wait_seconds={poll.wait_seconds}, expected 0 or more")
         follower, node, served = self._follower, poll.node, poll.served_table
         # A starting node takes the reply as proof that nothing newer exists, so an earlier read would not do.
-        if node is None or node.is_starting:
+        if node.is_starting:
             snapshot = await follower.wait_for_read(is_urgent=poll.wait_seconds < 1 or served is None)
         elif node.change_digest not in (snapshot := await follower.get_recent_snapshot()).change_counts:
             snapshot = await follower.wait_for_read()
-        blocks = {} if node is None else await self._exchange_blocks(snapshot, caller, node)
-        if node is not None and node.change_digest not in snapshot.change_counts:
+        blocks = await self._exchange_blocks(snapshot, caller, node)
+        if node.change_digest not in snapshot.change_counts:
             return PollReply(needs_changes=True)
-        if served is not None and await self._needs_table(snapshot, served, node is not None and node.has_table):
+        if served is not None and await self._needs_table(snapshot, served, node.has_table):
             self._table_suppliers.add(caller)
             return PollReply(needs_table=True)
-        self._record_poll(caller, poll)
+        self._record_poll(caller, poll, PROTOCOL_VERSION)
         latest = snapshot.latest_table
-        if node is None or node.is_starting or served is None or (latest and latest.version > served.version):
+        if node.is_starting or served is None or (latest and latest.version > served.version):
             follower.check_caught_up()
             snapshot = await follower.get_recent_snapshot()
-        if node is not None and node.is_starting:
+        if node.is_starting:
             snapshot = await self._renew_unconfirmed_table(snapshot)
         answer = await self._create_answer(snapshot, caller, poll, blocks)
         if answer is None and poll.wait_seconds > 0:
-            if node is not None:
-                return self._stream_reply(snapshot, caller, poll)
-            await self._wait_for_change(snapshot, min(poll.wait_seconds, MAX_WAIT_SECONDS))
-            answer = await self._create_answer(await follower.get_recent_snapshot(), caller, poll, {})
+            return self._stream_reply(snapshot, caller, poll)
         if not isinstance(answer, TableRecord):
             return answer
-        if node is None:
-            return await self._get_content(answer, _compress_gzip if accepts_gzip else bytes)
         await self._get_content(answer, compress_table)  # A stream cannot report an error.
         return self._stream_table(answer)
+
+    async def record_outdated_poll(self, caller: Caller, poll: OutdatedPoll, protocol_version: int) -> None:
+        """List the node for the operator. Its table still proves a restore."""
+        self._record_poll(caller, poll, protocol_version)
+        if poll.served_table is not None:
+            await self._needs_table(await self._follower.get_recent_snapshot(), poll.served_table, False)
+
+    def record_client(self, caller: Caller, protocol_version: int) -> None:
+        self._client_versions[caller.name] = protocol_version
 
     async def exchange_changes(self, caller: Caller, offered: ChangeLog) -> ChangeLog:
         """Adopt the changes that the store has lost, and return those that `caller` may read."""
@@ -185,8 +189,11 @@ class TableDistributor:
         """Write the polls since the last flush to the node inventory, in one transaction."""
         polls, self._pending_polls = self._pending_polls, {}
         refusal_times_ms, self._refusal_times_ms = self._refusal_times_ms, {}
+        client_versions, self._client_versions = self._client_versions, {}
         if polls or refusal_times_ms:
             await self._follower.run_procedure(record_polls, polls.values(), refusal_times_ms)
+        if client_versions:
+            await self._follower.run_procedure(record_clients, client_versions)
 
     async def record_refused_poll(self, token: str, headers: Mapping[str, str]) -> None:
         """Raise RestoreDetectedError if `headers` prove a restore, which may have lost an unknown `token` too."""
@@ -254,11 +261,11 @@ class TableDistributor:
         if verified_changes and (change_count := recovery.run_adoption(self._store, verified_changes, is_admin)):
             logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
-    def _record_poll(self, caller: Caller, poll: TablePoll) -> None:
+    def _record_poll(self, caller: Caller, poll: TablePoll | OutdatedPoll, protocol_version: int) -> None:
         if len(self._pending_polls) < MAX_PENDING_POLL_COUNT:
             key = caller.name, poll.node_name, "" if poll.node is None else poll.node.node_id
             version = None if poll.served_table is None else poll.served_table.version
-            self._pending_polls[key] = NodePoll(*key, caller.token_digest, version, get_time_ms())
+            self._pending_polls[key] = NodePoll(*key, caller.token_digest, version, get_time_ms(), protocol_version)
 
     async def _renew_unconfirmed_table(self, snapshot: Snapshot) -> Snapshot:
         """A node and a store may both have been restored, so a starting node gets no version from before the start."""
@@ -279,14 +286,13 @@ class TableDistributor:
         node, served, table, delta = poll.node, poll.served_table, snapshot.latest_table, None
         if table is not None and served is not None and table.version <= served.version:
             table = None
-        if node is not None:
-            if table is not None and served is not None and node.has_table:
-                create_delta = partial(self._create_delta, served.version, table.version)
-                delta = await self._deltas.get_result((served.digest, table.digest), create_delta)
-            if (change_count := snapshot.change_counts.get(node.change_digest)) is None:
-                return PollReply(needs_changes=True)
-            if (changes := snapshot.change_log.changes[change_count:]) or blocks or delta:
-                return PollReply(changes=changes, blocks=blocks, delta=delta)
+        if table is not None and served is not None and node.has_table:
+            create_delta = partial(self._create_delta, served.version, table.version)
+            delta = await self._deltas.get_result((served.digest, table.digest), create_delta)
+        if (change_count := snapshot.change_counts.get(node.change_digest)) is None:
+            return PollReply(needs_changes=True)
+        if (changes := snapshot.change_log.changes[change_count:]) or blocks or delta:
+            return PollReply(changes=changes, blocks=blocks, delta=delta)
         return table
 
     def _create_delta(self, source_version: int, version: int) -> TableDelta | None:

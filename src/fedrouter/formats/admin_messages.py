@@ -33,11 +33,11 @@ TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 RoundState = Literal["open", "sealed", "published", "refused"]
 MemberRole = Literal["firm", "node"]
 MemberState = Literal["active", "revoked", "removed"]
-NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused"]
+NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused", "outdated"]
 
 
 class Request(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """A request without parameters. Defaults are omitted, so that an older coordinator sees no unused field."""
+    """A request without parameters."""
 
 
 class NewMember(Request, frozen=True):
@@ -145,10 +145,13 @@ class SettingsChange(Request, frozen=True):
 
 
 class Member(msgspec.Struct, frozen=True):
+    """`is_outdated` means that the latest request of the firm's client had another protocol version."""
+
     name: str
     state: MemberState
     sample_weight: int
     latest_round_id: int | None
+    is_outdated: bool = False
 
 
 class Enrolment(msgspec.Struct, frozen=True):
@@ -284,8 +287,8 @@ class TableRecord(msgspec.Struct, frozen=True):
 class NodeRecord(msgspec.Struct, frozen=True):
     """`member_name` names the credential that the node polls with. A silent node has not polled for 3 minutes.
 
-    A waiting node polls, but no table exists yet. A refused node's token is revoked. `token_expires_ms` is set while
-    the node uses a replaced token.
+    A waiting node polls, but no table exists yet. A refused node's token is revoked. An outdated node has another
+    protocol version, and gets no table. `token_expires_ms` is set while the node uses a replaced token.
     """
 
     member_name: str

@@ -19,6 +19,10 @@ from fedrouter.formats.federation import (
 )
 from fedrouter.formats.proofs import Receipt, TableOrigin, TableProof
 
+# Every request of a member states the protocol version in this header. A request without it has version 1.
+PROTOCOL_HEADER_NAME = "fedrouter-protocol"
+PROTOCOL_VERSION = 2
+PROTOCOL_HEADERS = {PROTOCOL_HEADER_NAME: str(PROTOCOL_VERSION)}
 MAX_BLOCK_COUNT = 256
 HEARTBEAT_SECONDS = 1.0
 # A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.
@@ -48,8 +52,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     """Reply to `GET /v1/federation`. `ledger_sequence` and `latest_receipt` are those of the calling firm.
 
     `is_ledger_restored` means that `ledger_sequence` comes from a restored store, and may be too low.
-    `summary_format_version` is the highest that every coordinator accepts. `rubric` tells graders how to score.
-    The next table can carry over the evidence of uploads from `oldest_carried_round_id` on.
+    `rubric` tells graders how to score.
     """
 
     embedding_space: EmbeddingSpace
@@ -62,8 +65,6 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     ledger_digest: str = ""
     is_ledger_restored: bool = False
     latest_receipt: Receipt | None = None
-    summary_format_version: int = 1
-    oldest_carried_round_id: int = 0
     rubric: str = DEFAULT_RUBRIC
     embedder: EmbedderSpec | None = None
 
@@ -114,15 +115,26 @@ class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):
 class TablePoll(msgspec.Struct, frozen=True):
     """Body of `POST /v1/tables/poll`.
 
-    The reply is 200 with the bytes of the latest table if its version exceeds that of `served_table`, or 204, which
-    confirms that no newer table was published before the request arrived. With `node`, it may also be a PollReply
-    or a stream of POLL_STREAM_MEDIA_TYPE.
+    The reply is a PollReply, a stream of POLL_STREAM_MEDIA_TYPE, or 204. To a node that `is_starting`, 204 confirms
+    that no table after `served_table` was published before the request arrived.
     """
 
     node_name: Name
+    served_table: TableProof | None
+    wait_seconds: float
+    node: NodeState
+
+
+class NodeId(msgspec.Struct, frozen=True):
+    node_id: Annotated[str, msgspec.Meta(pattern=r"^[^\x00-\x1f]{0,128}\Z")] = ""
+
+
+class OutdatedPoll(msgspec.Struct, frozen=True):
+    """The fields that a poll has in every protocol version, so that the operator can find its sender."""
+
+    node_name: Name
     served_table: TableProof | None = None
-    wait_seconds: float = 0.0
-    node: NodeState | None = None
+    node: NodeId | None = None
 
 
 class TableDelta(msgspec.Struct, frozen=True):

@@ -37,7 +37,7 @@ def encode_poll_header(node_id: str, table: TableProof | None, log: ChangeLog) -
 
 
 def decode_poll_header(headers: Mapping[str, str]) -> PollHeader:
-    """Return an empty PollHeader if the value is invalid, or missing as from a node of release 0.3.2 or earlier."""
+    """Return an empty PollHeader if the value is invalid or missing."""
     try:
         return msgspec.json.decode(base64.b64decode(headers.get(POLL_HEADER_NAME, "")), type=PollHeader)
     except (ValueError, RecursionError):

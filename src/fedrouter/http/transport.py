@@ -23,11 +23,11 @@ from typing import Self, TypeVar
 import httpx
 import msgspec
 
-from fedrouter.errors import FedRouterError, InvalidInputError, NotFoundError, RetryLaterError, create_remote_error
+from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import inherit_owner, lock_directory
-from fedrouter.formats.messages import HEARTBEAT_SECONDS, ErrorReply, TablePoll
+from fedrouter.formats.messages import HEARTBEAT_SECONDS, PROTOCOL_HEADERS, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
@@ -247,8 +247,8 @@ class CoordinatorConnection:
         is_message = isinstance(body, msgspec.Struct)
         content = msgspec.json.encode(body) if isinstance(body, msgspec.Struct) else body
         headers = {"content-type": "application/json" if is_message else "application/octet-stream"}
-        headers.update(extra_headers or {}, authorization=f"Bearer {self.credentials.token}")
-        is_poll = isinstance(body, TablePoll) and body.node is not None
+        headers.update(PROTOCOL_HEADERS | dict(extra_headers or {}), authorization=f"Bearer {self.credentials.token}")
+        is_poll = isinstance(body, TablePoll)
         timeout = httpx.Timeout(timeout_seconds, connect=timeout_seconds if is_poll else CONNECT_TIMEOUT_SECONDS)
 
         def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
@@ -327,10 +327,7 @@ class CoordinatorConnection:
 
     def exchange_changes(self, log: ChangeLog, retry_seconds: float = 0) -> ChangeLog:
         """Give the coordinator a copy of the change log, and return the current log."""
-        try:
-            return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
-        except NotFoundError:  # A coordinator of release 0.2.
-            return log
+        return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
 
     def update_change_file(self, path: Path, retry_seconds: float = 0) -> None:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""

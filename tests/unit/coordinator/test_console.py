@@ -13,11 +13,16 @@ from fedrouter.coordinator.settings import initialize_coordinator
 from fedrouter.coordinator.store import builds, members, rounds, tables
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import get_time_ms
-from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.cluster import wait_until
-from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
+from tests.support.coordinator import (
+    MODELS,
+    StoreDriver,
+    create_poll,
+    find_free_port,
+    run_coordinator,
+)
 from tests.support.samples import create_table_data
 
 MARKUP_NAME = "<script>alert(1)</script> & Co"
@@ -35,7 +40,7 @@ def coordinator(tmp_path_factory):
         coordinator.admin.add_model("<b>new</b>")
         coordinator.run_round(firms[:2])
         with CoordinatorConnection(firms[0]) as connection:
-            connection.send_request("POST", "/v1/tables/poll", TablePoll(MARKUP_NAME))
+            connection.send_request("POST", "/v1/tables/poll", create_poll(connection, MARKUP_NAME))
         wait_until(coordinator.admin.list_nodes)
         yield coordinator
 
@@ -128,7 +133,7 @@ def test_first_round_of_400_firms_on_a_phone(tls_coordinator, phone):
     coordinator, driver = tls_coordinator, tls_coordinator.driver
     (credentials,) = coordinator.admin.add_firms({"Zimmer": 1}).values()
     with CoordinatorConnection(credentials) as connection:
-        connection.send_request("POST", "/v1/tables/poll", TablePoll("node-1"))
+        connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "node-1"))
     wait_until(coordinator.admin.list_nodes)
     for path in ("", "/nodes"):
         assert "Waiting for a table" in read_page(phone, coordinator, path)
@@ -246,7 +251,7 @@ def test_overview_counts_refused_nodes(tls_coordinator, phone):
     admin = tls_coordinator.admin
     (credentials,) = admin.add_firms({"x": 100}).values()
     with CoordinatorConnection(credentials) as connection:
-        connection.send_request("POST", "/v1/tables/poll", TablePoll("node-1"))
+        connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "node-1"))
     wait_until(admin.list_nodes)
     tls_coordinator.driver.run(members.revoke_member, api.MemberName("firm", "x"))
     assert "0 waiting, 0 silent, 1 refused" in read_page(phone, tls_coordinator, "")

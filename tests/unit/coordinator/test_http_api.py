@@ -6,7 +6,9 @@ import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
 
+import httpx
 import jsonschema
+import msgspec
 import pytest
 
 from fedrouter.coordinator.store import members
@@ -14,7 +16,7 @@ from fedrouter.errors import AuthenticationError, InvalidInputError, SignatureEr
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change, ChangeLog
 from fedrouter.formats.federation import get_time_ms
-from fedrouter.formats.messages import NodeState, PollReply, TablePoll
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
 from fedrouter.formats.table import decode_table
@@ -22,7 +24,7 @@ from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.policy.table_delta import apply_table_delta
 from tests.support.cluster import wait_until
-from tests.support.coordinator import run_coordinator
+from tests.support.coordinator import authorize, poll_table, run_coordinator
 from tests.support.samples import create_summary
 
 _firm_indices = itertools.count()
@@ -50,8 +52,8 @@ def add_firms(coordinator, count):
     return list(coordinator.admin.add_firms({f"firm-{next(_firm_indices)}": 100 for _ in range(count)}).values())
 
 
-def authorize(credentials):
-    return {"authorization": f"Bearer {credentials.token}"}
+def send_unversioned(coordinator, method, path, **arguments):
+    return httpx.request(method, coordinator.url + path, trust_env=False, timeout=60, **arguments)
 
 
 def send_raw(coordinator, data):
@@ -62,18 +64,14 @@ def send_raw(coordinator, data):
 
 def create_upload_head(token, round_id, size):
     lines = f"PUT /v1/rounds/{round_id}/upload HTTP/1.1", "host: x", f"authorization: Bearer {token}"
-    return "\r\n".join([*lines, f"content-length: {size}", "", ""]).encode()
+    return "\r\n".join(
+        [*lines, f"{PROTOCOL_HEADER_NAME}: {PROTOCOL_VERSION}", f"content-length: {size}", "", ""]
+    ).encode()
 
 
 def read_status(connection):
     with connection, connection.makefile("rb") as file:
         return int(file.readline().split()[1])
-
-
-def poll_table(credentials, served_table=None, wait_seconds=0.0, name="node"):
-    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
-        poll = TablePoll(name, served_table, wait_seconds)
-        return connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=120).content
 
 
 def test_stalled_uploads_delay_nobody_and_the_round_publishes_without_them(coordinator):
@@ -133,6 +131,59 @@ def test_revocation_takes_effect_at_once_and_no_token_is_stored(coordinator):
         poll_table(firm)
     for path in (*coordinator.directory.glob("store.sqlite*"), coordinator.log_path):
         assert firm.token.encode() not in path.read_bytes()
+
+
+@pytest.mark.parametrize(("stated_version", "advice"), [(None, "upgrade fedrouter"), ("3", "the operator must")])
+def test_member_with_another_protocol_version_is_refused_and_listed(coordinator, stated_version, advice):
+    admin, (firm, other) = coordinator.admin, add_firms(coordinator, 2)
+    version = coordinator.run_round([firm, other]).table_version
+    proof, round_id = decode_table(admin.download_table(version))[1], admin.open_round().round_id
+    headers = {"authorization": f"Bearer {firm.token}"} | (
+        {PROTOCOL_HEADER_NAME: stated_version} if stated_version else {}
+    )
+    poll = {"node_name": "edge", "served_table": msgspec.to_builtins(proof)}
+    upload = create_summary(firm.name, round_id=round_id).to_bytes()
+    for method, path, content in (
+        ("GET", "/v1/federation", None),
+        ("PUT", f"/v1/rounds/{round_id}/upload", upload),
+        ("GET", f"/v1/tables/{version}", None),
+        ("POST", "/v1/changes", "{}"),
+        ("POST", "/v1/tables/poll", "not JSON"),
+        ("POST", "/v1/tables/poll", json.dumps(poll)),
+    ):
+        reply = send_unversioned(coordinator, method, path, content=content, headers=headers)
+        assert (reply.status_code, reply.json()["error"]["code"]) == (426, "upgrade_required")
+        assert advice in reply.json()["error"]["message"]
+
+    def get_listing():
+        nodes = [(node.state, node.table_version) for node in admin.list_nodes() if node.member_name == firm.name]
+        return nodes, [member.name for member in admin.list_firms() if member.is_outdated]
+
+    wait_until(lambda: get_listing() == ([("outdated", version)], [firm.name]))
+    assert admin.get_round().upload_count == 0
+    for page in ("/console", "/console/firms", "/console/nodes"):
+        assert (
+            "outdated" in coordinator.http.get(page, auth=("", admin.credentials.token)).text.partition("</style>")[2]
+        )
+    poll_table(firm, proof, name="edge")
+    coordinator.upload(firm, round_id)
+    wait_until(lambda: get_listing() == ([("current", version)], []))
+
+
+def test_operators_script_needs_no_protocol_version(coordinator):
+    headers = {"authorization": f"Bearer {coordinator.admin.credentials.token}"}
+    assert send_unversioned(coordinator, "GET", "/v1/federation", headers=headers).status_code == 200
+    assert send_unversioned(coordinator, "POST", "/v1/tables/poll", headers=headers).status_code == 426
+    assert coordinator.http.get("/v1/federation", headers=headers | {PROTOCOL_HEADER_NAME: "x"}).status_code == 400
+
+
+def test_table_of_an_outdated_node_raises_the_restore_alarm(tmp_path):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        headers = {"authorization": f"Bearer {add_firms(coordinator, 1)[0].token}"}
+        proof = TableProof(2**50, "0" * 64).sign((coordinator.directory / "signing.key").read_text())
+        poll = {"node_name": "edge", "served_table": msgspec.to_builtins(proof), "node": {"node_id": "1"}}
+        assert send_unversioned(coordinator, "POST", "/v1/tables/poll", json=poll, headers=headers).status_code == 426
+        assert str(proof.version) in coordinator.admin.get_status().restore_alarm
 
 
 def test_long_polls_return_the_next_table(coordinator):
@@ -269,7 +320,7 @@ def test_revocation_by_another_process_applies_at_once(tmp_path, open_driver):
         version = coordinator.run_round(firms).table_version
         round_id, driver = coordinator.admin.open_round().round_id, open_driver(coordinator.directory, get_time_ms())
         for index, firm in enumerate(firms[1:]):
-            headers = {"authorization": f"Bearer {firm.token}"}
+            headers = authorize(firm)
             content = create_summary(firm.name, round_id=round_id).to_bytes()
             driver.run(members.revoke_member, api.MemberName("firm", firm.name))
             if index % 2:

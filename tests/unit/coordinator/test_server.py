@@ -28,7 +28,7 @@ from fedrouter.coordinator.store.recovery import UNKNOWN_TOKEN_EVIDENCE, read_ad
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import RECOVER, RETIRE_MODEL, Request
 from fedrouter.formats.changes import Change, ChangeLog, load_change_log
-from fedrouter.formats.messages import LedgerAdvance, TablePoll
+from fedrouter.formats.messages import LedgerAdvance
 from fedrouter.formats.poll_header import POLL_HEADER_NAME, encode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import generate_private_key
@@ -37,7 +37,15 @@ from fedrouter.http.transport import CoordinatorConnection
 from tests.faults.federation import connect_to, encode_request_head, read_until_closed
 from tests.faults.processes import limit_file_size
 from tests.support.cluster import run_command, wait_until
-from tests.support.coordinator import MODELS, StoreDriver, find_free_port, run_coordinator
+from tests.support.coordinator import (
+    MODELS,
+    StoreDriver,
+    authorize,
+    create_poll,
+    find_free_port,
+    poll_table,
+    run_coordinator,
+)
 
 
 @pytest.fixture
@@ -103,7 +111,10 @@ def test_failed_write_is_logged_and_polls_continue(directory):
             with pytest.raises(RetryLaterError):
                 coordinator.upload(firm, round_id)
             with CoordinatorConnection(firm, retry_seconds=0) as connection:
-                assert connection.send_request("POST", "/v1/tables/poll", TablePoll("node")).status_code == 204
+                assert (
+                    connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "node")).status_code
+                    == 204
+                )
         assert "transaction_failed" in coordinator.log_path.read_text()
         assert coordinator.upload(firm, round_id).credited_weight == 100
 
@@ -127,15 +138,16 @@ def test_old_disk_is_detected_and_members_continue_after_recovery(directory, tmp
         connection.send_request("POST", "/v1/ledger", LedgerAdvance(1, 2, "2" * 64))
         receipt = coordinator.upload(firm, coordinator.admin.open_round().round_id, ledger_sequence=2)
         proof = decode_table(coordinator.admin.download_table(coordinator.admin.close_round().table_version))[1]
-    requests = [("/v1/tables/poll", TablePoll("node", proof)), ("/v1/ledger", LedgerAdvance(2, 3, "3" * 64, receipt))]
     with run_coordinator(tmp_path / "old") as coordinator, connection:
-        for request in (requests[witness == "firm"], ("/v1/tables/poll", TablePoll("empty node"))):
+        poll, empty_poll = create_poll(connection, "node", proof), create_poll(connection, "empty node")
+        requests = [("/v1/tables/poll", poll), ("/v1/ledger", LedgerAdvance(2, 3, "3" * 64, receipt))]
+        for request in (requests[witness == "firm"], ("/v1/tables/poll", empty_poll)):
             with pytest.raises(RetryLaterError, match="admin recover"):
                 connection.send_request("POST", *request)
         assert coordinator.get_metric("restore_alarm") == 1
         version = coordinator.admin.recover().table_version
-        replies = [connection.send_request("POST", *request) for request in requests]
-        assert decode_table(replies[0].content)[1].version == version > proof.version
+        connection.send_request("POST", *requests[1])
+        assert decode_table(poll_table(firm, proof))[1].version == version > proof.version
         assert coordinator.run_round([firm], ledger_sequence=3, latest_receipt=receipt).state == "published"
 
 
@@ -254,7 +266,7 @@ def test_restored_store_does_not_call_a_token_invalid_that_it_may_have_lost(dire
     with run_coordinator(tmp_path / "backup") as restored:
 
         def fetch_status_code(credentials):
-            headers = {"authorization": f"Bearer {credentials.token}"}
+            headers = authorize(credentials)
             return restored.http.get("/v1/federation", headers=headers).status_code
 
         assert (fetch_status_code(revoked), fetch_status_code(later)) == (401, 503)

@@ -11,8 +11,7 @@ import pytest
 
 from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
-from fedrouter.coordinator.settings import rotate_signing_key
-from fedrouter.coordinator.store import federation, members, migrations, nodes, tables, uploads
+from fedrouter.coordinator.store import federation, members, migrations, tables, uploads
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, read_admin_change_log
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import (
@@ -96,21 +95,6 @@ def test_state_that_an_earlier_coordinator_would_lose_is_refused_until_the_upgra
     driver.run(procedure, message)
     new_snapshot = driver.run(federation.read_snapshot, None)
     assert (new_snapshot.state.models, new_snapshot.callers) != (snapshot.state.models, snapshot.callers)
-
-
-def test_key_rotation_is_refused_while_a_node_of_release_0_2_polls(driver):
-    driver.add_firms(x=100)
-    key_path, digest, now_ms = driver.directory / "signing.key", get_caller("x").token_digest, get_time_ms()
-    silent_poll = nodes.NodePoll("x", "stopped", "", digest, None, now_ms - 2 * nodes.SILENCE_MS)
-    driver.run(nodes.record_polls, [silent_poll, nodes.NodePoll("x", "upgraded", "id", digest, None, now_ms)])
-    rotate_signing_key(driver.directory)
-    key = key_path.read_text()
-    driver.run(nodes.record_polls, [nodes.NodePoll("x", "old", "", digest, None, now_ms)])
-    with pytest.raises(ConflictError, match="node='old'"):
-        rotate_signing_key(driver.directory)
-    assert key_path.read_text() == key
-    rotate_signing_key(driver.directory, ignore_old_nodes=True)
-    assert driver.run(federation.get_status, Request()).key_rotation_count == 2
 
 
 def change_store_as_release_0_2(directory, min_centroid_size, time_ms):

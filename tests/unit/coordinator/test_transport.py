@@ -173,7 +173,7 @@ def test_proxy_variables_work_or_give_a_clear_error(start_server, monkeypatch, n
 def test_silent_poll_moves_to_the_next_coordinator_without_a_probe(start_server):
     paused, healthy = start_server(OK, is_paused=True), start_server(OK)
     with CoordinatorConnection(create_credentials(paused.url, healthy.url), retry_seconds=0) as connection:
-        poll = TablePoll("node", wait_seconds=500, node=NodeState(node_id="1"))
+        poll = TablePoll("node", None, 500, NodeState(node_id="1"))
         connection.send_request("POST", "/v1/tables/poll", poll, timeout_seconds=500)
     assert (len(paused.paths), len(healthy.paths), paused.probe_count) == (1, 1, 0)
 

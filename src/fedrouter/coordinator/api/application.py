@@ -39,8 +39,8 @@ def create_application(
     # FastAPI's own documentation pages load scripts from other hosts, and its schema cannot describe msgspec types.
     application = FastAPI(openapi_url=None, exception_handlers={HTTPException: _handle_routing_error})
     metrics = CoordinatorMetrics(follower, distributor, worker_index)
-    endpoints = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds).endpoints
-    endpoints += create_admin_endpoints(follower, body_timeout_seconds)
+    member_api = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds)
+    endpoints = member_api.endpoints + create_admin_endpoints(follower, body_timeout_seconds)
     get_document = cache(lambda: create_openapi_document(endpoints))
 
     async def get_health(request: Request) -> Response:
@@ -58,7 +58,9 @@ def create_application(
         return create_json_response(get_document())
 
     for endpoint in endpoints:
-        application.add_route(endpoint.path, _create_handler(endpoint, follower, metrics), [endpoint.method])
+        application.add_route(
+            endpoint.path, _create_handler(endpoint, follower, member_api, metrics), [endpoint.method]
+        )
     application.add_route("/healthz", get_health)
     application.add_route("/readyz", get_readiness)
     application.add_route("/metrics", get_metrics)
@@ -67,7 +69,9 @@ def create_application(
     return application
 
 
-def _create_handler(endpoint: Endpoint, follower: StoreFollower, metrics: CoordinatorMetrics) -> Handler:
+def _create_handler(
+    endpoint: Endpoint, follower: StoreFollower, member_api: MemberApi, metrics: CoordinatorMetrics
+) -> Handler:
     async def handle_request(request: Request) -> Response:
         start_time, caller, code = time.monotonic(), None, "ok"
         try:
@@ -81,6 +85,7 @@ def _create_handler(endpoint: Endpoint, follower: StoreFollower, metrics: Coordi
                 if endpoint.record_refusal is not None:
                     await endpoint.record_refusal(token, request.headers)
                 raise
+            await member_api.check_protocol(request, caller)
             return await endpoint.handler(request, caller)
         except Exception as cause:
             error = _convert_error(cause)

@@ -13,7 +13,7 @@ from fastapi import Request, Response
 from fedrouter.coordinator.api.requests import BINARY_MEDIA_TYPE
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.messages import ErrorReply
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, ErrorReply
 
 
 @dataclass(frozen=True)
@@ -61,10 +61,14 @@ def _describe_endpoint(endpoint: Endpoint, contents: dict[Any, Any]) -> dict[str
         responses["200"] = {"description": "Success.", "content": contents[endpoint.reply_type]}
     if endpoint.has_empty_reply:
         responses["204"] = {"description": "Success without a body."}
-    parameters = [
+    parameters: list[dict[str, Any]] = [
         {"name": name, "in": "path", "required": True, "schema": {"type": "string" if name == "digest" else "integer"}}
         for name in re.findall(r"{(\w+)}", endpoint.path)
     ]
+    schema = {"const": PROTOCOL_VERSION}
+    parameters.append(
+        {"name": PROTOCOL_HEADER_NAME, "in": "header", "required": endpoint.roles != ("admin",), "schema": schema}
+    )
     if endpoint.has_request_id:
         description = "A retry with the same value within a day returns the first reply and has no further effect."
         parameters.append(

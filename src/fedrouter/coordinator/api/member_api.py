@@ -2,6 +2,7 @@
 
 import logging
 import re
+from contextlib import suppress
 
 from fastapi import Request, Response
 
@@ -10,8 +11,10 @@ from fedrouter.coordinator.api.requests import (
     BoundedStreamingResponse,
     create_binary_response,
     create_json_response,
+    create_upgrade_error,
     decode_message,
     get_path_integer,
+    get_protocol_version,
     read_body,
 )
 from fedrouter.coordinator.api.upload_slots import UploadSlots
@@ -21,10 +24,18 @@ from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Role
-from fedrouter.formats.messages import POLL_STREAM_MEDIA_TYPE, FederationStatus, LedgerAdvance, PollReply, TablePoll
+from fedrouter.formats.messages import (
+    POLL_STREAM_MEDIA_TYPE,
+    PROTOCOL_VERSION,
+    FederationStatus,
+    LedgerAdvance,
+    OutdatedPoll,
+    PollReply,
+    TablePoll,
+)
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
 from fedrouter.formats.summary import MAX_SUMMARY_SIZE
@@ -32,6 +43,8 @@ from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 MAX_CHANGE_LOG_SIZE = 32 << 20
+_POLL_PATH = "/v1/tables/poll"
+_CLIENT_PATHS = "/v1/federation", "/v1/ledger", "/v1/rounds/"
 _ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
 
 logger = logging.getLogger(__name__)
@@ -67,7 +80,7 @@ class MemberApi:
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
             Endpoint(
                 "POST",
-                "/v1/tables/poll",
+                _POLL_PATH,
                 _ALL_ROLES,
                 self.poll_table,
                 TablePoll,
@@ -85,6 +98,20 @@ class MemberApi:
             ),
             Endpoint("GET", "/v1/files/{digest}", _ALL_ROLES, self.download_file, None, bytes),
         ]
+
+    async def check_protocol(self, request: Request, caller: Caller) -> None:
+        """Record the caller's protocol version, and refuse another one. An operator's script need not state it."""
+        is_poll = request.url.path == _POLL_PATH
+        version = get_protocol_version(request, PROTOCOL_VERSION if caller.role == "admin" and not is_poll else 1)
+        if caller.role == "firm" and request.url.path.startswith(_CLIENT_PATHS):
+            self._distributor.record_client(caller, version)
+        if version == PROTOCOL_VERSION:
+            return
+        if is_poll:
+            with suppress(InvalidInputError, RetryLaterError):
+                body = await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds)
+                await self._distributor.record_outdated_poll(caller, decode_message(body, OutdatedPoll), version)
+        raise create_upgrade_error(version)
 
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
@@ -119,14 +146,11 @@ class MemberApi:
     async def poll_table(self, request: Request, caller: Caller) -> Response:
         """Wait for a table that is newer than the one the node serves."""
         poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), TablePoll)
-        accepts_gzip = "gzip" in request.headers.get("accept-encoding", "").replace(",", " ").split()
-        answer = await self._distributor.poll_table(caller, poll, accepts_gzip)
+        answer = await self._distributor.poll_table(caller, poll)
         if answer is None:
             return Response(status_code=204)
         if isinstance(answer, PollReply):
             return create_json_response(answer)
-        if isinstance(answer, bytes):
-            return create_binary_response(answer, {"content-encoding": "gzip"} if accepts_gzip else None)
         # The header keeps nginx from holding back the heartbeats.
         return BoundedStreamingResponse(answer, headers={"x-accel-buffering": "no"}, media_type=POLL_STREAM_MEDIA_TYPE)
 

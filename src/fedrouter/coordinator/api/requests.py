@@ -3,7 +3,9 @@
 import asyncio
 import base64
 import binascii
+import re
 from collections.abc import AsyncIterator, Collection
+from importlib.metadata import version
 from typing import TypeVar, get_args
 
 import msgspec
@@ -24,6 +26,7 @@ from fedrouter.errors import (
 )
 from fedrouter.formats.credentials import Role
 from fedrouter.formats.federation import ModelName, Name, NonNegativeInteger, get_time_ms
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION
 
 MessageT = TypeVar("MessageT")
 
@@ -43,6 +46,26 @@ class BodyTimeoutError(RetryLaterError):
 class TooManyRequestsError(RetryLaterError):
     code = "too_many_requests"
     http_status = 429
+
+
+class UpgradeRequiredError(InvalidInputError):
+    code = "upgrade_required"
+    http_status = 426
+
+
+def get_protocol_version(request: Request, default: int) -> int:
+    value = request.headers.get(PROTOCOL_HEADER_NAME, str(default))
+    if not re.fullmatch(r"[0-9]{1,9}", value):
+        raise InvalidInputError(f"the header {PROTOCOL_HEADER_NAME} is not an integer, expected {PROTOCOL_VERSION}")
+    return int(value)
+
+
+def create_upgrade_error(protocol_version: int) -> UpgradeRequiredError:
+    advice = "upgrade fedrouter here" if protocol_version < PROTOCOL_VERSION else "the operator must upgrade it first"
+    return UpgradeRequiredError(
+        f"the request has protocol_version={protocol_version}, but the coordinator of release {version('fedrouter')} "
+        f"expects {PROTOCOL_VERSION}; {advice}"
+    )
 
 
 def get_bearer_token(request: Request) -> str:
@@ -128,12 +151,12 @@ class BoundedStreamingResponse(StreamingResponse):
         await self.stream_response(send)
 
 
-def create_binary_response(content: bytes, headers: dict[str, str] | None = None) -> Response:
+def create_binary_response(content: bytes) -> Response:
     """Send in chunks, so that thousands of slow connections do not each buffer a copy of `content`."""
 
     async def iterate_chunks() -> AsyncIterator[bytes]:
         for offset in range(0, len(content), _CHUNK_SIZE):
             yield content[offset : offset + _CHUNK_SIZE]
 
-    headers = {"content-length": str(len(content)), **(headers or {})}
+    headers = {"content-length": str(len(content))}
     return BoundedStreamingResponse(iterate_chunks(), headers=headers, media_type=BINARY_MEDIA_TYPE)

@@ -8,7 +8,7 @@ from sqlalchemy import func, insert, select
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.members import Caller, list_callers, list_used_digests, log_enrolments, set_admin_token
-from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since, read_blocks
+from fedrouter.coordinator.store.nodes import list_accepted_polls, match_polls_since, read_blocks
 from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
 from fedrouter.coordinator.store.schema import admin_requests, federation
@@ -137,17 +137,6 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
     # After the rotation, the store would ignore the lost changes and tables that the present key has signed.
     transaction.state.check_alarm()
     transaction.check_signing_key()
-    old_nodes = [
-        node
-        for node in list_nodes(transaction, Request())
-        if not node.node_id and node.state not in ("silent", "refused")
-    ]
-    if old_nodes and not ignore_old_nodes:
-        raise ConflictError(
-            f"node_count={len(old_nodes)} nodes run release 0.2, such as node={old_nodes[0].node_name!r} of "
-            f"member={old_nodes[0].member_name!r}, and would refuse every later table; upgrade the nodes without a "
-            "node_id in `admin node list`, or pass --ignore-old-nodes"
-        )
     if (
         (polls := list_accepted_polls(transaction, ~match_polls_since(transaction, transaction.state.recovered_ms)))
         and transaction.state.recovered_ms

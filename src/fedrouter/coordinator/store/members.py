@@ -27,6 +27,7 @@ from fedrouter.formats.admin_messages import (
 )
 from fedrouter.formats.changes import Change
 from fedrouter.formats.credentials import Role
+from fedrouter.formats.messages import PROTOCOL_VERSION
 
 ADMIN_NAME = "admin"
 TOKEN_KEY_PREFIX = "token "
@@ -367,7 +368,14 @@ def _store_revocation(
 
 def _create_row(role: Role, name: str, token_digest: str, sample_weight: int) -> dict[str, Any]:
     identity = {"role": role, "name": name, "token_digest": token_digest, "sample_weight": sample_weight}
-    return {**identity, "state": "active", "ledger_sequence": 0, "ledger_digest": "", "is_ledger_restored": False}
+    return {
+        **identity,
+        "state": "active",
+        "ledger_sequence": 0,
+        "ledger_digest": "",
+        "is_ledger_restored": False,
+        "protocol_version": PROTOCOL_VERSION,
+    }
 
 
 def _describe_member(row: Row[*tuple[Any, ...]]) -> NewMember:
@@ -402,5 +410,8 @@ def _select_members(transaction: Transaction, condition: ColumnElement[bool]) ->
         .where(participants.c.firm_id == members.c.name, participants.c.upload_digest.is_not(None))
         .scalar_subquery()
     )
-    query = select(members.c.name, members.c.state, members.c.sample_weight, latest_round_id).where(condition)
+    is_outdated = members.c.protocol_version != PROTOCOL_VERSION
+    query = select(members.c.name, members.c.state, members.c.sample_weight, latest_round_id, is_outdated).where(
+        condition
+    )
     return sorted((Member(*row) for row in transaction.execute(query)), key=lambda member: member.name)

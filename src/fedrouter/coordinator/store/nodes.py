@@ -1,10 +1,10 @@
 """The routing nodes that polled recently, the version that each serves, and the copies of their blocks."""
 
 from collections.abc import Collection, Mapping
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import msgspec
-from sqlalchemy import ColumnElement, delete, func, insert, select, text
+from sqlalchemy import ColumnElement, delete, func, insert, select, text, update
 
 from fedrouter.coordinator.store.members import list_callers
 from fedrouter.coordinator.store.schema import members, node_blocks, nodes, routing_tables
@@ -18,23 +18,24 @@ from fedrouter.coordinator.store.transactions import (
 )
 from fedrouter.errors import InputTooLargeError
 from fedrouter.formats.admin_messages import NodeRecord, NodeStatus, Request
-from fedrouter.formats.messages import MAX_BLOCK_COUNT, Blocks, merge_blocks
+from fedrouter.formats.messages import MAX_BLOCK_COUNT, PROTOCOL_VERSION, Blocks, merge_blocks
 
 NODE_RETENTION_MS = 7 * 86_400_000
 SILENCE_MS = 180_000
-_MAX_POLL_INTERVAL_MS = 15_000
 # Per credential. Every coordinator holds all blocks in memory.
 MAX_BLOCKING_NODE_COUNT = 10_000
 
-# The time of the latest refused poll, by token digest and node ID. Nodes up to release 0.3.2 state no ID.
+# The time of the latest refused poll, by token digest and node ID.
 RefusalTimes = Mapping[tuple[str, str | None], int]
 
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(
-    "INSERT INTO node_polls (member_name, node_name, node_id, token_digest, table_version, last_poll_ms) "
-    "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms) "
+    "INSERT INTO node_polls "
+    "(member_name, node_name, node_id, token_digest, table_version, last_poll_ms, protocol_version) "
+    "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms, :protocol_version) "
     "ON CONFLICT (member_name, node_name, node_id) DO UPDATE SET token_digest = excluded.token_digest, "
-    "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms "
+    "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms, "
+    "protocol_version = excluded.protocol_version "
     "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms OR node_polls.last_poll_ms > :max_poll_ms"
 )
 
@@ -46,6 +47,7 @@ class NodePoll(NamedTuple):
     token_digest: str
     table_version: int | None
     last_poll_ms: int
+    protocol_version: int = PROTOCOL_VERSION
 
 
 @procedure("shared")
@@ -59,12 +61,20 @@ def record_polls(
         transaction.execute(_UPSERT_NODE, [poll._asdict() | limit for poll in sorted(polls_by_node.values())])
 
 
+@procedure("shared")
+def record_clients(transaction: Transaction, protocol_versions: Mapping[str, int]) -> None:
+    """Store the protocol version of each firm's latest request."""
+    for version in set(protocol_versions.values()):
+        names = [name for name, value in protocol_versions.items() if value == version]
+        is_changed = members.c.name.in_(names) & (members.c.protocol_version != version)
+        transaction.execute(update(members).filter_by(role="firm").where(is_changed).values(protocol_version=version))
+
+
 def _attribute_refusals(transaction: Transaction, times_ms: RefusalTimes) -> list[NodePoll]:
-    """A refused poll without a node ID counts for each node that last used its token."""
     return [
         poll._replace(last_poll_ms=time_ms)
         for poll in _select_polls(transaction, nodes.c.token_digest.in_({digest for digest, _ in times_ms}))
-        if (time_ms := times_ms.get((poll.token_digest, poll.node_id)) or times_ms.get((poll.token_digest, None)))
+        if (time_ms := times_ms.get((poll.token_digest, poll.node_id)))
     ]
 
 
@@ -79,9 +89,9 @@ def match_polls_since(transaction: Transaction, start_ms: int) -> ColumnElement[
 
 
 def list_accepted_polls(transaction: Transaction, *conditions: ColumnElement[bool]) -> list[NodePoll]:
-    """Return the last poll of each node that can return lost changes: it has a valid token and a node ID."""
-    callers = list_callers(transaction)
-    return [poll for poll in _select_polls(transaction, *conditions) if poll.node_id and poll.token_digest in callers]
+    """Return the last poll of each node that can return lost changes: it has a valid token and is not outdated."""
+    callers, is_current = list_callers(transaction), nodes.c.protocol_version == PROTOCOL_VERSION
+    return [poll for poll in _select_polls(transaction, is_current, *conditions) if poll.token_digest in callers]
 
 
 @procedure("exclusive")
@@ -144,38 +154,33 @@ def list_nodes(transaction: Transaction, request: Request) -> list[NodeRecord]:
     rows, callers = transaction.execute(query).all(), list_callers(transaction)
     holders = transaction.execute(select(members.c.role, members.c.name, members.c.firm))
     firms = {row.name: row.firm or row.name for row in holders if row.role == "firm" or row.firm}
-    # A node that was upgraded from release 0.2 leaves a row without an ID.
-    upgraded_nodes = {(row.member_name, row.node_name) for row in rows if row.node_id}
-    records = []
-    for row in rows:
-        caller, poll_age_ms = callers.get(row.token_digest), now_ms - row.last_poll_ms
-        if (
-            row.node_id
-            or poll_age_ms <= _MAX_POLL_INTERVAL_MS
-            or (row.member_name, row.node_name) not in upgraded_nodes
-        ):
-            record = NodeRecord(
-                member_name=row.member_name,
-                node_name=row.node_name,
-                table_version=row.table_version,
-                state=_classify_node(poll_age_ms, caller is not None, row.table_version, latest_version),
-                table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
-                poll_age_seconds=poll_age_ms / 1000,
-                firm=firms.get(row.member_name),
-                node_id=row.node_id,
-                token_expires_ms=None if caller is None else caller.expires_ms,
-            )
-            records.append(record)
+    # An outdated node may have stated no ID, and gets a second row once it does.
+    identified_nodes = {(row.member_name, row.node_name) for row in rows if row.node_id}
+    records = [
+        NodeRecord(
+            member_name=row.member_name,
+            node_name=row.node_name,
+            table_version=row.table_version,
+            state=_classify_node(row, row.token_digest in callers, latest_version, now_ms),
+            table_age_seconds=None if row.published_ms is None else (now_ms - row.published_ms) / 1000,
+            poll_age_seconds=(now_ms - row.last_poll_ms) / 1000,
+            firm=firms.get(row.member_name),
+            node_id=row.node_id,
+            token_expires_ms=callers[row.token_digest].expires_ms if row.token_digest in callers else None,
+        )
+        for row in rows
+        if row.node_id or row[:2] not in identified_nodes
+    ]
     return sorted(records, key=lambda record: (record.member_name, record.node_name, record.node_id))
 
 
-def _classify_node(
-    poll_age_ms: int, has_valid_token: bool, version: int | None, latest_version: int | None
-) -> NodeStatus:
-    if abs(poll_age_ms) > SILENCE_MS:
+def _classify_node(row: Any, has_valid_token: bool, latest_version: int | None, now_ms: int) -> NodeStatus:
+    if abs(now_ms - row.last_poll_ms) > SILENCE_MS:
         return "silent"
     if not has_valid_token:
         return "refused"
-    if version != latest_version:
+    if row.protocol_version != PROTOCOL_VERSION:
+        return "outdated"
+    if row.table_version != latest_version:
         return "lagging"
-    return "waiting" if version is None else "current"
+    return "waiting" if latest_version is None else "current"

@@ -410,7 +410,7 @@ def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
         )
     if names:
         lines.append(
-            f"{len(names)} of {len(records)} nodes have not reported since the start, or run release 0.2: "
+            f"{len(names)} of {len(records)} nodes have not reported since the start, or are outdated: "
             f"{', '.join(names[:_MAX_LISTED_NODE_COUNT])}. `node list` shows all."
         )
     return tuple(lines)

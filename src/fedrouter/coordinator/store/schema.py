@@ -30,6 +30,7 @@ members = Table(
     Column("ledger_digest", Text, nullable=False),
     Column("is_ledger_restored", Boolean, nullable=False),
     Column("firm", Text),
+    Column("protocol_version", Integer, nullable=False),  # Of the latest request of a firm's client.
 )
 
 # Revoked and replaced tokens. One can read tables until `expires_ms`. Its member is unknown if a restore lost it.
@@ -115,17 +116,7 @@ routing_tables = Table(
     Column("content", LargeBinary, nullable=False),
 )
 
-# Only coordinators of release 0.2 use it, while an upgrade is in progress.
-Table(
-    "nodes",
-    metadata,
-    Column("member_name", Text, primary_key=True),
-    Column("node_name", Text, primary_key=True),
-    Column("table_version", BigInteger),
-    Column("last_poll_ms", BigInteger, nullable=False),
-)
-
-# A node of release 0.2 has an empty `node_id`.
+# An outdated node may have an empty `node_id`.
 nodes = Table(
     "node_polls",
     metadata,
@@ -135,6 +126,7 @@ nodes = Table(
     Column("token_digest", Text, nullable=False),
     Column("table_version", BigInteger),
     Column("last_poll_ms", BigInteger, nullable=False),
+    Column("protocol_version", Integer, nullable=False),
 )
 
 # The JSON of each node's Blocks, if it has any.

@@ -1,13 +1,16 @@
-"""Record which earlier uploads a table reuses, and which rounds' uploads may not be reused."""
+"""Record the members' protocol versions, and which uploads a table reuses or may not reuse."""
 
 from alembic import op
-from sqlalchemy import BigInteger, Boolean, Column, false
+from sqlalchemy import BigInteger, Boolean, Column, Integer, false
 
 revision = "0003"
 down_revision = "0002"
 
 
 def upgrade() -> None:
+    op.drop_table("nodes")
+    for table in ("members", "node_polls"):
+        op.add_column(table, Column("protocol_version", Integer, nullable=False, server_default="1"))
     _add_round_columns()
 
 
