@@ -1,12 +1,10 @@
 """Compares the node's flush of the audit log before each reply with two designs that it does not use.
 
-`no_flush` replies at once, so a power loss takes records. `group` keeps deciding while a thread flushes, and then
-writes all replies that the flush covers. It orders only the replies of /v1/route, so it gets no batches.
-See journal/bug-power-loss-takes-audit-records.md.
+`no_flush` replies at once, so a power loss takes records. `blocking` holds the event loop during each flush, as nodes
+did up to release 0.3.4. `--flush-ms` simulates a slower disk. See journal/record-log.md.
 """
 
 import argparse
-import asyncio
 import sys
 import tempfile
 import time
@@ -18,50 +16,37 @@ from benchmarks.routing.load import BUILD_DIRECTORY, run_load
 from benchmarks.routing.suite import REQUIRED_RATE
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.serving.query_queue import QueryQueue
+from fedrouter.router.storage import log_files
+from fedrouter.router.storage.record_log import RecordLog
 
 
 def disable_flush():
+    RecordLog.add_callback = lambda log, position, callback: callback()
     DecisionEngine.flush_records = lambda *arguments: None
 
 
-def use_group_commit():
-    pending_groups, tasks = [], []
-    disable_flush()
-
-    async def write_flushed_replies(writer):
-        while groups := pending_groups[:]:
-            pending_groups.clear()
-            await asyncio.to_thread(writer.flush_records, writer.next_sequence - 1)
-            for connections, content, ends in groups:
-                for connection, start, end in zip(connections, [0, *ends], ends, strict=False):
-                    connection.write(content[start:end])
-        tasks.clear()
-
-    def queue_replies(queue):
-        connections, bodies, queue._connections, queue._bodies = queue._connections, queue._bodies, [], []
-        if bodies:
-            pending_groups.append((connections, *queue._route_requests(bodies)))
-            if not tasks:
-                tasks.append(asyncio.create_task(write_flushed_replies(queue._engine.audit_writer)))
-
-    QueryQueue.flush_replies = queue_replies
+def block_event_loop():
+    RecordLog.add_callback = lambda log, position, callback: callback()
 
 
-VARIANTS = {"default": lambda: None, "no_flush": disable_flush, "group": use_group_commit}
+def delay_flushes(seconds):
+    flush_file = log_files.flush_file
+    log_files.flush_file = lambda file: (flush_file(file), time.sleep(seconds))
 
 
-def measure_server(federation, traffic, variant, seconds):
-    command = sys.executable, "-m", __spec__.name, variant
+VARIANTS = {"default": lambda: None, "no_flush": disable_flush, "blocking": block_event_loop}
+
+
+def measure_server(federation, traffic, variant, seconds, flush_ms):
+    command = sys.executable, "-m", __spec__.name, variant, str(flush_ms)
     federation.get_node_command = lambda *options: [*command, *Federation.get_node_command(federation, *options)[3:]]
     with federation.run_node() as node:
-        for rate, connection_count in ((0, 2), (0, 128), (REQUIRED_RATE, 128)):
+        for rate, connection_count in ((0, 2), (0, 128), (REQUIRED_RATE // 2, 128)):
             options = {"rate": rate, "connection_count": connection_count}
             figures = run_load(node, traffic, seconds=seconds, get_table_data=federation.get_table_data, **options)
             print("server", variant, options, figures, flush=True)
-        if variant != "group":
-            batches = Traffic(sample_embeddings(federation.world, 65536), "raw")
-            print("batches", variant, run_load(node, batches, seconds=1, connection_count=4), flush=True)
+        batches = Traffic(sample_embeddings(federation.world, 65536), "raw")
+        print("batches", variant, run_load(node, batches, seconds=1, connection_count=4), flush=True)
 
 
 def measure_router(federation, thread_count, has_flush, seconds):
@@ -89,12 +74,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seconds", type=float, default=3)
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--flush-ms", type=float, default=0)
     arguments = parser.parse_args()
     BUILD_DIRECTORY.mkdir(parents=True, exist_ok=True)
     with open_federation() as federation:
         traffic = Traffic(sample_embeddings(federation.world, 65536), "base64")
         for variant in [*VARIANTS] * arguments.repeats:
-            measure_server(federation, traffic, variant, arguments.seconds)
+            measure_server(federation, traffic, variant, arguments.seconds, arguments.flush_ms)
         for thread_count, has_flush in [(1, False), (1, True), (64, True)] * arguments.repeats:
             measure_router(federation, thread_count, has_flush, arguments.seconds)
 
@@ -104,6 +90,8 @@ if __name__ == "__main__":
         from fedrouter.cli.main import main as run_command
 
         VARIANTS[sys.argv.pop(1)]()
+        if flush_ms := float(sys.argv.pop(1)):
+            delay_flushes(flush_ms / 1000)
         run_command()
     else:
         main()

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from typing import Any, TypeVar
 
-from fedrouter.router.audit.writer import FLUSH_TIMEOUT_SECONDS, TIMEOUT_TICK_COUNT
+from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS, TIMEOUT_TICK_COUNT
 
 _Result = TypeVar("_Result")
 

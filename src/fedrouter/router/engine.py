@@ -31,13 +31,20 @@ from fedrouter.router.messages import TableInfo
 from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
-from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, assign_model_counters, load_decision_counting
+from fedrouter.router.state.counters import (
+    AUDIT_FAILURE_COUNT,
+    REFUSAL_END_NS,
+    assign_model_counters,
+    load_decision_counting,
+)
 from fedrouter.router.state.identity import load_identity
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 
 _LOAD_RETRY_SECONDS = 0.25
 _FILE_CHECK_INTERVAL_SECONDS = 0.1
+# After a refused write. A load balancer then sends requests again, and they show whether the disk has space.
+_UNREADY_NS = 5_000_000_000
 _MAX_CACHED_OPTIONS_COUNT = 1024
 _MAX_CACHED_OPTIONS_SIZE = 16 << 10
 _get_options_key = operator.attrgetter(
@@ -68,7 +75,8 @@ class DecisionEngine:
         self._state = state
         self._loader = loader
         self._counters = counters
-        self.audit_writer = AuditWriter(settings, loader.store_blend_copy)
+        self.audit_writer = AuditWriter(settings, loader.store_blend_copy, functools.partial(_report_stall, counters))
+        _report_stall(counters, False)
         self.embedder: Embedder | None = None
         self.excluded_models: frozenset[str] = frozenset()
         self.table_event = threading.Event()  # Set once a table is loaded.
@@ -206,7 +214,7 @@ class DecisionEngine:
 
     def flush_records(self, first_sequence: int, row_count: int) -> None:
         """Wait until the audit records of one call are durable. This is thread-safe."""
-        self._run_audit_step(lambda: self.audit_writer.flush_records(first_sequence), row_count)
+        self._run_audit_step(lambda: self.audit_writer.log.flush_records(first_sequence), row_count)
 
     def flush_decision(self, decision: Decision) -> Decision:
         self.flush_records(parse_decision_id(str(decision.decision_id))[1], 1)
@@ -215,6 +223,15 @@ class DecisionEngine:
     def flush_batch(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
+
+    async def flush_decision_async(self, decision: Decision) -> Decision:
+        await self.audit_writer.log.wait_until_finished(parse_decision_id(str(decision.decision_id))[1])
+        return self.flush_decision(decision)
+
+    async def flush_batch_async(self, batch: BatchDecision) -> None:
+        if batch.first_decision_id:
+            await self.audit_writer.log.wait_until_finished(parse_decision_id(batch.first_decision_id)[1])
+            self.flush_batch(batch)
 
     def close(self) -> None:
         self.audit_writer.close()
@@ -230,6 +247,7 @@ class DecisionEngine:
             raise
         self._counters[AUDIT_FAILURE_COUNT] += row_count
         if self._settings.on_audit_failure == "block":
+            self._counters[REFUSAL_END_NS] = time.monotonic_ns() + _UNREADY_NS
             raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
 
     def _check_files(self) -> None:
@@ -284,6 +302,10 @@ class DecisionEngine:
         self._run_audit_step(lambda: self.audit_writer.append_records(table, rows, row_count), row_count)
         self._count_decisions(decisions, row_count)
         return rows
+
+
+def _report_stall(counters: Array, is_stalled: bool) -> None:
+    counters[REFUSAL_END_NS] = np.iinfo(np.int64).max if is_stalled else 0
 
 
 @functools.lru_cache(1024)

@@ -34,8 +34,9 @@ from fedrouter.router.audit.segments import HEADER_SIZE, has_header, has_writer,
 from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import hash_row_identifiers, list_feedback_files
-from fedrouter.router.state.locks import flush_file, hold_lock
+from fedrouter.router.state.locks import hold_lock
 from fedrouter.router.state.table_loader import save_blended_tables
+from fedrouter.router.storage.log_files import open_log_file, redact_content
 
 # Embeddings [n, dimension] -> whether each is an erased query.
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
@@ -144,7 +145,7 @@ def erase_node_records(data_directories: Sequence[Path], request: ErasureRequest
     erasure.collect_labels(chunk for directory in data_directories for chunk in _read_feedback(directory, False))
     for directory in () if dry_run else data_directories:
         for segment in list_segments(directory):
-            with contextlib.suppress(FileNotFoundError), _open_log(segment.get_path(directory), True) as file:
+            with contextlib.suppress(FileNotFoundError), open_log_file(segment.get_path(directory), True) as file:
                 _erase_torn_records(file)
     audit_counts, feedback_counts = np.zeros((2, 2), np.int64)
     # A repeated run needs the attributed records to find the unattributed ones, and the feedback rows to attribute the
@@ -221,24 +222,9 @@ class _Erasure:
             identifiers.add_hashes(hashes)
 
 
-@contextlib.contextmanager
-def _open_log(path: Path, is_writable: bool) -> Iterator[FileIO]:
-    with FileIO(path, "r+" if is_writable else "r") as file:
-        yield file
-        if is_writable:
-            flush_file(file)
-
-
-def _overwrite_bytes(file: FileIO, content: bytes, offset: int) -> None:
-    """Keep the modification time, by which both logs delete their old files."""
-    status = os.fstat(file.fileno())
-    os.pwrite(file.fileno(), content, offset)
-    os.utime(file.fileno(), ns=(status.st_atime_ns, status.st_mtime_ns))
-
-
 def _read_feedback(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
     for path in list_feedback_files(data_directory):
-        with contextlib.suppress(FileNotFoundError), _open_log(path, is_writable) as file:
+        with contextlib.suppress(FileNotFoundError), open_log_file(path, is_writable) as file:
             # Waits for a writer that has not seen the erased identifiers.
             fcntl.flock(file, fcntl.LOCK_SH)
             fcntl.flock(file, fcntl.LOCK_UN)
@@ -258,7 +244,7 @@ def _erase_torn_rows(path: Path, file: FileIO) -> None:
                 with hold_lock(file):
                     # A writer may have completed the last row meanwhile, or replaced it.
                     if os.pread(file.fileno(), len(content) + 1, offset) == line:
-                        _overwrite_bytes(file, b" " * len(content), offset)
+                        redact_content(file, offset, b" " * len(content))
 
 
 def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
@@ -277,7 +263,7 @@ def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, in
         _, offset, size = entries[index]
         # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
         with hold_lock(file):
-            _overwrite_bytes(file, b" " * (size - 1), offset)
+            redact_content(file, offset, b" " * (size - 1))
 
     rows = [row for row, _, _ in entries]
     hashes = np.array([hash_row_identifiers(row.query_id, row.client, row.matter) for row in rows], np.uint64)
@@ -287,7 +273,10 @@ def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, in
 
 def _read_audit_log(data_directory: Path, is_writable: bool) -> Iterator[_Chunk]:
     for segment in list_segments(data_directory):
-        with contextlib.suppress(FileNotFoundError), _open_log(segment.get_path(data_directory), is_writable) as file:
+        with (
+            contextlib.suppress(FileNotFoundError),
+            open_log_file(segment.get_path(data_directory), is_writable) as file,
+        ):
             first_index = 0
             while has_header(file) and (chunk := _read_audit_chunk(file, segment.stream_id, first_index)).decision_ids:
                 yield chunk
@@ -308,9 +297,9 @@ def _erase_torn_records(file: FileIO) -> None:
             break
         for index in np.flatnonzero(~is_intact & (records["checksum"] == 0)).tolist():
             if any(records[index].tobytes()):
-                _overwrite_bytes(file, bytes(records.itemsize), offset + index * records.itemsize)
+                redact_content(file, offset + index * records.itemsize, bytes(records.itemsize))
     if is_finished and any(content := os.pread(file.fileno(), records.itemsize, offset)):
-        _overwrite_bytes(file, bytes(len(content)), offset)
+        redact_content(file, offset, bytes(len(content)))
 
 
 def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
@@ -323,7 +312,7 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int) -> _Chunk:
             record["context"]["client"] = record["context"]["matter"] = 0
         load_checksum_update()(record.view(np.uint32)[None])
         record["checksum"] += ~is_intact[index]  # A damaged record must not become valid.
-        _overwrite_bytes(file, record.tobytes(), HEADER_SIZE + (first_index + index) * records.itemsize)
+        redact_content(file, HEADER_SIZE + (first_index + index) * records.itemsize, record.tobytes())
 
     header = read_header(file)
     records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)

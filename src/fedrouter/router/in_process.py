@@ -131,7 +131,7 @@ class Router:
         )
         self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings, self._loader)
-        self._feedback_queue: FeedbackQueue | None = None
+        self._start_feedback_queue()
         self._mutex = threading.Lock()
         self._is_closed = False
         self._member: _NodeMember | None = None
@@ -186,15 +186,13 @@ class Router:
     def route(
         self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        options = create_options(cost_weight, keywords)
-        if embedding is None:
-            raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
-        with self._mutex:
-            engine = self._get_engine()
-            table = engine.get_table()
-            engine.check_vector_options(options)
-            decision = engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
-        return self.flush_decision(decision)
+        return self.flush_decision(self._route_vector(embedding, create_options(cost_weight, keywords)))
+
+    async def route_async(
+        self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        """`route` for an event loop, which keeps running during the flush. Concurrent calls share one."""
+        return await self.flush_decision_async(self._route_vector(embedding, create_options(cost_weight, keywords)))
 
     def route_with_table_options(
         self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions]
@@ -213,17 +211,20 @@ class Router:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
         return self._latest_engine.flush_decision(decision)
 
+    async def flush_decision_async(self, decision: Decision) -> Decision:
+        return await self._latest_engine.flush_decision_async(decision)
+
     def route_text(self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]) -> Decision:
         """Route with the federation's embedder. By default, `input_tokens` is estimated from the length of `text`."""
-        options = create_options(cost_weight, keywords)
+        return self.flush_decision(self._route_text(check_text(text), create_options(cost_weight, keywords)))
 
-        def route_row(
-            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int]
-        ) -> Decision:
-            input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
-            return engine.route_query(table, embeddings[0], msgspec.structs.replace(options, input_tokens=input_tokens))
-
-        return self.flush_decision(self._route_texts([check_text(text)], route_row))
+    async def route_text_async(
+        self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
+    ) -> Decision:
+        """`route_text` for an event loop. An embedder that is no lookup table runs in a thread."""
+        route_text = functools.partial(self._route_text, check_text(text), create_options(cost_weight, keywords))
+        is_inline = (embedder := self.embedder) is None or embedder.is_inline
+        return await self.flush_decision_async(route_text() if is_inline else await asyncio.to_thread(route_text))
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
@@ -234,14 +235,19 @@ class Router:
             engine = self._get_engine()
             table = engine.get_table()
             engine.check_vector_options(options)
-            return _route_rows(options, input_tokens, engine, table, table.convert_embeddings(embeddings, axis_count=2))
+            embeddings = table.convert_embeddings(embeddings, axis_count=2)
+            batch = _route_rows(options, input_tokens, engine, table, embeddings)
+        engine.flush_batch(batch)
+        return batch
 
     def route_text_batch(
         self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
         **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         route_rows = functools.partial(_route_rows, create_options(cost_weight, keywords), input_tokens)
-        return self._route_texts(check_texts(texts), route_rows)
+        batch = self._route_texts(check_texts(texts), route_rows)
+        self._latest_engine.flush_batch(batch)
+        return batch
 
     def record_feedback(
         self,
@@ -253,27 +259,41 @@ class Router:
     ) -> FeedbackReceipt:
         """Add an evaluation to the log in `data_directory/feedback`. This waits for the disk."""
         feedback = create_feedback(decision_id, quality, cost, model, keywords)
-        return self._finish_feedback(self._feedback_log.record_group([feedback])[0])
+        return self._finish_feedback(self._feedback_queue.record_feedback(feedback))
 
     async def record_feedback_async(self, feedback: Feedback) -> FeedbackReceipt:
         """`record_feedback` for an event loop. Concurrent calls share one flush of the disk."""
-        queue = self._feedback_queue
-        if queue is None or queue.loop is not asyncio.get_running_loop():
-            queue = self._feedback_queue = FeedbackQueue(self._feedback_log)
-        future: asyncio.Future[FeedbackOutcome] = queue.loop.create_future()
-        queue.add_feedback(feedback, future.set_result)
-        return self._finish_feedback(await asyncio.shield(future))
+        return self._finish_feedback(await self._feedback_queue.record_feedback_async(feedback))
 
     def close(self) -> None:
         with self._mutex:
             self._is_closed = True
             self._leave_node()
+        self._feedback_queue.close()
 
     def __enter__(self) -> Self:
         return self
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _route_vector(self, embedding: ArrayLike, options: RouteOptions) -> Decision:
+        if embedding is None:
+            raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
+        with self._mutex:
+            engine = self._get_engine()
+            table = engine.get_table()
+            engine.check_vector_options(options)
+            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
+
+    def _route_text(self, text: str, options: RouteOptions) -> Decision:
+        def route_row(
+            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int]
+        ) -> Decision:
+            input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
+            return engine.route_query(table, embeddings[0], msgspec.structs.replace(options, input_tokens=input_tokens))
+
+        return self._route_texts([text], route_row)
 
     def _route_texts(
         self, texts: list[str], route_rows: Callable[[DecisionEngine, RoutingTable, Array, list[int]], ResultT]
@@ -289,6 +309,10 @@ class Router:
                 embedder = engine.get_embedder()
             embeddings = np.empty((len(texts), table.embedding_space.dimension), np.float32)
             token_counts = embedder.embed_into(texts, embeddings)
+
+    def _start_feedback_queue(self) -> None:
+        self._feedback_queue = FeedbackQueue(self._feedback_log)
+        self._feedback_finalizer = weakref.finalize(self, self._feedback_queue.close)
 
     def _finish_feedback(self, outcome: FeedbackOutcome) -> FeedbackReceipt:
         if isinstance(outcome, FedRouterError):
@@ -322,7 +346,6 @@ def _route_rows(
     *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT)
     assert result is not None  # The mutex keeps the table from changing.
     batch, id_parts = result
-    engine.flush_batch(batch)
     return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(b"".join(id_parts)) or ())
 
 
@@ -346,7 +369,9 @@ def _wait_for_table(member: _NodeMember, timeout_seconds: float) -> None:
 def _detach_routers() -> None:
     """A forked child has none of the parent's threads, so it joins the node anew on first use."""
     for router in _routers:
-        router._mutex, router._feedback_queue = threading.Lock(), None
+        router._mutex = threading.Lock()
+        router._feedback_finalizer.detach()
+        router._start_feedback_queue()
         router._leave_node()
 
 

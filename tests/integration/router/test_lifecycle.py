@@ -4,6 +4,7 @@ import asyncio
 import collections
 import concurrent.futures
 import contextlib
+import fcntl
 import json
 import os
 import signal
@@ -234,3 +235,20 @@ def test_node_takes_tables_and_replaces_workers_while_its_standard_error_blocks(
             assert client.route(EMBEDDINGS[0], min_table_version=7).table_version == 7
         log_content = bytearray()
         wait_until(lambda: b'"table_version":7' in read_log() and log_content.count(b"is replaced") == 2)
+
+
+def test_node_answers_probes_while_its_disk_stalls_and_is_not_ready_once_it_refuses_decisions(publisher, start_node):
+    publisher.publish_table(5)
+    node = start_node("--workers", 2).wait_for_version(5)
+    assert node.route(EMBEDDINGS[0], client="Acme; Beta").status_code == 200
+    (label_path,) = (node.data_directory / "audit").glob("label-*")
+    with concurrent.futures.ThreadPoolExecutor(1) as executor, label_path.open("rb") as label_file:
+        fcntl.flock(label_file, fcntl.LOCK_EX)  # The writer of a new label waits for this lock.
+        reply = executor.submit(node.route, EMBEDDINGS[0], client="Doe; Roe")
+        for _ in range(6):
+            assert node.send_request("GET", "/healthz").status_code == 200 and not reply.done()
+        assert (reply.result().status_code, reply.result().json()["error"]["code"]) == (503, "audit_failed")
+        assert {node.send_request("GET", "/readyz").status_code for _ in range(6)} == {503}
+        assert node.get_metric("ready") == 0
+    node.wait_for_version(5)
+    assert node.route(EMBEDDINGS[0], client="Doe; Roe").status_code == 200

@@ -36,6 +36,7 @@ from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state import block_list
 from fedrouter.router.state.counters import AUDIT_FAILURE_COUNT, RequestCounters, create_counters
 from fedrouter.router.state.table_loader import load_served_table
+from fedrouter.router.storage import log_files, record_log
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
 from tests.support.routing import create_blend, create_embeddings, fail_writing, stall_function
@@ -307,7 +308,7 @@ def test_full_disk_drops_or_blocks_and_leaves_a_gap(open_router, replay, monkeyp
     router, embeddings = open_router(on_audit_failure=policy), create_embeddings(4)
     router.route_batch(embeddings)
     with monkeypatch.context() as patch:
-        patch.setattr(writer, "_write_content", fail_writing)
+        patch.setattr(log_files, "write_content", fail_writing)
         if policy == "block":
             with pytest.raises(RetryLaterError, match="audit log"):
                 router.route_batch(embeddings)
@@ -324,7 +325,7 @@ def test_process_that_starts_on_a_full_disk_leaves_a_gap(open_router, replay, mo
     router, embeddings = open_router(), create_embeddings(4)
     with monkeypatch.context() as patch:
         patch.setattr(
-            *((writer, "_write_content") if can_create_files else (writer.AuditWriter, "_create_file")), fail_writing
+            *((log_files, "write_content") if can_create_files else (writer.AuditWriter, "_create_file")), fail_writing
         )
         router.route_batch(embeddings)
         router.route_batch(embeddings)
@@ -456,7 +457,7 @@ def test_failed_flush_counts_as_an_audit_failure(open_router, replay, monkeypatc
 @contextlib.contextmanager
 def stall_disk(owner=os, name="fsync"):
     """Stall the function `name` of `owner`, with a timeout of 0.4 s for each decision."""
-    with mock.patch.object(writer, "FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(owner, name):
+    with mock.patch.object(record_log, "FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(owner, name):
         yield
 
 
@@ -466,7 +467,7 @@ def try_route(router, **keywords):
 
 
 @pytest.mark.parametrize("policy", ["drop", "block"])
-@pytest.mark.parametrize("target", [(os, "fsync"), (writer, "_write_content")], ids=["fsync", "write"])
+@pytest.mark.parametrize("target", [(os, "fsync"), (log_files, "write_content")], ids=["fsync", "write"])
 def test_stalled_disk_refuses_and_counts_decisions_until_it_recovers(open_router, replay, target, policy):
     counters, embeddings = create_counters(1)[0], create_embeddings(50)
     (router := open_router(counters=counters, on_audit_failure=policy)).route(embeddings[0])
@@ -482,12 +483,12 @@ def test_stalled_disk_refuses_and_counts_decisions_until_it_recovers(open_router
 
 def test_decision_waits_for_a_flush_that_exceeds_the_flush_timeout(open_router, directory):
     def flush_slowly(descriptor):
-        time.sleep(1.25 * writer.FLUSH_TIMEOUT_SECONDS)
+        time.sleep(1.25 * record_log.FLUSH_TIMEOUT_SECONDS)
         flushed_sizes.append(os.fstat(descriptor).st_size)
 
     flushed_sizes = []
     (router := open_router()).route(create_embeddings(1)[0])
-    with mock.patch.object(writer, "os", SimpleNamespace(**vars(os) | {"fsync": flush_slowly})):
+    with mock.patch.object(log_files, "os", SimpleNamespace(**vars(os) | {"fsync": flush_slowly})):
         assert try_route(router) and flushed_sizes == [HEADER_SIZE + 2 * RECORD_SIZE]
 
 
@@ -495,7 +496,7 @@ def test_decisions_that_wait_during_a_stall_are_refused_and_not_recorded_after_a
     open_router, replay, directory
 ):
     (router := open_router()).route(create_embeddings(1)[0])
-    with stall_disk(writer.AuditWriter, "_flush_segment"):
+    with stall_disk(log_files, "flush_file"):
         decisions = [router.route_with_table_options(None, lambda table: RouteOptions())]
         wait_until(lambda: replay().replayed_count == 2)
         decisions += [router.route_with_table_options(None, lambda table: RouteOptions(client="Acme")) for _ in "ab"]
@@ -509,9 +510,9 @@ def test_decisions_that_wait_during_a_stall_are_refused_and_not_recorded_after_a
 
 
 def test_decision_is_refused_if_its_router_closes_during_a_stall(open_router, directory, monkeypatch):
-    monkeypatch.setattr(writer, "_CLOSE_TIMEOUT_SECONDS", 0.1)
+    monkeypatch.setattr(record_log, "_CLOSE_TIMEOUT_SECONDS", 0.1)
     router = open_router()
-    with stall_disk(writer, "_write_content"):
+    with stall_disk(log_files, "write_content"):
         decision = router.route_with_table_options(None, lambda table: RouteOptions())
         router.close()
         with pytest.raises(RetryLaterError, match="audit log"):
@@ -536,7 +537,7 @@ def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(
 
     (router := open_router()).route(create_embeddings(1)[0])
     engine, flushed_sizes, reply_sizes = router._get_engine(), [], []
-    monkeypatch.setattr(writer, "FLUSH_TIMEOUT_SECONDS", 20)
+    monkeypatch.setattr(record_log, "FLUSH_TIMEOUT_SECONDS", 20)
     monkeypatch.setattr(os, "fsync", flush_after_all_decisions)
     assert all(reply.startswith(b"HTTP/1.1 200") for reply in asyncio.run(route_batches()))
     assert HEADER_SIZE + 81 * RECORD_SIZE in flushed_sizes and replay().replayed_count == 81
@@ -548,7 +549,7 @@ def test_node_serves_while_its_disk_blocks_reads(open_router, directory, monkeyp
     monkeypatch.setattr(block_list, "_CHECK_INTERVAL_SECONDS", 0)
     router = open_router()
     with ThreadPoolExecutor(1) as executor, stall_function(block_list, "_read_files"):
-        assert executor.submit(router.route, create_embeddings(1)[0]).result(2 * writer.FLUSH_TIMEOUT_SECONDS).model
+        assert executor.submit(router.route, create_embeddings(1)[0]).result(2 * record_log.FLUSH_TIMEOUT_SECONDS).model
 
 
 def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_a_kill(open_router, directory):
@@ -559,6 +560,6 @@ def test_decision_that_is_served_during_a_stall_has_a_record_that_would_survive_
 
 
 def test_wait_for_a_stalled_disk_ends_before_the_timeouts_of_a_client_and_a_worker():
-    wait_seconds = writer._REFUSAL_TICK_COUNT * writer.FLUSH_TIMEOUT_SECONDS / writer.TIMEOUT_TICK_COUNT
+    wait_seconds = record_log.REFUSAL_TICK_COUNT * record_log.FLUSH_TIMEOUT_SECONDS / record_log.TIMEOUT_TICK_COUNT
     heartbeat_seconds = inspect.signature(supervise_workers).parameters["heartbeat_timeout_seconds"].default
     assert wait_seconds < min(DEFAULT_TIMEOUT_SECONDS, heartbeat_seconds)

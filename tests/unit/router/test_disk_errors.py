@@ -26,6 +26,7 @@ from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure import ErasureRequest, erase_node_records
 from fedrouter.router.feedback import files as feedback_files
 from fedrouter.router.feedback.keys import load_keys
+from fedrouter.router.messages import Feedback
 from fedrouter.router.state import block_list, shared_state, synchronizer
 from tests.support.cluster import wait_until
 from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows, stall_function
@@ -57,7 +58,7 @@ def test_repeat_of_feedback_whose_flush_failed_is_written_again(open_router, dir
     durable_content = (path := next((directory / "feedback").iterdir())).read_bytes()
     if has_killed_writer:
         with mock.patch.object(os, "fsync", side_effect=SystemExit), pytest.raises(SystemExit):
-            router.record_feedback(decision_ids[1], 1, 0)
+            router._feedback_log.record_group([Feedback(decision_ids[1], 1, 0)])
     with (
         mock.patch.multiple(os, fsync=mock.Mock(side_effect=OSError(errno.EIO, "")), posix_fadvise=evict_pages),
         pytest.raises(RetryLaterError, match="feedback cannot be written"),
@@ -74,7 +75,10 @@ def test_incomplete_audit_record_outlasts_no_erasure(publisher, open_router, dir
     (router := open_router()).route(EMBEDDINGS[0], client="Acme")
     (path,), offset = (directory / "audit").iterdir(), HEADER_SIZE + RECORD_SIZE
     if fault == "full_disk":
-        with mock.patch.object(writer, "_write_content", lambda file, content: fail_writing(file.write(content[:-20]))):
+        # The disk also refuses to remove the torn record.
+        with mock.patch.object(
+            writer, "append_content", lambda file, end, data: fail_writing(os.pwrite(file.fileno(), data[:-20], end))
+        ):
             router.route(EMBEDDINGS[1], client="Roe")
     else:
         router.route(EMBEDDINGS[1], client="Roe")

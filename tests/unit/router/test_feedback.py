@@ -243,7 +243,7 @@ def test_damaged_node_files_are_not_the_error_of_a_short_ids_sender(open_router,
         router.record_feedback(decision_id, 0.5, 0.01)
 
 
-@pytest.mark.parametrize("function", ["audit.reader.read_records", "feedback.files._write_content"])
+@pytest.mark.parametrize("function", ["audit.reader.read_records", "storage.log_files.write_content"])
 def test_feedback_can_be_retried_after_a_disk_error(open_router, directory, monkeypatch, function):
     router = open_router()
     decision_id = get_short_decision_id(router.route(EMBEDDINGS[0]).decision_id)

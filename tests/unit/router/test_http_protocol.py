@@ -16,11 +16,12 @@ from fedrouter.http.server.protocol import HttpProtocol
 
 
 class EchoApplication:
-    """`/deferred` replies at the next flush, like the routing queue, and any other path at once."""
+    """`/deferred` replies at the next flush, `/reserved` later still, like the routing queue, and others at once."""
 
     def __init__(self):
         self.deferred_replies = []
         self.ordered_replies = []
+        self.reserved_replies = []
         self.is_overloaded = False
 
     def resolve_endpoint(self, head):
@@ -33,8 +34,8 @@ class EchoApplication:
     def handle_request(self, connection, head, body):
         if body == b"crash":
             raise ValueError("secret query")
-        if head.path == b"/deferred":
-            self.deferred_replies.append((connection, body))
+        if head.path in (b"/deferred", b"/reserved"):
+            self.deferred_replies.append((connection, body, head.path == b"/reserved"))
         else:
             connection.send_reply(encode_reply(200, bytes(body)))
 
@@ -47,11 +48,18 @@ class EchoApplication:
             connection, body = self.ordered_replies.pop(0)
             connection.finish_reply(encode_reply(200, body))
         self.flush_replies()
+        while self.reserved_replies:
+            connection, body = self.reserved_replies.pop(0)
+            connection.write_reserved_reply(encode_reply(200, body))
 
     def flush_replies(self):
         while self.deferred_replies:
-            connection, body = self.deferred_replies.pop(0)
-            connection.write(encode_reply(200, body))
+            connection, body, is_reserved = self.deferred_replies.pop(0)
+            if is_reserved:
+                connection.reserve_reply()
+                self.reserved_replies.append((connection, body))
+            else:
+                connection.write(encode_reply(200, body))
 
     def shed_requests(self, request_count):
         return encode_reply(503, b"") * request_count * self.is_overloaded
@@ -140,7 +148,7 @@ def encode_request(body, path=b"/deferred", headers=b"", is_chunked=False):
 
 
 BODIES = st.lists(st.sampled_from([b"\r\n", b"\r\n\r\n", b"0", b"x", encode_request(b"smuggled")]), max_size=4)
-PATHS = st.sampled_from([b"/deferred", b"/now", b"/buffer", b"/ordered"])
+PATHS = st.sampled_from([b"/deferred", b"/now", b"/buffer", b"/ordered", b"/reserved"])
 
 
 @pytest.fixture(autouse=True, scope="module")
@@ -368,3 +376,31 @@ def test_head_with_another_length_is_not_parsed_again_but_is_checked():
     client.send(template % (3, b"abc"), template % (0, b""), template % (1001, b""))
     assert client.get_replies()[:3] == [(200, b"a"), (200, b"abc"), (200, b"")]
     assert client.get_statuses()[3:] == [413]
+
+
+@pytest.mark.parametrize("ending", ["close_header", "end_of_input", "malformed_request", "shutdown"])
+def test_connection_ends_only_after_its_reserved_replies(ending):
+    headers = b"Connection: close\r\n" * (ending == "close_header")
+    client = Client().send(encode_request(b"1", b"/reserved"), encode_request(b"2", b"/reserved", headers))
+    if ending == "end_of_input":
+        assert client.connection.eof_received()
+    elif ending == "malformed_request":
+        client.send(b"\0\r\n\r\n")
+    client.connection.close_if_idle()
+    client.advance_clock(200)
+    assert (client.output, client.is_closed) == (b"", False)
+    client.state.application.finish_replies()
+    if ending == "shutdown":
+        client.connection.close_if_idle()
+    assert client.get_replies()[:2] == [(200, b"1"), (200, b"2")] and client.is_closed
+    assert client.get_statuses()[2:] == [400] * (ending == "malformed_request")
+    assert client.output.rpartition(b"HTTP/1.1")[2].count(b"Connection: close") == client.output.count(b": close")
+    assert (b"Connection: close" in client.output) == (ending in ("close_header", "malformed_request"))
+
+
+def test_reserved_reply_for_a_client_that_has_left_is_discarded():
+    client = Client().send(encode_request(b"1", b"/reserved"), encode_request(b"2", b"/now"))
+    client.close()
+    client.connection.connection_lost(None)
+    client.state.application.finish_replies()
+    assert client.output == b""

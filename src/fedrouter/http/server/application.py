@@ -21,7 +21,7 @@ Handler = Callable[[HttpConnection, RequestHead, bytes], None]
 
 
 class Endpoint(NamedTuple):
-    """`handle` calls `write` with one reply, now or by the next `flush_replies`, or raises.
+    """`handle` writes or reserves one reply, now or by the next `flush_replies`, or raises.
 
     With `handle_buffer`, a large body is received directly into one buffer, which that handler gets instead.
     With `is_ordered`, the handler defers every reply and finishes them in order, so pipelined requests overlap.
@@ -51,7 +51,7 @@ class Application(Protocol):
         """
 
     def flush_replies(self) -> None:
-        """Write every queued reply now."""
+        """Write or reserve every queued reply now."""
 
     def shed_requests(self, request_count: int) -> bytes:
         """Under overload, return the replies that refuse a run of pipelined requests. Otherwise return nothing."""

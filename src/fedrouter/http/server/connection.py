@@ -14,6 +14,12 @@ class HttpConnection(Protocol):
     def send_reply(self, reply: bytes) -> None:
         """Write a whole reply now, after the application's queued replies to earlier requests."""
 
+    def reserve_reply(self) -> None:
+        """Promise one call of `write_reserved_reply`. Later requests are handled, but their output waits for it."""
+
+    def write_reserved_reply(self, reply: bytes) -> None:
+        """Write the oldest reserved reply, and the output that waited for it."""
+
     def defer_reply(self) -> None:
         """Promise one call of `finish_reply`. Later requests wait for it, unless the endpoint `is_ordered`."""
 

@@ -6,6 +6,7 @@ cached by their exact bytes, so the repeated head of a keep-alive client is pars
 
 import asyncio
 import re
+from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -25,8 +26,8 @@ class HttpProtocol(asyncio.Protocol):
 
     __slots__ = (
         "_body_reader", "_buffer", "_deadline", "_deferred_count", "_drain_event", "_endpoint", "_head", "_head_size",
-        "_is_closing", "_is_head_method", "_is_idle", "_is_last_request", "_is_write_paused", "_received_size",
-        "_run_length", "_state", "_task", "_transport", "write",
+        "_held_output", "_is_closing", "_is_head_method", "_is_idle", "_is_last_request", "_is_write_paused",
+        "_received_size", "_run_length", "_state", "_task", "_transport", "write",
     )  # fmt: skip
 
     _transport: asyncio.Transport
@@ -39,6 +40,8 @@ class HttpProtocol(asyncio.Protocol):
         self._deadline = state.seconds + state.limits.head_timeout_seconds
         self._is_idle = True  # Between requests, with nothing buffered.
         self._deferred_count = 0
+        # Empty, or starts with a reserved reply. Each of those is whether it ends the connection.
+        self._held_output: deque[bytes | bool] = deque()
         self._run_length = 0  # Requests handled from the current input.
         self._task: asyncio.Task[bytes] | None = None
         self._drain_event: asyncio.Event | None = None  # Set while the task waits for the client to read.
@@ -80,7 +83,9 @@ class HttpProtocol(asyncio.Protocol):
         """A client that has only shut down its output still gets its deferred replies."""
         self._state.application.flush_replies()
         self._is_last_request = True
-        return self._deferred_count > 0 and self._task is None and self._transport.can_write_eof()
+        return (
+            bool(self._deferred_count or self._held_output) and self._task is None and self._transport.can_write_eof()
+        )
 
     def connection_lost(self, error: Exception | None) -> None:
         self._state.connections.discard(self)
@@ -106,6 +111,25 @@ class HttpProtocol(asyncio.Protocol):
     def send_reply(self, reply: bytes) -> None:
         self._state.application.flush_replies()
         self.write(reply)
+
+    def reserve_reply(self) -> None:
+        self._held_output.append(self._is_last_request and self.write == self._write_final_reply)
+        self.write = self._held_output.append
+
+    def write_reserved_reply(self, reply: bytes) -> None:
+        held_output = self._held_output
+        if held_output.popleft():
+            reply = _add_close_header(reply)
+        while held_output and isinstance(content := held_output[0], bytes):
+            reply += content
+            held_output.popleft()
+        is_lost = self._transport.is_closing()
+        if not held_output and self.write == held_output.append:
+            self.write = _discard_output if is_lost else self._transport.write
+        if not is_lost:
+            self._transport.write(reply)
+            if not held_output and (self._is_closing or (self._is_last_request and not self._deferred_count)):
+                self._close_output()
 
     def defer_reply(self) -> None:
         self._deferred_count += 1
@@ -146,7 +170,8 @@ class HttpProtocol(asyncio.Protocol):
             self._drain_event = None
 
     def check_deadline(self) -> None:
-        if self._state.seconds <= self._deadline or (self._deferred_count and self._drain_event is None):
+        is_waiting = self._held_output or (self._deferred_count and self._drain_event is None)
+        if self._state.seconds <= self._deadline or is_waiting:
             return
         if self._is_closing or self._transport.get_write_buffer_size():
             self._transport.abort()
@@ -156,7 +181,8 @@ class HttpProtocol(asyncio.Protocol):
             self._refuse_request(HttpError(408, "request_timeout", "the request was not complete within the timeout"))
 
     def close_if_idle(self) -> None:
-        if self._is_idle:
+        self._state.application.flush_replies()
+        if self._is_idle and not self._held_output:
             self._stop_input()
             self._transport.close()
 
@@ -314,10 +340,10 @@ class HttpProtocol(asyncio.Protocol):
             self._close_output()
 
     def _write_final_reply(self, content: bytes) -> None:
-        self.write = self._transport.write
+        self.write = self._held_output.append if self._held_output else self._transport.write
         if self._is_head_method:
             content = content[: content.index(b"\r\n\r\n") + 4]
-        self.write(content.replace(b"\r\n", b"\r\nConnection: close\r\n", 1))
+        self.write(_add_close_header(content))
 
     def _report_failure(self, cause: BaseException) -> None:
         self.send_reply(self._encode_failure(cause))
@@ -363,6 +389,8 @@ class HttpProtocol(asyncio.Protocol):
         replies (RFC 9112, section 9.6), so input is discarded until the client closes or the deadline passes."""
         self._stop_input()
         self._update_reading()
+        if self._held_output or self._transport.is_closing():
+            return
         if self._transport.can_write_eof():
             self._transport.write_eof()
         elif self._is_last_request:
@@ -379,6 +407,10 @@ class HttpProtocol(asyncio.Protocol):
     def _release_body(self) -> None:
         self._state.buffered_size -= self._received_size
         self._body_reader, self._received_size = None, 0
+
+
+def _add_close_header(reply: bytes) -> bytes:
+    return reply.replace(b"\r\n", b"\r\nConnection: close\r\n", 1)
 
 
 def _discard_output(content: bytes) -> None:

@@ -86,6 +86,7 @@ class GatewayApi:
         return table
 
     def _get_readiness(self) -> dict[str, object]:
+        self._metrics.check_audit_logs()
         return {
             "sync_state": self._router.node.get_sync_state(),
             "failing_models": list(self._router.get_failing_models()),

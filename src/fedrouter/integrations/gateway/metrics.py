@@ -14,7 +14,7 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.serving.metrics import render_metrics
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.counters import START_COUNT, RequestCounters, create_counters
+from fedrouter.router.state.counters import START_COUNT, RequestCounters, check_audit_logs, create_counters
 from fedrouter.router.state.shared_state import SharedState
 
 _PREFIX = "fedrouter_gateway_"
@@ -52,6 +52,9 @@ class GatewayMetrics(Collector):
         self._node_rows = create_counters(worker_count)
         size = 8 * worker_count * (len(models) * _UPSTREAM_COUNTER_COUNT + len(GradeOutcome) + 1)
         self._rows = np.frombuffer(mmap.mmap(-1, size), np.int64).reshape(worker_count, -1)
+
+    def check_audit_logs(self) -> None:
+        check_audit_logs(self._node_rows)
 
     def start_worker(self, index: int, settings: NodeSettings) -> Array:
         """Return the row that this worker's `Router` counts in."""

@@ -12,6 +12,7 @@ import os
 import re
 import struct
 import time
+from functools import partial
 from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
@@ -20,6 +21,7 @@ from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.formats.files import sync_directory
 from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.storage.log_files import append_content, delete_expired_file
 
 # Version 2 adds each request's context to its record.
 # Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
@@ -132,11 +134,11 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
     for segment in segments:
         if total_size <= max_size:
             break
-        with FileIO(segment.get_path(data_directory)) as file:
-            is_last = last_segments[segment.stream_id] == segment
-            if not has_writer(file) and (not is_last or _record_rotated_stream(data_directory, segment)):
-                os.unlink(file.name)
-                total_size -= statuses.pop(segment).st_size
+        is_last = last_segments[segment.stream_id] == segment
+        if delete_expired_file(
+            segment.get_path(data_directory), partial(_record_deletion, data_directory, segment, is_last)
+        ):
+            total_size -= statuses.pop(segment).st_size
     return list(statuses)
 
 
@@ -149,13 +151,13 @@ def list_rotated_streams(data_directory: Path) -> set[str]:
     return {stream_id.decode() for stream_id in re.findall(rb"[0-9a-f]{20}", content)}
 
 
-def _record_rotated_stream(data_directory: Path, segment: Segment) -> bool:
-    """Return whether the record is durable. Without it, a replay could not tell that the stream has existed."""
-    line = f"\n{segment.stream_id}".encode()  # The leading line feed ends any incomplete line.
+def _record_deletion(data_directory: Path, segment: Segment, is_last: bool, status: os.stat_result) -> bool:
+    """Return whether `segment` may go. A replay needs a record of each stream that is deleted whole."""
+    if not is_last:
+        return True
     with contextlib.suppress(OSError), open_private_file(data_directory / "audit" / _ROTATED_STREAMS_FILE_NAME) as file:
-        file.seek(0, os.SEEK_END)
-        if file.write(line) == len(line):
-            os.fsync(file.fileno())
-            sync_directory(data_directory / "audit")
-            return True
+        # The leading line feed ends a line that a crash has cut short.
+        append_content(file, file.seek(0, os.SEEK_END), f"\n{segment.stream_id}".encode())
+        sync_directory(data_directory / "audit")
+        return True
     return False

@@ -18,8 +18,9 @@ from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
-from fedrouter.router.state.locks import flush_file, hold_lock, open_private_file, try_lock_file
+from fedrouter.router.state.locks import hold_lock, open_private_file
 from fedrouter.router.state.retention_clock import get_retention_time, raise_modification_time
+from fedrouter.router.storage.log_files import append_content, delete_expired_file
 
 _MAX_OPEN_INDEX_COUNT = 40
 
@@ -126,7 +127,7 @@ class FeedbackFiles:
                 message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
                 errors[row_index] = ConflictError(message)
         try:
-            _write_content(file, size, memoryview(content))
+            append_content(file, size, memoryview(content))
         finally:
             raise_modification_time(file, self._directory.parent)
         index.add_offsets(file, offsets, size + len(content))
@@ -138,30 +139,12 @@ class FeedbackFiles:
             first_kept_time = now - timedelta(days=self._retention_days)
             for path in self._directory.glob("????-??-??.jsonl"):
                 if path.stem < str(first_kept_time.date()) and path != new_path:
-                    _delete_unchanged_file(path, first_kept_time.timestamp())
+                    # A file that holds a late grade stays.
+                    delete_expired_file(path, lambda status: status.st_mtime < first_kept_time.timestamp())
         for index_path in self._index_directory.glob("*.sqlite"):
             path = self._directory / f"{index_path.name[:10]}.jsonl"
             if not path.exists() or (path != new_path and path.stat().st_mtime < time.time() - FEEDBACK_WINDOW_SECONDS):
                 _delete_index(str(index_path))
-
-
-def _delete_unchanged_file(path: Path, min_write_time: float) -> None:
-    """Keep a file that holds a late grade, or is getting one."""
-    with contextlib.suppress(FileNotFoundError), FileIO(path) as file:
-        if try_lock_file(file) and os.fstat(file.fileno()).st_mtime < min_write_time:
-            path.unlink()
-
-
-def _write_content(file: FileIO, offset: int, content: memoryview) -> None:
-    """Make `content` durable or remove it. The caller holds the lock, so no row follows or repeats a lost one."""
-    try:
-        file.seek(offset)
-        while content:
-            content = content[file.write(content) :]
-        flush_file(file)
-    except OSError:
-        file.truncate(offset)
-        raise
 
 
 def _open_index(path: str) -> FeedbackIndex:

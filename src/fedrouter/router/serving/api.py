@@ -1,5 +1,6 @@
 """The HTTP API of one worker of a routing node."""
 
+import asyncio
 import functools
 from pathlib import Path
 
@@ -89,7 +90,7 @@ class RouterApi:
             self._counters.count_feedback()
             reply = encode_json_reply(outcome)
         if not self._replies_by_connection:
-            self._feedback_queue.loop.call_soon(self._write_feedback_replies)
+            asyncio.get_running_loop().call_soon(self._write_feedback_replies)
         self._replies_by_connection.setdefault(connection, []).append(reply)
 
     def _write_feedback_replies(self) -> None:

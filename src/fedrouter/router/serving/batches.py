@@ -3,7 +3,6 @@
 import asyncio
 import time
 from collections.abc import Awaitable, Generator
-from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -50,7 +49,6 @@ class BatchRouter:
         self._sizes_by_task: dict[asyncio.Task[bytes], int] = {}
         self._burst_size = 0
         self._credit_seconds = 0.0
-        self._flush_executor = ThreadPoolExecutor(1, "fedrouter-batch-flush")
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         sizes = self._sizes_by_task.values()
@@ -83,7 +81,7 @@ class BatchRouter:
         except StopIteration as stop:
             batch, id_parts = stop.value
         # Other batches are decided meanwhile, and share the next flush.
-        await asyncio.get_running_loop().run_in_executor(self._flush_executor, self._engine.flush_batch, batch)
+        await self._engine.flush_batch_async(batch)
         self._counters.count_duration(time.perf_counter() - start_time, 1)
         return _encode_batch_reply(batch, id_parts)
 

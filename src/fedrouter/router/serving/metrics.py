@@ -33,6 +33,7 @@ class _NodeCollector(Collector):
 
     def collect(self) -> Iterator[Metric]:
         totals, table = self._rows.sum(axis=0), self._table
+        is_ready = table is not None and not counters.is_refusing_decisions(self._rows)
         for index, (name, description) in _COUNTERS.items():
             yield CounterMetricFamily(_PREFIX + name, description, int(totals[index]))
         yield CounterMetricFamily(
@@ -41,7 +42,7 @@ class _NodeCollector(Collector):
             self._get_word(SYNC_FAILURE_COUNT),
         )
         for name, description, value in (
-            ("ready", "1 if the node has a table that it may serve.", table is not None),
+            ("ready", "1 if the node has a table that it may serve, and can record decisions.", is_ready),
             ("table_version", "The version served: its publication time in Unix ms.", table.version if table else 0),
             (
                 "last_sync_timestamp_seconds",

@@ -1,4 +1,7 @@
-"""Collects the single-query requests of one event-loop iteration, and answers them with one kernel call."""
+"""Collects the single-query requests of one event-loop iteration, and answers them with one kernel call.
+
+Their replies wait for the audit log, while the event loop decides the next requests.
+"""
 
 import asyncio
 import contextvars
@@ -24,8 +27,19 @@ from fedrouter.router.state.counters import RequestCounters
 _MAX_QUEUE_LENGTH = MAX_TOKEN_ROW_COUNT
 # A larger request is decided by itself, after the smaller ones that arrived with it.
 _MAX_QUEUED_BODY_SIZE = 48 << 10
+# With this many decisions waiting for the disk, further requests are refused.
+_MAX_WAITING_COUNT = 1 << 17
 _RECENT_SECONDS = 10.0
 _OVERLOAD_ERROR = RetryLaterError("the node is overloaded", "overloaded")
+
+
+class _Replies(msgspec.Struct, gc=False):
+    """The joined replies and the end of each. They wait for `row_count` audit records from `first_sequence`."""
+
+    content: bytes
+    ends: list[int]
+    first_sequence: int = -1
+    row_count: int = 0
 
 
 class QueryQueue:
@@ -43,7 +57,8 @@ class QueryQueue:
             asyncio.get_running_loop().call_soon, self._end_iteration, context=contextvars.Context()
         )
         self._is_end_scheduled = False
-        self._shedder = LoadShedder()
+        self._shedder, self._audit_log = LoadShedder(), engine.audit_writer.log
+        self._waiting_count = 0
         self._has_slow_embedder = False
         self._tasks: set[asyncio.Task[None]] = set()
 
@@ -85,17 +100,41 @@ class QueryQueue:
             return
         self._connections, self._bodies = [], []
         try:
-            content, ends = self._route_requests(bodies)
+            if self._waiting_count < _MAX_WAITING_COUNT:
+                replies = self._route_requests(bodies)
+            else:
+                self._counters.count_shed_requests(len(bodies))
+                replies = _repeat_reply(encode_error_reply(_OVERLOAD_ERROR), len(bodies))
         except Exception as error:
-            content, ends = _join_replies([self._encode_error(convert_exception(error), len(bodies))] * len(bodies))
-        # Consecutive replies to one connection share a system call, so a pipelined backlog drains several times faster.
-        start = 0
-        for connection, next_connection, end in itertools.zip_longest(connections, connections[1:], ends):
-            if connection is not next_connection:
-                connection.write(content[start:end])
-                start = end
+            replies = self._repeat_error(error, len(bodies))
         self._shedder.count_served_load(len(bodies), self._start_time)
-        self._counters.count_duration(time.perf_counter() - self._start_time, len(bodies))
+        # Consecutive replies to one connection share a system call, so a pipelined backlog drains several times faster.
+        runs = []
+        for index, connection, next_connection in zip(itertools.count(), connections, [*connections[1:], None]):
+            if connection is not next_connection:
+                connection.reserve_reply()
+                runs.append((connection, index))
+        self._waiting_count += len(bodies)
+        write_replies = functools.partial(self._write_replies, replies, runs, self._start_time)
+        self._audit_log.add_callback(replies.first_sequence, write_replies)
+
+    def _write_replies(self, replies: _Replies, runs: list[tuple[HttpConnection, int]], start_time: float) -> None:
+        """`runs` has each connection with the index of its last consecutive reply."""
+        replies, start = self._confirm_replies(replies), 0
+        content, ends = replies.content, replies.ends
+        self._waiting_count -= len(ends)
+        for connection, index in runs:
+            connection.write_reserved_reply(content[start : (start := ends[index])])
+        self._counters.count_duration(time.perf_counter() - start_time, len(ends))
+
+    def _confirm_replies(self, replies: _Replies) -> _Replies:
+        """Return `replies`, or errors if their audit records are refused."""
+        try:
+            if replies.row_count:
+                self._engine.flush_records(replies.first_sequence, replies.row_count)
+        except RetryLaterError as error:
+            return self._repeat_error(error, len(replies.ends))
+        return replies
 
     def _schedule_iteration_end(self) -> None:
         if not self._is_end_scheduled:
@@ -107,26 +146,25 @@ class QueryQueue:
         self._shedder.end_iteration()
         self._is_end_scheduled = False
 
-    def _route_requests(self, bodies: list[bytes]) -> tuple[bytes, list[int]]:
-        """Return the replies, and the end of each."""
+    def _route_requests(self, bodies: list[bytes]) -> _Replies:
         table = self._engine.get_table()
         if table is not self._table:
             table = self._switch_table()
-        decoder, replies = self._decoder, []
+        decoder, replies, first_sequence = self._decoder, [], -1
         errors = decoder.decode_bodies(bodies)
         if row_count := len(bodies) - len(errors):
             rows = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, decoder.contexts, row_count)
-            self._engine.flush_records(rows.first_sequence, row_count)
+            first_sequence = rows.first_sequence
             content, ends, failure_count = self._encoder.encode_replies(rows, row_count)
             if not errors and not failure_count:
-                return content, ends
+                return _Replies(content, ends, first_sequence, row_count)
             replies = [
                 self._encode_error(create_status_error(status)) if status else content[start:end]
                 for status, start, end in zip(rows.decisions["status"].tolist(), [0, *ends], ends, strict=False)
             ]
         for index, error in errors.items():
             replies.insert(index, self._encode_error(error))
-        return _join_replies(replies)
+        return _Replies(b"".join(replies), list(itertools.accumulate(map(len, replies))), first_sequence, row_count)
 
     def _switch_table(self) -> RoutingTable:
         engine = self._engine
@@ -159,7 +197,9 @@ class QueryQueue:
     async def _route_slow_request(self, body: bytes) -> bytes:
         engine, table = self._engine, self._engine.get_table()
         if engine.embedder is None or engine.embedder.is_inline:
-            return self._route_requests([body])[0]
+            replies = self._route_requests([body])
+            await self._audit_log.wait_until_finished(replies.first_sequence)
+            return self._confirm_replies(replies).content
         embedder, request = None, decode_route_request(body)
         request.check_version(table.version)
         if request.query is None:
@@ -175,12 +215,15 @@ class QueryQueue:
             if request.input_tokens is None:
                 request = msgspec.structs.replace(request, input_tokens=token_count)
             table = engine.get_table()
-        return encode_json_reply(engine.flush_decision(engine.route_query(table, embeddings[0], request)))
+        return encode_json_reply(await engine.flush_decision_async(engine.route_query(table, embeddings[0], request)))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)
         return encode_error_reply(error)
 
+    def _repeat_error(self, error: Exception, request_count: int) -> _Replies:
+        return _repeat_reply(self._encode_error(convert_exception(error), request_count), request_count)
 
-def _join_replies(replies: list[bytes]) -> tuple[bytes, list[int]]:
-    return b"".join(replies), list(itertools.accumulate(map(len, replies)))
+
+def _repeat_reply(reply: bytes, count: int) -> _Replies:
+    return _Replies(reply * count, [len(reply) * number for number in range(1, count + 1)])

@@ -25,7 +25,7 @@ from fedrouter.router.serving.openapi import create_openapi_document
 from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.warm_up import SERVER_KERNELS, compile_missing_kernels, skip_blas_import, warm_up_kernels
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.counters import START_COUNT, RequestCounters, create_counters
+from fedrouter.router.state.counters import START_COUNT, RequestCounters, check_audit_logs, create_counters
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import SharedState
 from fedrouter.router.state.sync_state import get_sync_state
@@ -99,7 +99,7 @@ class RouterServer:
             heartbeat.start_in_event_loop()
             _load_first_table(engine)
             probes = ProbeEndpoints(
-                engine.get_table, lambda: {"sync_state": get_sync_state(self._state)},
+                engine.get_table, self._get_readiness,
                 functools.partial(render_metrics, self._counters, self._state), create_openapi_document(),
             )  # fmt: skip
             api = RouterApi(
@@ -111,6 +111,10 @@ class RouterServer:
         with asyncio.Runner(loop_factory=uvloop.new_event_loop) as runner:
             runner.run(serve())
         engine.close()
+
+    def _get_readiness(self) -> dict[str, object]:
+        check_audit_logs(self._counters)
+        return {"sync_state": get_sync_state(self._state)}
 
     def _close_inherited_files(self) -> None:
         self._lock_file.close()

@@ -2,11 +2,13 @@
 
 import hashlib
 import mmap
+import time
 from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.errors import RetryLaterError
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel
 from fedrouter.policy.table.kernels import DECISION_DTYPE, FLAG_EXPLORED, FLAG_UNFAMILIAR, STATUS_OK
@@ -17,7 +19,9 @@ DURATION_BUCKET_COUNT = 18
 _MODEL_SLOT_COUNT = 512
 
 DECISION_COUNT, UNFAMILIAR_COUNT, EXPLORATION_COUNT, AUDIT_FAILURE_COUNT = range(4)
-SHED_COUNT, START_COUNT, FEEDBACK_COUNT, DURATION_SUM_US, FIRST_ERROR_COUNT = range(4, 9)
+SHED_COUNT, START_COUNT, FEEDBACK_COUNT, DURATION_SUM_US = range(4, 8)
+# Until this value of `time.monotonic_ns`, the worker refuses every decision because of its audit log.
+REFUSAL_END_NS, FIRST_ERROR_COUNT = range(8, 10)
 FIRST_DURATION_BUCKET = FIRST_ERROR_COUNT + len(ERROR_STATUSES)
 # A slot is a hash of a model's name, then its decision count, so counts survive changes of the model pool.
 _FIRST_MODEL_SLOT = FIRST_DURATION_BUCKET + DURATION_BUCKET_COUNT
@@ -27,6 +31,16 @@ _ROW_SIZE = _FIRST_MODEL_SLOT + 2 * _MODEL_SLOT_COUNT
 def create_counters(worker_count: int) -> NDArray[np.int64]:
     """Return zeroed rows in memory that forked children share."""
     return np.frombuffer(mmap.mmap(-1, 8 * worker_count * _ROW_SIZE), np.int64).reshape(worker_count, _ROW_SIZE)
+
+
+def is_refusing_decisions(counters: Array) -> bool:
+    """Return whether any worker is. They share one disk, which an idle worker has not tried."""
+    return bool(counters[:, REFUSAL_END_NS].max() > time.monotonic_ns())
+
+
+def check_audit_logs(counters: Array) -> None:
+    if is_refusing_decisions(counters):
+        raise RetryLaterError("the node refuses decisions, because its audit log cannot be written", "audit_failed")
 
 
 class RequestCounters:

@@ -20,15 +20,6 @@ def open_private_file(path: Path | str) -> FileIO:
     return file
 
 
-def flush_file(file: FileIO) -> None:
-    """Call `os.fsync`. If it fails, evict the cached pages, which Linux marks as clean although the disk lacks them."""
-    try:
-        os.fsync(file.fileno())
-    except OSError:
-        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-        raise
-
-
 def try_lock_file(file: FileIO, operation: int = fcntl.LOCK_EX) -> bool:
     try:
         fcntl.flock(file, operation | fcntl.LOCK_NB)
