@@ -158,12 +158,13 @@ def test_node_starts_although_its_output_goes_to_a_full_disk(publisher, start_no
 
 def test_second_node_on_the_same_directory_or_port_and_plain_http_off_loopback_are_refused(start_node, tmp_path):
     node, other_directory = start_node(), f"--data-directory={tmp_path / 'other'}"
+    command = [argument for argument in node.command if not argument.startswith("--data-directory")]
     for arguments, expected_message in (
-        (["--port=0"], "another routing node"),
+        (["--port=0", f"--data-directory={node.data_directory}"], "another routing node"),
         ([f"--port={node.port}", other_directory], "cannot listen"),
         (["--host=0.0.0.0", "--port=0", other_directory], "--tls-certificate is required"),
     ):
-        result = subprocess.run([*node.command, *arguments], capture_output=True, text=True, timeout=120)
+        result = subprocess.run([*command, *arguments], capture_output=True, text=True, timeout=120)
         assert (result.returncode, expected_message in json.loads(result.stdout)["error"]["message"]) == (1, True)
 
 

@@ -61,12 +61,12 @@ def test_slow_embedder_delays_no_other_request(router, monkeypatch):
         send_request = create_sender(router)
         clients = [send_request(b"/v1/route", query=text) for text in TEXTS[:20]]
         clients += send_request(b"/v1/route", embedding=embedding), send_request(b"/v1/route/batch", queries=TEXTS[:20])
-        assert [index for index, client in enumerate(clients) if client.output] == [20]
+        assert router._get_engine().audit_writer.next_sequence == 1
         return await asyncio.gather(*map(read_reply, clients))
 
     *replies, batch = asyncio.run(send_requests())
     assert [reply["model"] for reply in replies] == expected_models + expected_models[:1]
-    assert batch["models"] == expected_models
+    assert batch["models"] == expected_models and "-0." in replies[20]["decision_id"]
 
 
 @pytest.mark.parametrize("method_name", ["embed_into", "decide"])
@@ -83,7 +83,7 @@ def test_query_overtakes_a_batch_which_then_restarts_on_the_new_table(publisher,
         publisher.publish_table(6, embedder=get_test_spec(64, seed=1), dimension=64)
         wait_until(lambda: router.table.version == 6)
         client = send_request(b"/v1/route", query=TEXTS[0])
-        assert client.output and not batch_client.output
+        assert "-0." in (await read_reply(client))["decision_id"] and not batch_client.output
         return await read_reply(batch_client)
 
     batch = asyncio.run(send_requests())

@@ -45,11 +45,16 @@ class Request(msgspec.Struct, Generic[ReplyT], gc=False):
     node_index: int | None = None
 
 
+def _add_field(content: bytes, field: bytes) -> bytes:
+    """Return the JSON object `content` with `field` first."""
+    return b"{%b}" % field if content == b"{}" else b"{%b,%b" % (field, content[1:])
+
+
 def create_route_request(
     embedding: ArrayLike, cost_weight: float | None, keywords: RouteKeywords, min_version: int = 0
 ) -> Request[Decision]:
     options = _encode_json(_create_options(cost_weight, keywords, min_version))
-    body = b'{"embedding":"%b",%b' % (pybase64.b64encode(_convert_embeddings(embedding, 1).data), options[1:])
+    body = _add_field(options, b'"embedding":"%b"' % pybase64.b64encode(_convert_embeddings(embedding, 1).data))
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER)
 
 
@@ -57,7 +62,7 @@ def create_text_request(
     text: str, cost_weight: float | None, keywords: RouteKeywords, min_version: int = 0
 ) -> Request[Decision]:
     options = _encode_json(_create_options(cost_weight, keywords, min_version))
-    body = b'{"query":%b,%b' % (_encode_json(check_text(text)), options[1:])
+    body = _add_field(options, b'"query":%b' % _encode_json(check_text(text)))
     return Request(b"POST", b"/v1/route", b"application/json", body, _DECISION_DECODER, _classify_body(body))
 
 
