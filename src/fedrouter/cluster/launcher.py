@@ -123,7 +123,8 @@ def _format_model(model: ModelSpec) -> str:
     """Return the model's entry in `coordinator init --models`."""
     if model.input_price is None and model.output_price is None:
         return model.name
-    return f"{model.name}={model.input_price}/{model.output_price}"
+    cached_part = "" if model.cached_input_price is None else f"/{model.cached_input_price}"
+    return f"{model.name}={model.input_price}/{model.output_price}{cached_part}"
 
 
 def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:

@@ -67,6 +67,7 @@ class PriceChange(msgspec.Struct, frozen=True, omit_defaults=True):
     factor: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)]
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
+    cached_input_price: TokenPrice | None = None
 
 
 class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -74,7 +75,7 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
     Summaries state costs at the price at registration: clients divide each cost by the factor in force at the
     row's time, and tables multiply by the latest factor. `price_changes` is in ascending time order.
-    `input_price` and `output_price` are the list prices at registration, in USD per million tokens.
+    The three prices are the list prices at registration, in USD per million tokens.
     """
 
     name: ModelName
@@ -82,6 +83,7 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     price_changes: tuple[PriceChange, ...] = ()
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
+    cached_input_price: TokenPrice | None = None
 
     @property
     def price_factor(self) -> float:
@@ -94,6 +96,13 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     @property
     def current_output_price(self) -> float | None:
         return self.get_list_prices(*self.price_changes[-1:])[1]
+
+    @property
+    def current_cached_input_price(self) -> float | None:
+        """The price that was stated last keeps its share of the input price."""
+        change = next((entry for entry in self.price_changes[::-1] if entry.cached_input_price is not None), None)
+        price, input_price = (change or self).cached_input_price, self.get_list_prices(change)[0]
+        return price and (price * ((self.current_input_price or 0) / input_price) if input_price else price)
 
     def list_paid_factors(self) -> list[float]:
         """Return the factor that a logged cost is divided by, before the first price change and after each.
@@ -118,15 +127,17 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def parse_model_list(text: str) -> tuple[ModelSpec, ...]:
-    """Parse comma-separated entries, each `NAME` or `NAME=INPUT_PRICE/OUTPUT_PRICE`."""
+    """Parse comma-separated entries, each `NAME` or `NAME=INPUT_PRICE/OUTPUT_PRICE[/CACHED_INPUT_PRICE]`."""
     models = []
     for entry in filter(None, map(str.strip, text.split(","))):
         name, separator, prices = entry.rpartition("=")
         try:
-            input_price, output_price = map(float, prices.split("/")) if separator else (None, None)
+            input_price, output_price, *rest = map(float, prices.split("/", 2)) if separator else (None, None)
         except ValueError as error:
-            raise InvalidInputError(f"model={entry!r}, expected NAME or NAME=INPUT_PRICE/OUTPUT_PRICE") from error
-        models.append(ModelSpec(name.strip() if separator else entry, None, (), input_price, output_price))
+            raise InvalidInputError(
+                f"model={entry!r}, expected NAME or NAME=INPUT_PRICE/OUTPUT_PRICE, optionally with /CACHED_INPUT_PRICE"
+            ) from error
+        models.append(ModelSpec(name.strip() if separator else entry, None, (), input_price, output_price, *rest))
     return parse_model_pool(models)
 
 

@@ -14,12 +14,17 @@ from litellm.exceptions import BadRequestError, ContextWindowExceededError, NotF
 from litellm.litellm_core_utils.core_helpers import UPSTREAM_USAGE_COST
 from litellm.router_api import fallback_chain, fallback_target_name, mark_advisor_orchestration_failure
 
-from fedrouter.embedders.service import parse_retry_after
 from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, COMPLETIONS_API, Api
-from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, is_refusal, mentions_stream_options
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS
+from fedrouter.integrations.rules.provider_errors import (
+    ErrorKind,
+    classify_error,
+    find_retry_delay,
+    refuses_stream_options,
+)
 from fedrouter.integrations.text_router import TextRouter
 
 # LiteLLM retries this status, and starts no cooldown for it.
@@ -69,23 +74,24 @@ class PendingAttempt:
 
     def record_answer(self, answer: Answer, is_complete: bool = True) -> None:
         """A reply from LiteLLM's cache costs nothing. `is_complete` says that `answer` has the provider's usage."""
-        self.routing.record_turn(self.attempt, answer.identifiers, answer.text_parts)
+        self.routing.record_turn(self.attempt, answer.identifiers, answer)
         if self.has_ended:
             return
-        self.has_ended, answer.is_estimate = True, answer.is_estimate or self.answer.is_estimate
+        self.has_ended, usage = True, answer.usage
+        usage.is_estimate |= self.answer.usage.is_estimate
         if self.is_cached:
             self.routing.end_attempt(self.attempt, may_be_billed=False)
             return
         if not is_complete:  # LiteLLM may have filled in the counts.
-            answer.is_estimate, answer.text_parts = True, self.answer.text_parts
-            answer.output_tokens = None if (answer.output_tokens or 0) <= 1 else answer.output_tokens
+            usage.is_estimate, answer.text_parts = True, self.answer.text_parts
+            usage.output_tokens = None if (usage.output_tokens or 0) <= 1 else usage.output_tokens
         # A translation between APIs keeps LiteLLM's own cost, but drops the provider's.
-        if answer.cost is not None and math.isclose(answer.cost, _find_listed_cost(self.litellm_model, answer) or 0):
-            answer.cost = None
+        if usage.cost is not None and math.isclose(usage.cost, _find_listed_cost(self.litellm_model, answer) or 0):
+            usage.cost = None
         if self.omits_stream_options:
             self._stream_options_times[self.attempt.decision.model] = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
-        if answer.cost is None and self.attempt.prices is None:
-            answer.cost = _find_listed_cost(self.litellm_model, answer)
+        if usage.cost is None and self.attempt.tariff is None:
+            usage.cost = _find_listed_cost(self.litellm_model, answer)
         if not self.has_content:
             self.owner.stalls.record_answer(self.attempt.call, time.monotonic())
         self.routing.record_usage(self.attempt, answer)
@@ -106,17 +112,18 @@ class PendingAttempt:
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
             errors="replace"
         )
-        if self.hides_usage and is_refusal(status) and mentions_stream_options(body):
+        kind = classify_error(status, body)
+        if self.hides_usage and refuses_stream_options(status, body):
             self.may_refuse_stream_options = True  # The error may merely quote the request.
             del self.routing.refusals_by_model[self.attempt.decision.model]
         else:
-            retry_after = (getattr(error, "litellm_response_headers", None) or {}).get("retry-after", "")
-            self.routing.record_failure(self.attempt, status, parse_retry_after(retry_after), body)
+            headers = getattr(error, "litellm_response_headers", None) or {}
+            self.routing.record_failure(self.attempt, kind, find_retry_delay(headers, body))
         if output_tokens := getattr(partial_usage, "completion_tokens", None):
-            self.has_content, self.answer.output_tokens = True, output_tokens
+            self.has_content, self.answer.usage.output_tokens = True, output_tokens
         self._end_call(error is None or partial_usage is not None or _may_be_billed(error))
         can_retry = self.routing.has_untried_model() and self.routing.count_attempts() < DEFAULT_MAX_ATTEMPTS
-        if is_refusal(status) and can_retry and not self.has_content:
+        if kind is not ErrorKind.PROVIDER and can_retry and not self.has_content:
             self.retried_refusal = error, status, type(error)
             if isinstance(error, ContextWindowExceededError | NotFoundError):  # LiteLLM never retries these types.
                 error.__class__ = BadRequestError  # type: ignore[assignment]
@@ -160,7 +167,8 @@ class PendingAttempt:
         self.has_ended = True
         if self.has_content and not self.is_cached:
             # A stream that LiteLLM translates announces 0 input tokens.
-            self.answer.is_estimate, self.answer.input_tokens = True, self.answer.input_tokens or None
+            usage = self.answer.usage
+            usage.is_estimate, usage.input_tokens = True, usage.input_tokens or None
             self.routing.record_usage(self.attempt, self.answer)
         self.routing.end_attempt(self.attempt, may_be_billed and not self.is_cached)
 
@@ -204,9 +212,10 @@ def is_failed_response(response: object) -> bool:
 
 def _find_listed_cost(litellm_model: str, answer: Answer) -> float | None:
     with contextlib.suppress(Exception):  # LiteLLM raises a plain Exception for a model without prices.
+        usage = answer.usage
         costs = litellm.cost_per_token(
-            litellm_model, answer.input_tokens or 0, answer.output_tokens or 0,
-            cache_read_input_tokens=answer.cached_tokens, cache_creation_input_tokens=answer.cache_write_tokens,
+            litellm_model, usage.input_tokens or 0, usage.output_tokens or 0,
+            cache_read_input_tokens=usage.cached_tokens, cache_creation_input_tokens=sum(usage.cache_writes.values()),
         )  # fmt: skip
         return sum(costs) or None
     return None

@@ -328,7 +328,7 @@ class _StreamReader:
             # Without the provider's usage, LiteLLM counts the visible text.
             provider_chunks = getattr(self._stream, "chunks", None) if self._call.api is CHAT_API else None
             if provider_chunks and not any(getattr(entry, "usage", None) for entry in provider_chunks):
-                attempt.answer.is_estimate = True
+                attempt.answer.usage.is_estimate = True
             attempt.record_answer(attempt.answer)
             await attempt.owner.flush_records()
 

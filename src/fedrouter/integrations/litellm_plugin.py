@@ -88,6 +88,11 @@ class RoutingPlugin(CustomLogger):
         super().__init__()
         if isinstance(model_groups, str):
             raise InvalidInputError("model_groups is a string, expected a list of names")
+        if not isinstance(models, Mapping) or not all(isinstance(name, str) for name in (*models, *models.values())):
+            raise InvalidInputError(
+                f"models={models}, expected one LiteLLM model for each pool name; "
+                "list several deployments of that model in LiteLLM's model_list"
+            )
         if not models or len(set(models.values())) != len(models):
             raise InvalidInputError(f"models={models}, expected a different LiteLLM model for each pool name")
         limits, declarations = context_tokens or {}, model_settings or {}
@@ -106,6 +111,7 @@ class RoutingPlugin(CustomLogger):
             raise InvalidInputError(f"invalid keyword: {error}") from None
         self._text_router = TextRouter(router, embedder, *settings)
         self._models, self._model_groups = dict(models), set(model_groups)
+        self._text_router.provider_names = {name: model.split("/")[-1] for name, model in models.items()}
         self._pending_attempts: dict[str, PendingAttempt] = {}
         # Each of these models gets `stream_options` from its time on.
         self._stream_options_times = {

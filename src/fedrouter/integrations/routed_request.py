@@ -1,7 +1,7 @@
 """One request through its attempts."""
 
 import time
-from collections.abc import Collection, Iterable, Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import Any
 
 import msgspec
@@ -23,9 +23,6 @@ from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
     ModelSettings,
     get_refusal_scope,
-    is_content_filter_error,
-    is_refusal,
-    limit_input_tokens,
     select_capable_models,
 )
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Scope
@@ -34,12 +31,12 @@ from fedrouter.integrations.rules.conversations import (
     compute_cache_saving,
     should_hold_model,
 )
-from fedrouter.integrations.rules.request_profile import compute_identifier_keys, create_profile
+from fedrouter.integrations.rules.provider_errors import ErrorKind
+from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
-from fedrouter.integrations.usage.costs import compute_usage, get_prices
+from fedrouter.integrations.usage.costs import Tariff, compute_usage
 from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import Prices
 from fedrouter.policy.decision import (
     MAX_COST_WEIGHT,
     MAX_INPUT_TOKENS,
@@ -57,7 +54,7 @@ _NO_REASON = DecisionReason(0)
 class Attempt(msgspec.Struct, frozen=True):
     """One decision and the call that follows it. `probed_scopes` are those in which the model's circuit was open.
 
-    `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `prices` are those at
+    `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `tariff` is that at
     the time of the decision.
     """
 
@@ -65,7 +62,7 @@ class Attempt(msgspec.Struct, frozen=True):
     call: PendingCall
     probed_scopes: list[Scope]
     estimate: UsageRecord
-    prices: Prices | None
+    tariff: Tariff | None
 
 
 class RoutedRequest:
@@ -73,32 +70,29 @@ class RoutedRequest:
 
     Each attempt is a decision of its own, from the table in force at its time. The rules act only through the
     decision's `allowed_models` and `cost_weight`, so the audit log replays it. `fields` has no routing parameters.
+    With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
     """
 
+    is_retry = False
     _table: RoutingTable
     _models: dict[str, ModelSettings]
     _capable_models: list[str]
 
-    def __init__(self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions) -> None:
+    def __init__(
+        self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions, header_lines: bytes = b""
+    ) -> None:
         owner.usage.start_syncing()
         self._owner, self._api, profile = owner, api, create_profile(api, fields)
         self._space: EmbeddingSpace | None = None
         self._embedding: NDArray[np.float32] | None = None
         # The model of each earlier attempt, and whether it refused the request.
         self.refusals_by_model: dict[str, bool] = {}
-        self._filter_refusal_count = 0
+        self._errors: list[tuple[str, ErrorKind]] = []
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
-        if self._previous_turn is not None and profile.has_stored_turns:
-            input_tokens = profile.input_tokens + self._previous_turn.token_count
-            if profile.may_truncate:
-                settings = owner.get_models(owner.node.table).get(self._previous_turn.model)
-                input_tokens = limit_input_tokens(input_tokens, profile, settings)
-            profile = replace(profile, input_tokens=input_tokens)
-        elif self._previous_turn is not None and profile.has_stored_items:
-            min_tokens = self._previous_turn.token_count + profile.repeated_tokens
-            profile = replace(profile, input_tokens=max(profile.input_tokens, min_tokens))
+        if self._previous_turn is not None and profile.has_provider_state():
+            profile = self._add_stored_tokens(profile, self._previous_turn)
         if options.input_tokens is not None:
-            profile = replace(profile, input_tokens=options.input_tokens)
+            profile = replace(profile, input_tokens=options.input_tokens, droppable_tokens=0)
         if options.max_cost is not None and profile.answer_count > 1:
             options = replace(options, max_cost=options.max_cost / profile.answer_count)
         cost_weight = owner.settings.cost_weight if options.cost_weight is None else options.cost_weight
@@ -110,7 +104,7 @@ class RoutedRequest:
             # The budget states a weight, which lifts the default limit on quality loss. A stated limit stays.
             self._cost_weight = cost_weight = budget_weight
             self._reasons = DecisionReason.BUDGET
-        self.profile, self._refusal_scope = profile, get_refusal_scope(profile)
+        self.profile, self._refusal_scope = profile, get_refusal_scope(profile, header_lines)
         self._options = replace(options, cost_weight=cost_weight, max_quality_loss=max_loss)
         if budget_weight == MAX_COST_WEIGHT and owner.settings.when_budget_spent == "refuse":
             raise BudgetExhaustedError(f"monthly_budget={owner.settings.monthly_budget} is spent")
@@ -118,11 +112,12 @@ class RoutedRequest:
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
         self.refusals_by_model, self._refusal_scope = earlier.refusals_by_model, earlier._refusal_scope
-        self._filter_refusal_count = earlier._filter_refusal_count
+        self._errors = earlier._errors
 
     def count_attempts(self) -> int:
         """Only a content filter's refusal counts. After any other, the next model may be capable of the request."""
-        return list(self.refusals_by_model.values()).count(False) + self._filter_refusal_count
+        filter_count = sum(kind is ErrorKind.CONTENT_FILTER for _, kind in self._errors)
+        return list(self.refusals_by_model.values()).count(False) + filter_count
 
     def get_capable_count(self) -> int:
         return len(self._capable_models)
@@ -154,8 +149,8 @@ class RoutedRequest:
             self._cost_weight, self.profile.input_tokens, self._embedding is not None,
         )  # fmt: skip
         self.refusals_by_model[model] = False
-        prices = get_prices(self._models[model])
-        estimate = self._create_record(report, Answer(self._api), prices)
+        tariff = owner.tariffs.get(model)
+        estimate = self._create_record(report, Answer(self._api), tariff)
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
         owner.usage.start_call(estimate)
         try:
@@ -164,24 +159,30 @@ class RoutedRequest:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise
         call = owner.stalls.start_call(model, "stream" in self.profile.features, time.monotonic())
+        if self.profile.is_deferred:
+            owner.stalls.exempt_call(call)
         call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
-        return Attempt(report, call, probed_scopes, estimate, prices)
+        return Attempt(report, call, probed_scopes, estimate, tariff)
 
-    def end_attempt(self, attempt: Attempt, may_be_billed: bool) -> None:
-        """Each attempt needs either this or `record_usage`."""
+    def end_attempt(self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None) -> None:
+        """Each attempt needs either this or `record_usage`. `answer` has the usage of one that was not forwarded."""
         self._owner.stalls.discard_call(attempt.call)
-        self._owner.usage.end_call(attempt.estimate.decision_id, may_be_billed)
+        reported = None
+        if answer is not None and (answer.usage.cost is not None or not answer.usage.has_estimated_counts()):
+            reported = self._create_record(attempt.decision, answer, attempt.tariff)
+        is_billed = may_be_billed or bool(reported and reported.cost)
+        self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported)
 
-    def record_failure(
-        self, attempt: Attempt, status: int, retry_after_seconds: float = 0.0, body: bytes = b""
-    ) -> None:
+    def record_failure(self, attempt: Attempt, kind: ErrorKind, retry_after_seconds: float = 0.0) -> None:
         self._owner.stalls.discard_call(attempt.call)
-        circuits, model, now = self._owner.circuits, attempt.decision.model, time.monotonic()
-        if not is_refusal(status):
-            circuits.record_failure(PROVIDER_SCOPE, model, now, retry_after_seconds)
-            return
-        self.refusals_by_model[model] = True
-        self._filter_refusal_count += is_content_filter_error(body)
+        model = attempt.decision.model
+        if kind is not ErrorKind.PROVIDER:
+            self.refusals_by_model[model] = True
+        elif retry_after_seconds > 0 or not (
+            self.is_retry or attempt.call.has_stalled or (model, kind) in self._errors
+        ):
+            self._owner.circuits.record_failure(PROVIDER_SCOPE, model, time.monotonic(), retry_after_seconds)
+        self._errors.append((model, kind))
 
     def record_overdue_call(self, attempt: Attempt) -> None:
         """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""
@@ -192,32 +193,57 @@ class RoutedRequest:
         circuits, now = self._owner.circuits, time.monotonic()
         for scope in (PROVIDER_SCOPE, self._refusal_scope):
             circuits.record_success(scope, attempt.decision.model, now, scope in attempt.probed_scopes)
-        # Only an answer shows that the request was valid, and that the refusals were the models' fault.
-        for model, has_refused in self.refusals_by_model.items():
-            if has_refused:
+        # Only an answer shows that the request was valid. Only one provider can continue what it has stored.
+        for model, kind in dict.fromkeys(self._errors):
+            if (
+                kind is ErrorKind.CAPABILITY
+                and self.refusals_by_model.get(model)
+                and not self.profile.has_provider_state()
+            ):
                 circuits.record_failure(self._refusal_scope, model, now)
 
-    def record_turn(self, attempt: Attempt, identifiers: list[object], text_parts: Iterable[str] = ()) -> None:
-        """Call this before the caller can act on the answer, and at its end with all of its `text_parts`."""
+    def record_turn(self, attempt: Attempt, identifiers: list[object], answer: Answer | None = None) -> None:
+        """Call this before the caller can act on the answer, and at its end with the whole `answer`."""
         key, model = self.profile.key, attempt.decision.model
         durable_keys = set(compute_identifier_keys(identifiers))
         if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
             durable_keys.add(key)
         id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
-        if self._api is RESPONSES_API and not self.profile.may_truncate:
-            stored_tokens += len("".join(text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
+        if self._api is RESPONSES_API and answer is not None:
+            stored_tokens = self._count_stored_tokens(stored_tokens, answer)
         self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
         self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)
         self._owner.durable_conversations.record_turn(durable_keys, model, stored_tokens, time.time())
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
-        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.prices))
+        self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
 
-    def _create_record(self, decision: DecisionReport, answer: Answer, prices: Prices | None) -> UsageRecord:
+    def _add_stored_tokens(self, profile: RequestProfile, turn: PreviousTurn) -> RequestProfile:
+        """What the provider may truncate counts toward the cost as far as it fits, and excludes no model."""
+        input_tokens = profile.input_tokens + turn.token_count
+        if not profile.has_stored_turns:
+            input_tokens = max(profile.input_tokens, turn.token_count + profile.repeated_tokens)
+        if not profile.may_truncate:
+            return replace(profile, input_tokens=input_tokens)
+        settings = self._owner.get_models(self._owner.node.table).get(turn.model)
+        if settings is not None and settings.context_tokens is not None:
+            input_tokens = max(profile.input_tokens, min(input_tokens, settings.context_tokens))
+        return replace(profile, input_tokens=input_tokens, droppable_tokens=input_tokens - profile.input_tokens)
+
+    def _count_stored_tokens(self, prompt_tokens: int, answer: Answer) -> int:
+        """Only the provider's count shows what is left after a truncation."""
+        answer_tokens = len("".join(answer.text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
+        if self.profile.may_truncate and answer.usage.input_tokens is not None:
+            prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, 0)
+        return prompt_tokens + answer_tokens
+
+    def _create_record(self, decision: DecisionReport, answer: Answer, tariff: Tariff | None) -> UsageRecord:
         client, matter = self._options.client or "", self._options.matter or ""
-        usage = compute_usage(answer, prices, decision.input_tokens, decision.expected_cost)
+        has_other_model = answer.usage.model is not None or answer.usage.iterations
+        other_tariffs = self._owner.get_tariffs_by_provider_name() if has_other_model else {}
+        usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
         record = UsageRecord(
             get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage
         )
@@ -273,18 +299,25 @@ class RoutedRequest:
         if self.refusals_by_model:
             all_models = [name for name in all_models if name not in self.refusals_by_model]
             reasons |= DecisionReason.FALLBACK
-        widest = preferred = _Preference(tuple(all_models), (), reasons)
+        widest = preferred = working = _Preference(tuple(all_models), (), reasons)
         for scope, probe_times in self._probe_times_by_scope.items():
             if skipped := tuple(name for name in preferred.models if probe_times.get(name, now) > now):
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
                 models = tuple(name for name in preferred.models if name not in skipped)
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
-        preferred = preferred if preferred.models else widest
-        if (turn := self._previous_turn) and turn.model in preferred.models and len(preferred.models) > 1:
-            if self.profile.is_tool_result or self.profile.has_stored_turns or self.profile.has_stored_items:
-                yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
-            elif self._is_cache_worth_more(turn, preferred.models):
-                yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)
+                working = preferred if scope is PROVIDER_SCOPE else working
+        preferred, working = (entry if entry.models else widest for entry in (preferred, working))
+        if (turn := self._previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
+            # The model has answered this exchange, so its refusals of other requests do not apply.
+            if turn.model in working.models and len(working.models) > 1:
+                yield working.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
+        elif (
+            turn
+            and turn.model in preferred.models
+            and len(preferred.models) > 1
+            and self._is_cache_worth_more(turn, preferred.models)
+        ):
+            yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)
         if preferred is not widest:
             yield preferred
         yield widest

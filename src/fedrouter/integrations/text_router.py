@@ -20,11 +20,13 @@ from numpy.typing import NDArray
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.base import EmbedderError
 from fedrouter.errors import (
+    ConflictError,
     EmbeddingSpaceError,
     FedRouterError,
     NotFoundError,
     RetryLaterError,
 )
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.rules.capabilities import (
@@ -39,12 +41,13 @@ from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_call import SharedCall
 from fedrouter.integrations.shared_memory import FileBuffer, open_shared_map
-from fedrouter.integrations.usage.costs import get_prices
+from fedrouter.integrations.usage.costs import Tariff, create_tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.policy.decision import Decision
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.writer import FLUSH_TIMEOUT_SECONDS
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
@@ -83,6 +86,9 @@ class TextRouter:
         self.stalls = StallDetector()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
         self.usage.periodic_callback = functools.partial(_repair_files, self.conversations, self._durable_buffer)
+        self.tariffs: dict[str, Tariff] = {}
+        # The names that providers use for the models, where those differ from the pool's.
+        self.provider_names: Mapping[str, str] = {}
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
         self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
 
@@ -104,9 +110,18 @@ class TextRouter:
         if pool_table is not table:
             specs = [spec for spec in table.header.models if spec.name in self._models]
             models = {spec.name: self._models[spec.name].complete_from_pool(spec) for spec in specs}
-            self.usage.prices = {name: prices for name in models if (prices := get_prices(models[name]))}
+            specs_by_name = {name: ModelSpec(name) for name in self._models} | {spec.name: spec for spec in specs}
+            self.tariffs = {
+                name: tariff
+                for name, spec in specs_by_name.items()
+                if (tariff := create_tariff(self._models[name], spec, table.version))
+            }
+            self.usage.prices = {name: self.tariffs[name].prices for name in models if name in self.tariffs}
             self._pool = table, models
         return models
+
+    def get_tariffs_by_provider_name(self) -> dict[str, Tariff]:
+        return {self.provider_names.get(name, name): tariff for name, tariff in self.tariffs.items()}
 
     def get_failing_models(self) -> Collection[str]:
         return self.circuits.get_open_circuits(PROVIDER_SCOPE)
@@ -158,21 +173,31 @@ class TextRouter:
         """Feedback without a cost gets the cost and the token counts from the usage record."""
         has_cost = fields.get("cost") is not None
         feedback = decode_json(msgspec.json.encode(fields if has_cost else {**fields, "cost": 0}), Feedback)
+        parse_decision_id(feedback.decision_id)
+        record = await asyncio.to_thread(self._find_usage, feedback, has_cost)
+        if record is not None and record.is_substituted:
+            raise ConflictError(f"the provider let another model than model={record.model} write this answer")
         if not has_cost:
-            record = await asyncio.to_thread(self._find_usage, feedback)
-            feedback = replace(
-                feedback, cost=record.cost, input_tokens=record.input_tokens, output_tokens=record.output_tokens
-            )
+            if record is None:
+                raise NotFoundError(
+                    "this data directory has no usage for that decision_id and model, so cost is needed"
+                )
+            feedback = add_usage(feedback, record)
         return await self.node.record_feedback_async(feedback)
 
     def record_embedder_failure(self, error: FedRouterError) -> None:
         _logger.warning("embedder failed", extra={"cause": str(error)})
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
-    def _find_usage(self, feedback: Feedback) -> UsageRecord:
-        record = find_usage_record(self.node.data_directory, get_short_decision_id(feedback.decision_id))
+    def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
+        try:
+            record = find_usage_record(self.node.data_directory, get_short_decision_id(feedback.decision_id))
+        except FedRouterError:
+            if is_optional:
+                return None
+            raise
         if record is None or record.model.endswith(OVERHEAD_SUFFIX) or feedback.model not in (None, record.model):
-            raise NotFoundError("this data directory has no usage for that decision_id and model, so cost is needed")
+            return None
         return record
 
     async def embed_messages(self, embedder: Embedder, messages: object) -> NDArray[np.float32] | None:
@@ -203,6 +228,10 @@ class TextRouter:
             self._open_batches.pop(key, None)
             batch.embeddings = embedder.embed_texts(batch.texts)
         return np.asarray(batch.embeddings[index])
+
+
+def add_usage(feedback: Feedback, record: UsageRecord) -> Feedback:
+    return replace(feedback, cost=record.cost, input_tokens=record.input_tokens, output_tokens=record.output_tokens)
 
 
 def _repair_files(conversations: Conversations, durable_buffer: FileBuffer) -> None:

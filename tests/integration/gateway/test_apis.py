@@ -285,8 +285,9 @@ def test_error_after_the_announcement_falls_back(upstream, services, fetch_decis
 
 @for_each_api
 def test_stream_without_its_last_event_raises(upstream, services, send_request, api):
-    gate = threading.Event()
-    upstream.handlers[services.models[0]] = reply_with_events(*ANSWER_FUNCTIONS[api]("mock")[1][:-1], gate)
+    # A chat stream's last necessary event is the one with `finish_reason`.
+    gate, events = threading.Event(), ANSWER_FUNCTIONS[api]("mock")[1][: 1 if api == "chat" else -1]
+    upstream.handlers[services.models[0]] = reply_with_events(*events, gate)
     stream = send_request(api, True)
     gate.set()
     with pytest.raises((openai.APIError, anthropic.APIError), match="the answer is incomplete"):
@@ -306,28 +307,25 @@ def test_chain_that_outgrows_its_model_stays_only_if_the_provider_truncates_it(g
     assert (second.fedrouter["model"] == services.models[0]) == bool(fields)
 
 
-_TRUNCATION_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the size of such a chain is unknown")
-
-
 @pytest.mark.parametrize(
     ("fields", "token_count"),
     [
-        ({"truncation": "auto"}, 4),
-        ({"context_management": [{"type": "compaction"}]}, 4),
-        ({"truncation": "disabled"}, 5),
+        ({"truncation": "auto"}, 3 + 1 + 2),
+        ({"context_management": [{"type": "compaction"}]}, 3 + 1 + 2),
+        ({"truncation": "disabled"}, 100 + 1 + 2),
     ],
 )
-def test_answer_that_the_provider_may_drop_does_not_count_toward_the_size(gateway, upstream, fields, token_count):
-    first = gateway.client.responses.create(model="auto", input="Continue", extra_body=fields)
+def test_truncated_chain_has_the_size_that_its_provider_reports(gateway, upstream, fields, token_count):
+    first = gateway.client.responses.create(model="auto", input="word" * 100, extra_body=fields)
     second = gateway.client.responses.create(model="auto", input="Continue", previous_response_id=first.id)
     assert second.fedrouter["input_tokens"] == token_count
 
 
-@_TRUNCATION_MARK
-def test_chain_that_enables_truncation_late_can_move_to_a_smaller_model(gateway, upstream, services):
+@pytest.mark.parametrize("has_reference", [False, True])
+def test_chain_that_enables_truncation_late_can_move_to_a_smaller_model(gateway, upstream, services, has_reference):
     first = gateway.client.responses.create(model=services.models[3], input="word" * 13_000)
+    fields = {"input": [{"id": "msg_1"}, QUESTION]} if has_reference else {"previous_response_id": first.id}
     second = gateway.client.responses.create(
-        model="auto", input="Continue", previous_response_id=first.id, truncation="auto",
-        extra_body={"fedrouter": {"allowed_models": services.models[:2]}},
-    )  # fmt: skip
+        model="auto", truncation="auto", extra_body={"fedrouter": {"allowed_models": services.models[:2]}}, **fields
+    )
     assert second.fedrouter["model"] == services.models[0]

@@ -38,7 +38,9 @@ def upstreams(upstream, services):
 
 def refuse_field(name):
     async def handle_request(request, fields):
-        return await (reply_with_error(400) if name in fields else reply_with_answer())(request, fields)
+        return await (reply_with_error(400, f"unknown_{name}") if name in fields else reply_with_answer())(
+            request, fields
+        )
 
     return handle_request
 
@@ -171,15 +173,30 @@ def test_usage_of_a_stream_is_requested_unless_the_upstream_refuses_that(start_g
         # The caller did not ask for the usage, so it gets no chunk without choices.
         assert all(chunk.choices for chunk in create_completion(gateway, model=services.models[1], stream=True))
     options = [json.loads(body).get("stream_options") for _, body in upstream.requests]
-    assert options == [*[{"include_usage": True}] * 2, None, None, {"include_usage": True}]
+    assert options == [{"include_usage": True}, None, None, {"include_usage": True}]
+
+
+def test_upstream_that_refuses_stream_options_without_naming_it_streams_once_that_is_declared(
+    start_gateway, upstream, services
+):
+    async def refuse_silently(request, fields):
+        return await (reply_with_error(400) if "stream_options" in fields else reply_with_answer())(request, fields)
+
+    model, settings = services.models[0], {"base_url": upstream.url}
+    upstream.handlers[model] = refuse_silently
+    with start_gateway({model: settings}) as gateway, pytest.raises(openai.BadRequestError):
+        create_completion(gateway, stream=True)
+    assert 'unsupported = [\\"stream_options\\"]' in gateway.log_path.read_text()
+    with start_gateway({model: settings | {"unsupported": ["stream_options"]}}) as gateway:
+        assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {model}
 
 
 def test_transient_refusal_keeps_the_usage_of_streams(start_gateway, upstreams, upstream, services):
-    handlers = iter([reply_with_error(400), reply_with_answer(), reply_with_answer()])
+    handlers = iter([reply_with_error(400), reply_with_answer()])
     upstream.handlers[services.models[0]] = lambda *arguments: next(handlers)(*arguments)
     with start_gateway(upstreams) as gateway:
-        for _ in range(2):
-            assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {services.models[0]}
+        for model in services.models[1::-1]:
+            assert {chunk.model for chunk in create_completion(gateway, stream=True)} == {model}
     assert [json.loads(body).get("stream_options") for _, body in upstream.requests] == [{"include_usage": True}] * 3
 
 
@@ -194,7 +211,6 @@ def test_stream_that_is_refused_for_another_stated_cause_is_sent_once(start_gate
             assert len(upstream.requests) == request_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unexplained refusal may concern stream_options")
 def test_first_stream_that_is_refused_without_a_stated_cause_is_sent_once(start_gateway, upstream, services):
     upstream.handlers[services.models[0]] = reply_with_error(400)
     with start_gateway({services.models[0]: {"base_url": upstream.url}}) as gateway:

@@ -129,7 +129,7 @@ def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_
     wait_until(lambda: text_router.node.table.version == 2)
     start_turn(text_router, MESSAGES)
     answer = Answer(CHAT_API)
-    answer.input_tokens, answer.output_tokens = 1000, 19_000
+    answer.usage.input_tokens, answer.usage.output_tokens = 1000, 19_000
     record = routing.record_usage(attempt, answer)
     assert (record.cost, record.is_estimate) == (1, False)
 

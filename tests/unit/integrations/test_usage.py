@@ -22,17 +22,17 @@ from msgspec.structs import replace
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.usage import spool
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, get_month, update_budget_state
-from fedrouter.integrations.usage.costs import compute_usage
+from fedrouter.integrations.usage.costs import Tariff, compute_usage
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import (
-    Prices,
     UsageStore,
     erase_usage,
     find_usage_record,
@@ -64,13 +64,13 @@ def write_records(directory, records):
     recorder.close()
 
 
-@pytest.fixture(params=["new", "fixture"])
+@pytest.fixture(params=["new", "usage-v1", "usage-v2"])
 def directory(request, tmp_path):
-    """The fixture has the first three records in its database, and the last in a spool file."""
+    """Each fixture has the first three records in its database, and the last in a spool file."""
     if request.param == "new":
         write_records(tmp_path, RECORDS)
     else:
-        shutil.copytree(Path(__file__).parents[2] / "fixtures" / "usage-v1", tmp_path / "usage")
+        shutil.copytree(Path(__file__).parents[2] / "fixtures" / request.param, tmp_path / "usage")
     return tmp_path
 
 
@@ -87,6 +87,14 @@ def test_report_sums_one_month(directory):
     for month, model, expected_message in (("February", None, "YYYY-MM"), ("2027-02", "other", "'large', 'small'")):
         with pytest.raises(InvalidInputError, match=expected_message):
             create_report(directory, month, model)
+
+
+def test_source_of_a_cost_is_stored_beside_earlier_records(directory, monkeypatch):
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY)
+    record = replace(RECORDS[1], decision_id="d-4", cost_source="list_price", price_version=2**41, price_factor=0.25)
+    write_records(directory, [record])
+    assert not list(directory.glob("usage/*.spool"))
+    assert [find_usage_record(directory, decision_id) for decision_id in ("d-1", "d-4")] == [RECORDS[1], record]
 
 
 def test_saving_uses_what_the_provider_charged_for_the_baseline(tmp_path):
@@ -328,7 +336,7 @@ def test_compaction_and_cache_writes_are_priced():
     answer = Answer(MESSAGES_API)
     assert answer.read_reply({"content": [{}], "usage": usage | {"iterations": iterations}})
     expected_cost = 5100 + 400 * 1.25 + 600 * 2 + 210 * 4
-    assert compute_usage(answer, Prices(1e6, 0, 4e6), 0, 0) == (6100, 0, 210, expected_cost, False)
+    assert compute_usage(answer, Tariff(Prices(1e6, 0, 4e6)), 0, 0)[:5] == (6100, 0, 210, expected_cost, False)
 
 
 def test_spent_budget_selects_the_cheapest_model_until_the_month_ends():
@@ -379,7 +387,6 @@ def test_request_with_a_future_time_does_not_keep_later_requests(tmp_path, monke
     assert find_usage_record(tmp_path, "e-1499") is None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a new request deletes expired ones")
 def test_requests_expire_without_a_new_request(directory, monkeypatch):
     monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
     UsageRecorder(directory, None).close()

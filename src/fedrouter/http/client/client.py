@@ -37,11 +37,11 @@ class HttpClient:
             target, headers = f"{url.origin()}{target}", headers | _create_proxy_headers(proxy)
         self._head_start = f"POST {target} HTTP/1.1\r\n".encode() + encode_headers(headers)
 
-    def post(self, header_lines: bytes, body: bytes, timeout_seconds: float) -> HttpReply:
+    def post(self, header_lines: bytes, body: bytes, timeout_seconds: float, may_reuse: bool = True) -> HttpReply:
         """Start the request, so that the caller can work until it reads the reply."""
         loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
         parts = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body)), body
-        while idle_connections := pools.get(loop):
+        while may_reuse and (idle_connections := pools.get(loop)):
             if not (connection := idle_connections.popitem()[0]).is_closing():
                 connection.send_requests(parts, [reply := HttpReply(connection, timeout_seconds)])
                 break

@@ -1,23 +1,31 @@
 """A reply that a coroutine reads while it arrives."""
 
 import asyncio
+import math
+import time
 
 from fedrouter.http.client.connection import ClientConnection, PendingReply, TransferError
 
 MAX_BODY_SIZE = 256 << 20
 # Reading from the socket pauses while this many bytes wait for the reader.
 _MAX_BUFFERED_SIZE = 1 << 20
+# This covers a round trip. A server that closes the connection later may have worked on the request.
+_MAX_STALE_SECONDS = 2.0
 
 
 class HttpReply(PendingReply):
-    """Its coroutines raise TransferError. `timeout_seconds` limits each wait for data."""
+    """Its coroutines raise TransferError. `timeout_seconds` limits each wait for data.
 
-    __slots__ = ("_connection", "_error", "_timeout_seconds", "_waiter", "has_connected")
+    `is_stale` means that the server closed an idle connection just as the request was sent on it.
+    """
+
+    __slots__ = ("_connection", "_error", "_reuse_time", "_timeout_seconds", "_waiter", "has_connected", "is_stale")
 
     def __init__(self, connection: ClientConnection, timeout_seconds: float) -> None:
         super().__init__()
         self._connection: ClientConnection | None = connection  # None once the reply has ended.
         self._timeout_seconds, self.has_connected = timeout_seconds, connection.has_connected
+        self._reuse_time, self.is_stale = time.monotonic() if connection.is_reused else -math.inf, False
         self._error: TransferError | None = None
         self._waiter: asyncio.Future[None] | None = None
 
@@ -49,9 +57,11 @@ class HttpReply(PendingReply):
     def close(self) -> None:
         """Close the connection unless the whole body has arrived."""
         if self._connection is not None:
+            self._reuse_time = -math.inf
             self._connection.close()
 
     def note_progress(self) -> None:
+        self._reuse_time = -math.inf
         if self._connection is None:
             self.parts.clear()
         elif self.buffered_size > _MAX_BUFFERED_SIZE:
@@ -64,6 +74,9 @@ class HttpReply(PendingReply):
             self._connection.set_timeout(self._timeout_seconds)
 
     def finish(self, error: TransferError | None) -> None:
+        if error is not None and self._connection is not None and not (self.status or error.is_timeout):
+            is_prompt = time.monotonic() < self._reuse_time + _MAX_STALE_SECONDS
+            self.is_stale = is_prompt and not self._connection.has_invalid_input
         self._connection, self._error = None, error
         self._wake_reader()
 

@@ -12,25 +12,29 @@ from fedrouter.errors import FedRouterError, NotFoundError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
-from fedrouter.http.server.messages import RequestHead, convert_exception, encode_head, encode_reply
-from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EVENT_END, encode_event
+from fedrouter.http.server.messages import RequestHead, convert_exception, encode_reply
+from fedrouter.integrations.gateway.errors import encode_error, encode_error_event
+from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_data
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
 from fedrouter.integrations.gateway.requests import ModelRequest, decode_request
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
+from fedrouter.integrations.gateway.stream_writer import StreamWriter
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import CHAT_API, Api
-from fedrouter.integrations.rules.capabilities import MISSING_ENDPOINT_STATUSES, is_refusal
+from fedrouter.integrations.rules.apis import Api
+from fedrouter.integrations.rules.provider_errors import (
+    MISSING_ENDPOINT_STATUSES,
+    ErrorKind,
+    classify_error,
+    find_error_status,
+)
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.spool import UsageRecord
 
-# `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
-_STREAM_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
 _WATCH_INTERVAL_SECONDS = 0.1
 # Per interval, so that a backlog leaves time for new requests.
 _MAX_NEW_HEDGE_COUNT = 100
@@ -54,6 +58,7 @@ class _Exchange(msgspec.Struct, frozen=True):
 
     request: ModelRequest
     routing: RoutedRequest
+    stream: StreamWriter
     failures: list[tuple[UpstreamError, DecisionReport]]
 
 
@@ -83,7 +88,9 @@ class CompletionService:
     def start_completion(
         self, header_lines: bytes, api: Api, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
-        start_time, request = time.monotonic(), decode_request(api, header_lines, body)
+        # The official clients number their retries.
+        start_time, is_retry = time.monotonic(), head.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+        request = decode_request(api, header_lines, body, is_retry)
         connection.reply_from_task(self._answer_request(connection, head, request, start_time))
 
     def interrupt_streams(self) -> None:
@@ -102,16 +109,25 @@ class CompletionService:
                 names = [AUTO_MODEL, *self._upstreams]
                 raise NotFoundError(f"model is unknown, expected one of {names}", "model_not_found")
             options = narrow_models(options, (request.model,))
-        routing = RoutedRequest(self._router, request.api, request.fields, options)
-        exchange, attempt = _Exchange(request, routing, []), await routing.start_attempt(request.messages)
+        routing = RoutedRequest(self._router, request.api, request.fields, options, request.header_lines)
+        routing.is_retry = request.is_retry
+        exchange = _Exchange(request, routing, StreamWriter(connection, head.is_keep_alive, start_time), [])
+        attempt = await routing.start_attempt(request.messages)
         self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
         if not attempt.decision.is_embedded:
             self._metrics.count_embedder_failure()
-        if (call := await self._find_answer(exchange, attempt)) is None:
-            return _encode_failure(exchange.failures)
+        try:
+            call = await self._find_answer(exchange, attempt)
+        except Exception:
+            if exchange.stream.has_started:
+                connection.abort()
+            raise
+        if call is None:
+            return _send_failure(exchange)
         header_lines = call.upstream.header_lines + encode_headers(call.attempt.decision.create_headers())
         if request.is_stream:
-            await self._forward_stream(call, _StreamWriter(connection, header_lines, head.is_keep_alive))
+            exchange.stream.header_lines = header_lines
+            await self._forward_stream(call, exchange.stream)
             return b""
         self._finish_answer(call, Outcome.SUCCESS)
         await self._router.flush_records()
@@ -121,7 +137,8 @@ class CompletionService:
         """Return the first call that has content, starting with `attempt`."""
         while attempt is not None:
             try:
-                call = _Call(exchange, attempt, UpstreamCall(self._upstreams[attempt.decision.model], exchange.request))
+                upstream = self._upstreams[attempt.decision.model]
+                call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, exchange.stream.keep_alive))
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False)
                 raise
@@ -133,7 +150,7 @@ class CompletionService:
                 self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
                 if _get_hedge_answer(call) is None:  # Otherwise its stall has already counted.
-                    exchange.routing.record_failure(attempt, error.status, error.retry_after_seconds, error.body)
+                    exchange.routing.record_failure(attempt, error.kind, error.retry_after_seconds)
                 exchange.failures.append((error.with_traceback(None), attempt.decision))
             except BaseException:
                 self._end_call(call, Outcome.CANCELLED)
@@ -191,10 +208,10 @@ class CompletionService:
         if call.hedge is not None and not call.hedge.cancel() and (other_call := _get_hedge_answer(call)):
             self._end_call(other_call, Outcome.CANCELLED)
 
-    async def _forward_stream(self, call: _Call, stream: "_StreamWriter") -> None:
+    async def _forward_stream(self, call: _Call, stream: StreamWriter) -> None:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
-        recorded_count = None
+        recorded_count, error_kind = None, ErrorKind.PROVIDER
         self._router.usage.start_answer(call.attempt.estimate)
         if self._is_interrupting:
             upstream.interrupt_stream()
@@ -212,6 +229,8 @@ class CompletionService:
                     await stream.connection.drain()
                 await upstream.read_events()
             content = EVENT_END.join(events) + EVENT_END
+            if upstream.ending is EventKind.ERROR:
+                error_kind = classify_error(find_error_status(data := get_event_data(events[-1])), data)
         except asyncio.CancelledError:
             self._finish_answer(call, Outcome.CANCELLED)
             raise
@@ -219,15 +238,15 @@ class CompletionService:
             cause = str(error if isinstance(error, TransferError) else convert_exception(error))
             # The clients take a stream that merely ends for a complete answer.
             message = f"the stream of model={decision.model} ended before its last event, so the answer is incomplete"
-            name_line = b"" if call.exchange.request.api is CHAT_API else b"event: error\n"
-            content = name_line + encode_event(encode_error(502, "upstream_interrupted", message))
+            body = encode_error(502, "upstream_interrupted", message)
+            content = encode_error_event(upstream.answer.api, body, upstream.answer.sequence_number + 1)
         if upstream.ending is EventKind.LAST:
             self._finish_answer(call, Outcome.SUCCESS)
         elif upstream.is_interrupted:  # By the shutdown, so the provider has not failed.
             self._finish_answer(call, Outcome.CANCELLED)
         else:
             _log_failure("upstream stream ended early", decision, cause)
-            call.exchange.routing.record_failure(call.attempt, 502)
+            call.exchange.routing.record_failure(call.attempt, error_kind)
             self._finish_answer(call, Outcome.INTERRUPTED)
         await self._router.flush_records()
         stream.write(content, is_last=True)
@@ -235,7 +254,7 @@ class CompletionService:
     def _finish_answer(self, call: _Call, outcome: Outcome) -> None:
         """Call this before the reply ends, so that feedback finds the usage."""
         routing, answer = call.exchange.routing, call.upstream.answer
-        routing.record_turn(call.attempt, answer.identifiers, answer.text_parts)
+        routing.record_turn(call.attempt, answer.identifiers, answer)
         usage = routing.record_usage(call.attempt, answer)
         self._end_call(call, outcome)
         if outcome is Outcome.SUCCESS:
@@ -248,28 +267,11 @@ class CompletionService:
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         self._calls.pop(call, None)
-        call.exchange.routing.end_attempt(call.attempt, may_be_billed and call.upstream.has_connected())
+        may_be_billed &= call.upstream.has_connected()
+        call.exchange.routing.end_attempt(call.attempt, may_be_billed, call.upstream.answer)
         call.upstream.close()
         duration_seconds = time.monotonic() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)
-
-
-class _StreamWriter:
-    """Writes the body of a reply as it arrives. The head goes out with the first part."""
-
-    def __init__(self, connection: HttpConnection, header_lines: bytes, is_keep_alive: bool) -> None:
-        self.connection = connection
-        # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes.
-        self._is_chunked = is_keep_alive
-        header_lines += _STREAM_HEADER_LINES + b"transfer-encoding: chunked\r\n" * is_keep_alive
-        self._head = encode_head(200, b"text/event-stream", int(time.time())) + header_lines + b"\r\n"
-
-    def write(self, content: bytes, is_last: bool = False) -> None:
-        """`content` must not be empty."""
-        if self._is_chunked:
-            content = b"%x\r\n%b\r\n%b" % (len(content), content, b"0\r\n\r\n" if is_last else b"")
-        self.connection.write(self._head + content)
-        self._head = b""
 
 
 def _get_hedge_answer(call: _Call) -> _Call | None:
@@ -282,17 +284,24 @@ def _insert_decision(content: bytes, decision: DecisionReport) -> bytes:
     return b"%b%b%b}" % (content[: content.rindex(b"}")], _DECISION_PREFIX, msgspec.json.encode(decision))
 
 
-def _encode_failure(failures: list[tuple[UpstreamError, DecisionReport]]) -> bytes:
+def _send_failure(exchange: _Exchange) -> bytes:
     """Reply with the last provider's fault, which a client may retry, unless most models refused the request."""
-    faults = [failure for failure in failures if not is_refusal(failure[0].status)]
-    refusals = [failure for failure in failures if is_refusal(failure[0].status)]
+    faults = [failure for failure in exchange.failures if failure[0].kind is ErrorKind.PROVIDER]
+    refusals = [failure for failure in exchange.failures if failure[0].kind is not ErrorKind.PROVIDER]
     error, decision = (
         min(refusals, key=lambda failure: failure[0].status in MISSING_ENDPOINT_STATUSES)
         if len(refusals) > len(faults)
         else faults[-1]
     )
-    header_lines = error.header_lines + encode_headers(decision.create_headers())
-    return encode_reply(error.status, error.body, error.content_type, header_lines)
+    body = error.body
+    if error.status == 200:  # A filter's empty answer.
+        start, separator, rest = body.partition(EVENT_END) if exchange.request.is_stream else (body, b"", b"")
+        body = _insert_decision(start, decision) + separator + rest
+    if not exchange.stream.has_started:
+        header_lines = error.header_lines + encode_headers(decision.create_headers())
+        return encode_reply(error.status, body, error.content_type, header_lines)
+    exchange.stream.write(body if error.status == 200 else encode_error_event(exchange.request.api, body, 0), True)
+    return b""
 
 
 def _log_failure(event: str, decision: DecisionReport, cause: str) -> None:

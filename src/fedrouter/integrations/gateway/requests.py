@@ -33,13 +33,18 @@ _FIELD_TYPES: dict[str, Any] = dict.fromkeys((*INSPECTED_FIELDS, *CONTAINER_FIEL
     "input": str | list[dict[str, Any]],
 }
 _UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
-_FORWARDED_HEADERS = (b"anthropic-version", b"anthropic-beta", b"openai-beta")
+_FORWARDED_HEADERS = (
+    b"anthropic-version", b"anthropic-beta", b"anthropic-workspace-id", b"anthropic-user-profile-id", b"openai-beta",
+)  # fmt: skip
 _QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
 _repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
 
 
 class ModelRequest(msgspec.Struct, frozen=True):
-    """`document` is what an upstream gets: the caller's bytes of each field. In `fields`, some values are decoded."""
+    """`document` is what an upstream gets: the caller's bytes of each field. In `fields`, some values are decoded.
+
+    `is_retry` means that the caller's client repeats a request that has failed.
+    """
 
     api: Api
     document: dict[str, Any]
@@ -48,6 +53,7 @@ class ModelRequest(msgspec.Struct, frozen=True):
     model: str
     is_stream: bool
     options: RouteOptions
+    is_retry: bool = False
 
     @property
     def messages(self) -> object:
@@ -58,7 +64,7 @@ class ModelRequest(msgspec.Struct, frozen=True):
 
 
 def select_header_lines(head: RequestHead) -> bytes:
-    """Return the caller's headers that select a version of the API. Routing parameters in the head are refused."""
+    """Return the caller's headers that are parameters of the API. Routing parameters in the head are refused."""
     names = (*head.headers, *parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
     refuse_misplaced_parameters(name.decode("latin-1") if isinstance(name, bytes) else name for name in names)
     return format_header_lines(head.headers, _FORWARDED_HEADERS)
@@ -68,7 +74,7 @@ def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -
     return b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in names if name in headers])
 
 
-def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
+def decode_request(api: Api, header_lines: bytes, body: bytes, is_retry: bool = False) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
     if _QUOTED_FIELD_NAME in body:
         _repeated_key_check.check_body(body)
@@ -91,7 +97,8 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         raise InvalidInputError("background=true is not supported, because the gateway cannot retrieve a response")
     if fields["model"] != AUTO_MODEL or has_restriction(options):
         refuse_upstream_fallbacks(fields)
-    return ModelRequest(api, document, fields, header_lines, fields["model"], bool(fields.get("stream")), options)
+    is_stream = bool(fields.get("stream"))
+    return ModelRequest(api, document, fields, header_lines, fields["model"], is_stream, options, is_retry)
 
 
 def _decode_field(name: str, content: msgspec.Raw) -> Any:

@@ -104,6 +104,7 @@ class GatewayServer:
         heartbeat.start_in_event_loop()
         await _wait_for_table(router)
         text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
+        text_router.provider_names = {name: upstream.provider_name for name, upstream in self._upstreams.items()}
         text_router.usage.start_syncing()
         completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
         if (settings := self._config.judge) is not None and settings.sample_rate > 0:

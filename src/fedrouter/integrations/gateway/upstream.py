@@ -3,22 +3,31 @@
 import functools
 import math
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import msgspec
 from yarl import URL
 
-from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url, parse_retry_after
+from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.errors import InvalidInputError
 from fedrouter.http.client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
 from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
+from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
 from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
-from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS, may_refuse_stream_options
+from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS
+from fedrouter.integrations.rules.provider_errors import (
+    ErrorKind,
+    classify_error,
+    find_error_status,
+    find_retry_delay,
+    refuses_stream_options,
+)
+from fedrouter.integrations.rules.restrictions import list_upstream_fallbacks
 
 # A failed connection opens the circuit at once and for this long, so that few requests wait for its timeout.
 _RECONNECT_SECONDS = 5.0
@@ -27,14 +36,15 @@ _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
 _NO_RETRY_LINE = b"x-should-retry: false\r\n"
-_JSON_TYPE = b"application/json"
+_JSON_TYPE, STREAM_TYPE = b"application/json", b"text/event-stream"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
 
 
 class UpstreamError(Exception):
     """The upstream failed before its first content. The attributes are the reply for the caller.
 
-    Only `cause` may be logged, because an upstream's error body can quote the request.
+    `status` is 200 if a content filter has left an empty answer. Only `cause` may be logged, because an upstream's
+    error body can quote the request.
     """
 
     def __init__(
@@ -44,6 +54,7 @@ class UpstreamError(Exception):
         super().__init__(cause)
         self.status, self.body, self.content_type, self.header_lines = status, body, content_type, header_lines
         self.retry_after_seconds, self.may_be_billed = retry_after_seconds, may_be_billed
+        self.kind = ErrorKind.CONTENT_FILTER if status == 200 else classify_error(status, body)
 
 
 class Upstream:
@@ -51,7 +62,6 @@ class Upstream:
         self.name, self.settings = name, settings
         # `stream_options` makes a chat stream report its usage. It is sent from this time on.
         self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
-        self.has_accepted_stream_options = False
         try:
             proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
             headers, self._endpoints = create_request_headers(settings.api_key_variable), {}
@@ -63,29 +73,35 @@ class Upstream:
                 self._endpoints[api.name] = _create_client(url, settings.ca_certificate, proxy), lines
         except InvalidInputError as error:
             raise InvalidInputError(f"[upstreams.{name}]: {error}") from error
-        self._model = msgspec.Raw(msgspec.json.encode(settings.model or name))
+        self.provider_name = settings.model or name
 
-    def send_request(self, request: ModelRequest, asks_for_usage: bool) -> HttpReply:
-        document = {**request.document, "model": self._model}
+    def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:
+        document = {**request.document, "model": self.provider_name}
         if asks_for_usage:
             document["stream_options"] = {**(request.fields.get("stream_options") or {}), "include_usage": True}
         client, lines = self._endpoints[request.api.name]
-        return client.post(lines + request.header_lines, msgspec.json.encode(document), self.settings.timeout_seconds)
+        body = msgspec.json.encode(document)
+        return client.post(lines + request.header_lines, body, self.settings.timeout_seconds, may_reuse)
 
 
 class UpstreamCall:
     """The constructor sends the request. The owner calls `enforce_deadline` periodically, and `close` at the end.
 
     After `read_start`, `body` is a whole reply, or `events` holds the start of a stream. `ending` is the kind of the
-    stream's last event once that has been read.
+    stream's last event once that has been read. `on_keep_alive` is called for data that precedes a stream's content.
     """
 
     body = header_lines = b""
     ending: EventKind | None = None
     is_interrupted = _has_content = _has_expired = False
 
-    def __init__(self, upstream: Upstream, request: ModelRequest) -> None:
-        self._upstream, self._request = upstream, request
+    def __init__(
+        self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None
+    ) -> None:
+        self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
+        self._choice_count = count if isinstance(count := request.fields.get("n"), int) and count > 1 else 1
+        # The Messages API states a substitution in its usage.
+        self._may_substitute = request.api is not MESSAGES_API and bool(list_upstream_fallbacks(request.fields))
         self.answer = Answer(request.api)
         self.events: list[bytes] = []
         self._hides_usage = (
@@ -100,12 +116,8 @@ class UpstreamCall:
     async def read_start(self) -> None:
         """Wait for the first content, or raise UpstreamError."""
         try:
-            await self._reply.read_head()
-            if self._hides_usage and not self._upstream.has_accepted_stream_options:
-                await self._negotiate_stream_options()
+            await self._read_head()
             self.header_lines = format_header_lines(self._reply.headers, _FORWARDED_HEADERS)
-            if self._reply.status != 200:
-                raise await self._read_error()
             if self._request.is_stream:
                 await self._read_first_events()
             else:
@@ -127,6 +139,8 @@ class UpstreamCall:
             self._deadline = time.monotonic() + self._upstream.settings.timeout_seconds
         chunk = await self._reply.read_chunk()
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
+        if not chunk and not events and len(self.answer.finished_choices) >= self._choice_count:
+            events = [b"data: " + DONE_DATA]  # Some servers send none, and the clients need none.
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
         if text_count := self.answer.read_text_chunks(map(get_event_data, events)):
@@ -139,11 +153,12 @@ class UpstreamCall:
             elif kind is EventKind.LAST or kind is EventKind.ERROR:
                 self.events.append(event)
                 self.ending = kind
+                self._check_model()
                 return
             elif (kind is EventKind.USAGE and self._hides_usage) or not (
                 self._has_content
                 or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and get_event_data(event)[:1] == b"{")
-                or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.TEXT_START)
+                or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.STRUCTURE)
             ):
                 continue
             self.events.append(event)
@@ -171,20 +186,31 @@ class UpstreamCall:
         """The time that the caller takes to read the content does not count toward the deadline."""
         self._has_content, self._deadline = True, math.inf
 
-    async def _negotiate_stream_options(self) -> None:
-        """One refusal may be transient. After a second, repeat the request as the caller wrote it."""
-        for asks_for_usage in (True, False):
-            if self._reply.status != 200:
-                error = await self._read_error()
-                if not may_refuse_stream_options(error.status, error.body):
-                    raise error
-                self._reply.close()
-                self._hides_usage = asks_for_usage
-                self._reply = self._upstream.send_request(self._request, asks_for_usage)
+    def _check_model(self) -> None:
+        if self._may_substitute and self.answer.model != self._upstream.provider_name:
+            self.answer.usage.model = str(self.answer.model)
+
+    async def _read_head(self) -> None:
+        """Wait for status 200. Only a request that cannot have been billed is repeated."""
+        is_reduced, may_reuse = False, True
+        while True:
+            try:
                 await self._reply.read_head()
-        if self._reply.status == 200 and self._hides_usage:
-            self._upstream.has_accepted_stream_options, self._upstream.stream_options_time = True, -math.inf
-        elif self._reply.status == 200 and not self._upstream.has_accepted_stream_options:
+            except TransferError:
+                if not self._reply.is_stale:
+                    raise
+                may_reuse = False
+            else:
+                if self._reply.status == 200:
+                    break
+                error = await self._read_error()
+                if not (self._hides_usage and refuses_stream_options(error.status, error.body)):
+                    if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
+                        error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
+                    raise error
+                self._hides_usage, is_reduced = False, True
+            self._reply = self._upstream.send_request(self._request, self._hides_usage, may_reuse)
+        if is_reduced:
             self._upstream.stream_options_time = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
 
     async def _read_error(self) -> UpstreamError:
@@ -193,28 +219,43 @@ class UpstreamCall:
             # Following a redirect would send the text to an address that the firm did not configure.
             cause = f"status={status}"
             return UpstreamError(cause, 502, self._encode_error(502, "upstream_invalid_reply", cause), b"")
-        retry_after_seconds = parse_retry_after(headers.get(b"retry-after", b"").decode("latin-1"))
+        body = await self._reply.read_body()
+        texts = {name.decode("latin-1"): value.decode("latin-1") for name, value in headers.items()}
         # A proxy in front of the upstream replies with HTML or plain text.
         return UpstreamError(
-            f"status={status}", status, await self._reply.read_body(), format_header_lines(headers, _FORWARDED_HEADERS),
-            headers.get(b"content-type", _JSON_TYPE), retry_after_seconds,
+            f"status={status}", status, body, format_header_lines(headers, _FORWARDED_HEADERS),
+            headers.get(b"content-type", _JSON_TYPE), find_retry_delay(texts, body),
         )  # fmt: skip
 
     async def _read_first_events(self) -> None:
         self._buffer = EventBuffer()
+        await self.read_events()
         while not self._has_content and self.ending is None:
+            self._on_keep_alive()
             await self.read_events()
-        if not self._has_content and self.ending is EventKind.ERROR:
-            raise UpstreamError("error event", 502, get_event_data(self.events[-1]), self.header_lines)
-        if not self._has_content and get_event_data(self.events[-1]) == DONE_DATA:
+        if self._has_content:
+            return
+        if self.ending is EventKind.ERROR:
+            content = get_event_data(self.events[-1])
+            raise UpstreamError("error event", find_error_status(content), content, self.header_lines)
+        if self.answer.is_filtered():
+            raise self._create_filter_error(EVENT_END.join(self.events) + EVENT_END, STREAM_TYPE)
+        if get_event_data(self.events[-1]) == DONE_DATA:
             raise self._create_error(502, "upstream_invalid_reply", "the stream has no event with content")
 
     def _check_reply(self, document: object) -> None:
         if self.answer.read_reply(document):
-            return
-        if isinstance(document, dict) and document.get("error"):
-            raise UpstreamError("error object with status=200", 502, self.body, self.header_lines)
-        raise self._create_error(502, "upstream_invalid_reply", f'the reply has no "{self._request.api.answer_field}"')
+            if self.answer.is_filtered():
+                raise self._create_filter_error(self.body, _JSON_TYPE)
+            self._check_model()
+        elif (status := find_error_status(self.body)) != 502 or (isinstance(document, dict) and document.get("error")):
+            raise UpstreamError("error object with status=200", status, self.body, self.header_lines)
+        else:
+            field = self._request.api.answer_field
+            raise self._create_error(502, "upstream_invalid_reply", f'the reply has no "{field}"')
+
+    def _create_filter_error(self, body: bytes, content_type: bytes) -> UpstreamError:
+        return UpstreamError("content filter", 200, body, self.header_lines, content_type, may_be_billed=True)
 
     def _create_error(self, status: int, code: str, cause: str) -> UpstreamError:
         """The provider may have billed the call, so the caller's client must not repeat it."""

@@ -25,6 +25,7 @@ from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
 from fedrouter.formats.messages import FederationStatus
+from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
@@ -33,8 +34,7 @@ from fedrouter.integrations.grading.calibration_state import AnchorSums, Calibra
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
-from fedrouter.integrations.usage.costs import Usage, compute_usage, get_prices
-from fedrouter.integrations.usage.store import Prices
+from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow, list_feedback_files
 from fedrouter.router.feedback.index import Evaluation
@@ -156,7 +156,7 @@ class Calibration:
             )
         called_models = {model for _, model in self._anchor_jobs + self._jobs}
         upstreams = {name: Upstream(name, config.upstreams[name]) for name in (*called_models, self._judge)}
-        self._prices = {name: self._find_prices(name) for name in upstreams}
+        self._tariffs = {name: self._find_tariff(name) for name in upstreams}
         self._callers = {name: ModelCaller(upstreams[name], max_output_tokens) for name in called_models}
         self._judge_caller = ModelCaller(upstreams[self._judge], grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
         self._files = FeedbackFiles(node.data_directory, node.feedback_retention_days)
@@ -207,11 +207,11 @@ class Calibration:
                 id_hashes.update(query.query_id_hash for query in itertools.compress(part, is_erased))
         return id_hashes
 
-    def _find_prices(self, model: str) -> Prices:
+    def _find_tariff(self, model: str) -> Tariff:
         spec = next((spec for spec in self._status.models if spec.name == model), ModelSpec(model))
-        if (prices := get_prices(self._config.upstreams[model].complete_from_pool(spec))) is None:
+        if (tariff := create_tariff(self._config.upstreams[model], spec, self._status.table_version)) is None:
             raise InvalidInputError(f"the limit needs prices: set input_price and output_price in [upstreams.{model}]")
-        return prices
+        return tariff
 
     async def _run_concurrently(
         self, run_job: Callable[[LoggedQuery, str], Awaitable[None]], jobs: list[tuple[LoggedQuery, str]],
@@ -270,8 +270,9 @@ class Calibration:
 
     async def _call_model(self, caller: ModelCaller, messages: Sequence[Mapping[str, Any]]) -> tuple[str, Usage]:
         """The call's highest possible cost counts as spent, until the provider reports less."""
-        prices, prompt_size = self._prices[caller.upstream.name], len(msgspec.json.encode(messages))
-        max_cost = prices.compute_cost(prompt_size + _PROMPT_OVERHEAD_TOKENS, 0, caller.max_output_tokens)
+        tariff, prompt_size = self._tariffs[caller.upstream.name], len(msgspec.json.encode(messages))
+        max_tokens = TokenUsage(prompt_size + _PROMPT_OVERHEAD_TOKENS, 0, caller.max_output_tokens)
+        max_cost = compute_call_cost(max_tokens, tariff.prices).amount
         settle_cost, delays = functools.partial(self._state.settle_amount, max_cost), iter(_RATE_LIMIT_DELAYS_SECONDS)
         await self._state.reserve_amount(max_cost)
         while True:
@@ -286,8 +287,8 @@ class Calibration:
                     settle_cost(max_cost if error.may_be_billed else 0)
                     raise self._record_failure(caller, str(error)) from None
                 await asyncio.sleep(max(delay_seconds, min(error.retry_after_seconds, _MAX_RETRY_AFTER_SECONDS)))
-        usage = compute_usage(answer, prices, prompt_size // BYTES_PER_TOKEN, 0.0)
-        settle_cost(max_cost if usage.is_estimate else usage.cost)
+        usage = compute_usage(answer, tariff, prompt_size // BYTES_PER_TOKEN, 0.0)
+        settle_cost(max(max_cost, usage.cost) if usage.is_estimate else usage.cost)
         return "".join(answer.text_parts), usage
 
     def _record_failure(self, caller: ModelCaller, cause: str) -> _JobError:

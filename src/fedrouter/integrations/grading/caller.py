@@ -8,7 +8,7 @@ from fedrouter.integrations.gateway.requests import ModelRequest
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
-from fedrouter.integrations.rules.capabilities import is_refusal
+from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.router.options import RouteOptions
 
 
@@ -34,7 +34,7 @@ class ModelCaller:
             try:
                 answer = await self._call_upstream({"messages": messages, **parameters})
             except UpstreamError as error:
-                if not is_refusal(error.status):
+                if error.kind is not ErrorKind.CAPABILITY:
                     raise
                 refusal = error
             else:

@@ -12,7 +12,6 @@ from msgspec.structs import replace
 from fedrouter.client.logs.config import Exclusions, load_log_config
 from fedrouter.client.logs.scalars import NULL_SPELLINGS
 from fedrouter.errors import FedRouterError, InvalidInputError
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import (
     IdentifierKind,
     hash_label_entries,
@@ -32,8 +31,8 @@ from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
-from fedrouter.integrations.text_router import TextRouter
-from fedrouter.integrations.usage.costs import compute_usage, get_prices
+from fedrouter.integrations.text_router import TextRouter, add_usage
+from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX
 from fedrouter.policy.decision import MAX_COST_WEIGHT
@@ -109,6 +108,7 @@ class Judge:
             and profile.features.isdisjoint((*ATTACHMENT_FEATURES, _STORED_PROMPT_FIELD))
             and profile.answer_count == 1
             and exchange.decision.is_embedded
+            and not exchange.usage.is_substituted
             and self._router.usage.budget_cost_weight < MAX_COST_WEIGHT
         )
 
@@ -148,10 +148,8 @@ class Judge:
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: request.fields[name] for name in names if name in request.fields}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
-        prices = self._router.usage.prices.get(model) or get_prices(
-            self._caller.upstream.settings.complete_from_pool(ModelSpec(model))
-        )
-        if prices is None and self._has_budget and self._has_reply and self._last_stated_cost is None:
+        tariff = self._router.tariffs.get(model)
+        if tariff is None and self._has_budget and self._has_reply and self._last_stated_cost is None:
             raise InvalidInputError(
                 f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
             )
@@ -159,7 +157,7 @@ class Judge:
 
         def create_record(answer: Answer) -> UsageRecord:
             record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
-            fields = compute_usage(answer, prices, input_tokens, self._last_stated_cost or 0.0)._asdict()
+            fields = compute_usage(answer, tariff, input_tokens, self._last_stated_cost or 0.0)._asdict()
             return replace(record, time=int(time.time()), **fields)
 
         if not await self._router.usage.wait_for_budget():
@@ -174,14 +172,11 @@ class Judge:
             self._router.usage.end_call(estimate.decision_id, may_be_billed)
             raise
         self._router.usage.append_record(create_record(reply))
-        self._has_reply, self._last_stated_cost = True, self._last_stated_cost if reply.cost is None else reply.cost
+        self._has_reply, self._last_stated_cost = True, reply.usage.cost or self._last_stated_cost
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
-        feedback = Feedback(
-            exchange.decision.decision_id, quality, usage.cost, input_tokens=usage.input_tokens,
-            output_tokens=usage.output_tokens, grader=grades.format_grader(model),
-        )  # fmt: skip
-        await self._router.node.record_feedback_async(feedback)
+        feedback = Feedback(exchange.decision.decision_id, quality, usage.cost, grader=grades.format_grader(model))
+        await self._router.node.record_feedback_async(add_usage(feedback, usage))
 
     async def _get_rubric(self) -> str:
         """While the coordinator is down, the last rubric stays in use."""

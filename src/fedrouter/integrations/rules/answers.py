@@ -6,28 +6,26 @@ from typing import Annotated, Any
 
 import msgspec
 
-from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API, Api
+from fedrouter.integrations.rules.reported_usage import ReportedUsage, get_objects
 
 DONE_DATA = b"[DONE]"
 
 # The provider runs these tools itself.
 SERVER_TOOL_CALL_TYPES = ("server_tool_use", "mcp_tool_use")
 
-_MAX_TOKEN_COUNT = 2**31 - 1
-_MAX_COST = 1e6
 _EMPTY_EVENT_TYPES = frozenset(
     ("ping", "keepalive", "message_start", "response.created", "response.queued", "response.in_progress")
 )
 _LAST_EVENT_TYPES = frozenset(("message_stop", "response.completed", "response.incomplete"))
 _ERROR_EVENT_TYPES = frozenset(("error", "response.failed"))
 _OTHER_OUTPUT_FIELDS = ("arguments", "partial_json", "thinking", "reasoning", "reasoning_content", "refusal")
-# The Messages API reports the tokens of these only in `usage.iterations`.
-_OMITTED_ITERATIONS = ("compaction", "advisor_message")
+_FAILED_FINISH_REASONS = ("error", "insufficient_system_resource")
 
 
 class EventKind(enum.Enum):
     EMPTY = enum.auto()  # A keep-alive, or an announcement of the answer.
-    TEXT_START = enum.auto()  # Opens a message or a text part that is still empty. Later events refer to it.
+    STRUCTURE = enum.auto()  # It has no output but is part of the answer, as the start of an empty text is.
     CONTENT = enum.auto()
     USAGE = enum.auto()  # The chunk that `stream_options.include_usage` adds to a chat stream.
     LAST = enum.auto()
@@ -41,6 +39,7 @@ class _TextDelta(msgspec.Struct, gc=False):
 
 class _TextChoice(msgspec.Struct, gc=False):
     delta: _TextDelta
+    finish_reason: None = None
 
 
 class _TextChunk(msgspec.Struct, gc=False):
@@ -55,31 +54,33 @@ _decode_text_chunk = msgspec.json.Decoder(_TextChunk).decode
 
 
 class Answer:
-    """What has been read of one answer. A count or a cost is None until the provider reports it.
+    """What has been read of one answer.
 
-    `input_tokens` includes `cached_tokens` and `cache_write_tokens`, which includes `long_cache_write_tokens`.
     `identifiers` are those of its tool calls, of a stored response and of its items, by which a later request refers
-    to it. `other_output_size` counts the characters of streamed reasoning and tool arguments. `iterations` holds the
-    usage of server-side calls that the counts omit. `is_estimate` means that the provider did not report the counts.
+    to it. `other_output_size` counts the characters of streamed reasoning and tool arguments. `model` is the name
+    that the reply states. `sequence_number` is that of the latest event of a Responses stream.
     """
 
+    model: object = None
+    has_tool_call = _has_filter_stop = False
+    other_output_size, sequence_number = 0, -1
+
     def __init__(self, api: Api) -> None:
-        self.api = api
+        self.api, self.usage = api, ReportedUsage()
         self.text_parts: list[str] = []
         self.identifiers: list[object] = []
-        self.has_tool_call = False
-        self.input_tokens: int | None = None
-        self.output_tokens: int | None = None
-        self.cached_tokens = self.cache_write_tokens = self.long_cache_write_tokens = self.other_output_size = 0
-        self.cost: float | None = None
-        self.iterations: list[Answer] = []
-        self.is_estimate = False
+        self.finished_choices: set[str] = set()
+
+    def is_filtered(self) -> bool:
+        """Return whether a content filter has stopped the answer before any output."""
+        return self._has_filter_stop and not self._has_output()
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
         # As in the `openai` client, an empty or null `error` is no error.
         if not isinstance(document, dict) or document.get("error"):
             return False
+        self._read_metadata(document)
         if document.get("status") == "failed" or _has_only_failed_choices(document):
             return False
         entries = document.get(self.api.answer_field)
@@ -87,15 +88,14 @@ class Answer:
         if not isinstance(entries, list) or not (entries or document.get("stop_reason") or document.get("status")):
             return False
         if self.api is CHAT_API:
-            entries = [choice.get("message") for choice in _get_objects(entries)]
-            if not any(entries):
+            entries = [choice.get("message") for choice in get_objects(entries)]
+            if not (any(entries) or self._has_filter_stop):
                 return False
         elif self.api is RESPONSES_API:
             self.identifiers.append(document.get("id"))
         self.text_parts.clear()
-        for entry in _get_objects(entries):
+        for entry in get_objects(entries):
             self._read_entry(entry)
-        self._read_usage(document.get("usage"))
         return True
 
     def read_text_chunks(self, event_data: Iterable[bytes]) -> int:
@@ -118,29 +118,41 @@ class Answer:
             return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
         if not isinstance(document, dict):
             return EventKind.EMPTY
-        has_output = self.text_parts or self.other_output_size or self.has_tool_call
-        if document.get("error") or (not has_output and _has_only_failed_choices(document)):
+        self._read_metadata(document)
+        if document.get("error") or (not self._has_output() and _has_only_failed_choices(document)):
             return EventKind.ERROR
-        if usage := document.get("usage"):
-            self._read_usage(usage)
         if self.api not in (CHAT_API, COMPLETIONS_API):
             return self._read_typed_event(document)
-        kind = EventKind.USAGE if usage else EventKind.EMPTY
-        for choice in _get_objects(document.get("choices")):
+        kind = EventKind.USAGE if document.get("usage") else EventKind.EMPTY
+        for choice in get_objects(document.get("choices")):
             delta = choice.get("delta") if self.api is CHAT_API else {"text": choice.get("text")}
             if isinstance(delta, dict) and (
                 self._read_delta(delta) or any(value for name, value in delta.items() if name != "role")
             ):
                 kind = EventKind.CONTENT
             if choice.get("finish_reason"):
-                kind = EventKind.CONTENT
+                self.finished_choices.add(str(choice.get("index")))
+                kind = EventKind.STRUCTURE if self.is_filtered() else EventKind.CONTENT
         return kind
+
+    def _has_output(self) -> bool:
+        return bool(self.other_output_size or self.has_tool_call or any(self.text_parts))
+
+    def _read_metadata(self, document: dict[str, Any]) -> None:
+        self.model = document.get("model") or self.model
+        self.usage.read_service_tier(document)
+        self.usage.read_usage(document.get("usage"))
+        self._has_filter_stop |= _has_filter_stop(document)
 
     def _read_typed_event(self, document: dict[str, Any]) -> EventKind:
         event_type = document.get("type")
         if not isinstance(event_type, str):
             return EventKind.EMPTY
+        if isinstance(sequence_number := document.get("sequence_number"), int):
+            self.sequence_number = sequence_number
         if event_type in _ERROR_EVENT_TYPES:
+            if isinstance(response := document.get("response"), dict):
+                self._read_metadata(response)
             return EventKind.ERROR
         if event_type in _LAST_EVENT_TYPES:
             self.read_reply(document.get("response"))
@@ -155,15 +167,15 @@ class Answer:
             self._read_entry(item)
         elif event_type == "response.created" and isinstance(response := document.get("response"), dict):
             self.identifiers.append(response.get("id"))
-        elif isinstance(message := document.get("message"), dict):
-            self._read_usage(message.get("usage"))
-            self.output_tokens = None  # This count is a placeholder until `message_delta`.
-        if _is_text_start(document):
-            return EventKind.TEXT_START
+        elif isinstance(message := document.get("message"), dict) and isinstance(message.get("usage"), dict):
+            # The output's count is a placeholder until `message_delta`.
+            self.usage.read_usage(message["usage"] | {"output_tokens": None})
+        if _is_text_start(document) or self.is_filtered():
+            return EventKind.STRUCTURE
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
 
     def _read_delta(self, delta: dict[str, Any]) -> bool:
-        for fields in (delta, *(call.get("function") for call in _get_objects(delta.get("tool_calls")))):
+        for fields in (delta, *(call.get("function") for call in get_objects(delta.get("tool_calls")))):
             if isinstance(fields, dict):
                 values = map(fields.get, _OTHER_OUTPUT_FIELDS)
                 self.other_output_size += max(len(value) if isinstance(value, str) else 0 for value in values)
@@ -175,7 +187,7 @@ class Answer:
             self.identifiers.append(entry.get("id"))
         if entry.get("tool_calls"):
             self.has_tool_call = True
-            self.identifiers += [call["id"] for call in _get_objects(entry["tool_calls"]) if call.get("id")]
+            self.identifiers += [call["id"] for call in get_objects(entry["tool_calls"]) if call.get("id")]
         elif "call_id" in entry or entry.get("type") == "tool_use":
             self.has_tool_call = True
             self.identifiers.append(entry.get("call_id") or entry.get("id"))
@@ -185,49 +197,29 @@ class Answer:
         if isinstance(content, str):
             self.text_parts.append(content)
         elif content and entry.get("type") != "reasoning":
-            self.text_parts += [text for part in _get_objects(content) if isinstance(text := part.get("text"), str)]
+            self.text_parts += [text for part in get_objects(content) if isinstance(text := part.get("text"), str)]
         return bool(content)
 
-    def _read_usage(self, usage: object) -> None:
-        if not isinstance(usage, dict):
-            return
-        input_name, output_name = ("prompt", "completion") if "prompt_tokens" in usage else ("input", "output")
-        if (input_tokens := _get_count(usage, f"{input_name}_tokens")) is not None:
-            details = usage.get(f"{input_name}_tokens_details")
-            self.cache_write_tokens = (
-                _get_count(usage, "cache_creation_input_tokens")
-                or _get_count(details, "cache_write_tokens")
-                or self.cache_write_tokens
-            )
-            # LiteLLM moves the first object to the second place.
-            durations = usage.get("cache_creation") or (
-                details.get("cache_creation_token_details") if isinstance(details, dict) else None
-            )
-            self.long_cache_write_tokens = (
-                _get_count(durations, "ephemeral_1h_input_tokens") or self.long_cache_write_tokens
-            )
-            if self.api is MESSAGES_API:
-                cached_tokens = _get_count(usage, "cache_read_input_tokens") or 0
-                input_tokens += cached_tokens + self.cache_write_tokens
-            else:
-                cached_tokens = _get_count(details, "cached_tokens") or 0
-            # The counts of a stream are cumulative, but a later event may omit some of them.
-            self.input_tokens = max(input_tokens, self.input_tokens or 0)
-            self.cached_tokens = min(max(cached_tokens, self.cached_tokens), self.input_tokens)
-        if (output_tokens := _get_count(usage, f"{output_name}_tokens")) is not None:
-            self.output_tokens = output_tokens
-        if isinstance(cost := usage.get("cost"), int | float) and 0 < cost <= _MAX_COST:
-            self.cost = float(cost)
-        if self.api is MESSAGES_API and (entries := _get_objects(usage.get("iterations"))):
-            self.iterations = [_read_iteration(entry) for entry in entries if entry.get("type") in _OMITTED_ITERATIONS]
+
+def _has_filter_stop(document: dict[str, Any]) -> bool:
+    match document:
+        case (
+            {"stop_reason": "refusal"}
+            | {"delta": {"stop_reason": "refusal"}}
+            | {"incomplete_details": {"reason": "content_filter"}}
+        ):
+            return True
+    # Gemini appends the filter's name.
+    reasons = (str(choice.get("finish_reason")) for choice in get_objects(document.get("choices")))
+    return any(reason.startswith("content_filter") for reason in reasons)
 
 
 def _has_only_failed_choices(document: dict[str, Any]) -> bool:
-    """OpenRouter can report a failure in a choice. One that has text is an answer, with its usage."""
-    choices = _get_objects(document.get("choices"))
-    messages = _get_objects([choice.get("message") or choice.get("delta") for choice in choices])
-    has_failed = bool(choices) and all(entry.get("error") or entry.get("finish_reason") == "error" for entry in choices)
-    return has_failed and not any(message.get("content") for message in messages)
+    """OpenRouter and DeepSeek can report a failure in a choice. One that has text is an answer, with its usage."""
+    choices = get_objects(document.get("choices"))
+    messages = get_objects([choice.get("message") or choice.get("delta") for choice in choices])
+    has_failed = all(entry.get("error") or entry.get("finish_reason") in _FAILED_FINISH_REASONS for entry in choices)
+    return bool(choices) and has_failed and not any(message.get("content") for message in messages)
 
 
 def _is_text_start(event: dict[str, Any]) -> bool:
@@ -239,19 +231,3 @@ def _is_text_start(event: dict[str, Any]) -> bool:
         ):
             return True
     return False
-
-
-def _read_iteration(usage: dict[str, Any]) -> Answer:
-    iteration = Answer(MESSAGES_API)
-    iteration._read_usage(usage | {"iterations": None})
-    iteration.is_estimate = "model" in usage  # An advisor is another model, whose prices are unknown.
-    return iteration
-
-
-def _get_objects(value: object) -> list[dict[str, Any]]:
-    return [entry for entry in value if isinstance(entry, dict)] if isinstance(value, list) else []
-
-
-def _get_count(fields: object, name: str) -> int | None:
-    count = fields.get(name) if isinstance(fields, dict) else None
-    return count if isinstance(count, int) and 0 <= count <= _MAX_TOKEN_COUNT else None

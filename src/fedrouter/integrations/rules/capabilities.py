@@ -1,7 +1,6 @@
-"""Which models can serve a request: by declaration, and by the status with which a provider turns it down."""
+"""Which models can serve a request: by declaration, and by the refusals of similar requests."""
 
 import functools
-import re
 from collections.abc import Collection
 from typing import Annotated
 
@@ -9,6 +8,7 @@ import msgspec
 
 from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import ModelSpec, TokenPrice
+from fedrouter.formats.pricing import DEFAULT_CACHED_PRICE_SHARE, Surcharges
 from fedrouter.integrations.rules.circuits import Scope
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.shared_map import compute_key
@@ -16,17 +16,8 @@ from fedrouter.integrations.rules.shared_map import compute_key
 # Chinese has about 3 bytes per token where the estimate assumes 4, so this errs toward the larger model.
 _CONTEXT_SAFETY_FACTOR = 4 / 3
 _MAX_OVERESTIMATE_FACTOR = 2
-# What the large providers charge for a cached token, as a share of the input price.
-DEFAULT_CACHED_PRICE_SHARE = 0.1
-# These concern the key, the account or the provider's load, whatever the request holds. Groq uses 498 and 499.
-_PROVIDER_FAULT_STATUSES = frozenset((401, 402, 408, 409, 429, 498, 499))
-
-# These say that an upstream lacks the API or the model, and nothing about the request.
-MISSING_ENDPOINT_STATUSES = frozenset((404, 405, 501))
 # A model that has refused `stream_options` gets it again after this time.
 STREAM_OPTIONS_RETRY_SECONDS = 600.0
-_CONTENT_FILTER_PATTERN = re.compile(rb"content[ _]?(filter|policy|management|moderation)", re.IGNORECASE)
-_CONTEXT_LENGTH_PATTERN = re.compile(rb"context[ _]?(length|window)", re.IGNORECASE)
 
 
 class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
@@ -37,6 +28,7 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     input_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
+    surcharges: Surcharges = Surcharges()
     cache_seconds: Annotated[float, msgspec.Meta(ge=0)] = 600.0
 
     def __post_init__(self) -> None:
@@ -50,6 +42,8 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
             input_price, output_price = spec.current_input_price, spec.current_output_price
         if cached_price is None and input_price is not None:
             cached_price = DEFAULT_CACHED_PRICE_SHARE * input_price
+            if (list_price := spec.current_cached_input_price) is not None and spec.current_input_price:
+                cached_price = list_price * (input_price / spec.current_input_price)
         return msgspec.structs.replace(
             self, context_tokens=min(filter(None, (self.context_tokens, spec.context_tokens)), default=None),
             input_price=input_price, cached_input_price=cached_price, output_price=output_price,
@@ -68,7 +62,7 @@ def select_capable_models(
     if not capable:
         causes = {name: sorted(features & settings.unsupported) for name, settings in allowed}
         raise NoEligibleModelError(f"every allowed model declares a feature of the request as unsupported: {causes}")
-    token_count = int(_CONTEXT_SAFETY_FACTOR * profile.input_tokens) + profile.max_output_tokens
+    token_count = int(_CONTEXT_SAFETY_FACTOR * profile.get_required_tokens()) + profile.max_output_tokens
     if fitting := [name for name, settings in capable if token_count <= (settings.context_tokens or token_count)]:
         return fitting
     max_limit = max(settings.context_tokens or 0 for _, settings in capable)
@@ -81,40 +75,12 @@ def select_capable_models(
     return [name for name, settings in capable if settings.context_tokens == max_limit]
 
 
-def limit_input_tokens(input_tokens: int, profile: RequestProfile, settings: ModelSettings | None) -> int:
-    """Return what remains of `input_tokens` once the provider has truncated the request's stored turns to fit."""
-    if settings is None or settings.context_tokens is None:
-        return input_tokens
-    max_tokens = int((settings.context_tokens - profile.max_output_tokens) / _CONTEXT_SAFETY_FACTOR)
-    return max(profile.input_tokens, min(input_tokens, max_tokens))
-
-
-def is_refusal(status: int) -> bool:
-    """Return whether an error status says that a working provider does not take this request."""
-    return status == 501 or (400 <= status < 500 and status not in _PROVIDER_FAULT_STATUSES)
-
-
-def is_content_filter_error(body: bytes) -> bool:
-    return _CONTENT_FILTER_PATTERN.search(body) is not None
-
-
-def mentions_stream_options(body: bytes) -> bool:
-    return b"stream_options" in body or b"include_usage" in body
-
-
-def may_refuse_stream_options(status: int, body: bytes) -> bool:
-    """A provider need not name the parameter, so only a refusal that states another cause rules it out."""
-    has_other_cause = status in (*MISSING_ENDPOINT_STATUSES, 413) or is_content_filter_error(body)
-    has_other_cause |= _CONTEXT_LENGTH_PATTERN.search(body) is not None
-    return is_refusal(status) and (mentions_stream_options(body) or not has_other_cause)
-
-
-def get_refusal_scope(profile: RequestProfile) -> Scope:
-    """Requests are of one kind if they have the same features, and sizes within a factor of 2 or below 2,048 tokens."""
+def get_refusal_scope(profile: RequestProfile, header_lines: bytes) -> Scope:
+    """Requests are of one kind with equal features and headers, and sizes within a factor of 2 or below 2,048."""
     sizes = (profile.input_tokens >> 11).bit_length(), (profile.max_output_tokens >> 11).bit_length()
-    return _create_scope(profile.features, sizes)
+    return _create_scope(profile.features, sizes, header_lines)
 
 
 @functools.lru_cache(64)
-def _create_scope(features: frozenset[str], sizes: tuple[int, int]) -> Scope:
-    return Scope(compute_key(repr((sorted(features), sizes))), 10.0, 600.0)
+def _create_scope(features: frozenset[str], sizes: tuple[int, int], header_lines: bytes) -> Scope:
+    return Scope(compute_key(repr((sorted(features), sizes, header_lines))), 10.0, 600.0)

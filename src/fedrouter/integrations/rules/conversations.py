@@ -3,7 +3,8 @@
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
-from fedrouter.integrations.rules.capabilities import DEFAULT_CACHED_PRICE_SHARE, ModelSettings
+from fedrouter.formats.pricing import DEFAULT_CACHED_PRICE_SHARE
+from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.shared_map import SharedMap, compute_key
 from fedrouter.policy.decision import ModelEstimate
 

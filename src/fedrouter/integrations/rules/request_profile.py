@@ -1,5 +1,6 @@
 """What routing needs to know about a request beside its question: its size, its features and its conversation."""
 
+import functools
 import re
 from collections.abc import Mapping
 from typing import Any
@@ -29,11 +30,21 @@ _TOOL_FIELDS = ("tools", "functions")
 _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
 # The value of any other field may be passed undecoded.
 INSPECTED_FIELDS = frozenset(
-    ("n", "truncation", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
+    ("n", "truncation", "service_tier", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
 )
 
-# A client moves `cache_control` to the latest message in each turn, and may turn a string into a list of parts for it.
-_STRUCTURE_KEYS = frozenset(("role", "type", "cache_control"))
+# These hold no prompt text. Ciphertext and signatures are far longer than the tokens that they stand for.
+_IGNORED_KEYS = frozenset(
+    ("role", "type", "cache_control", "encrypted_content", "encrypted_index", "signature", "thought_signature")
+)
+_IGNORED_TYPES = ("redacted_thinking", "reasoning.encrypted")
+# Only these identify a conversation. Clients add, drop and reorder the others between turns.
+_TEXT_KEYS = ("content", "text", "output", "source", "data")
+_INITIAL_KEY = compute_key("")
+_WHITESPACE = b" \t\r\n"
+# LiteLLM appends Gemini's signature to the ID of a tool call, and Anthropic accepts only some characters in one.
+_ID_SUFFIX_START = "__thought__"
+_replace_special_characters = functools.partial(re.compile(r"[^\w-]").sub, "_")
 # Many conversations share a short ID or a counter, such as "call_0" or "functions.search:0".
 _MIN_UNIQUE_ID_LENGTH = 9
 _find_counter = re.compile(r"[\W_][0-9]{1,4}\Z").search
@@ -47,7 +58,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     `has_stored_turns` means that the request refers to earlier turns that only the provider holds, and
     `has_stored_items` that some of its messages are references to such items. `repeated_tokens` is the part of
     `input_tokens` that the Responses API does not store: instructions, tools and the format. With `may_truncate`,
-    the provider drops the stored turns that do not fit the context.
+    the provider drops the stored turns that do not fit the context, which are at most `droppable_tokens`.
+    `is_deferred` means that the request asks for the provider's spare capacity, so it may wait long.
     """
 
     input_tokens: int
@@ -61,10 +73,18 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     answer_count: int
     repeated_tokens: int
     may_truncate: bool
+    is_deferred: bool
+    droppable_tokens: int = 0
+
+    def get_required_tokens(self) -> int:
+        return max(self.input_tokens - self.droppable_tokens, 0)
+
+    def has_provider_state(self) -> bool:
+        return self.has_stored_turns or self.has_stored_items
 
 
 class _ContentReader:
-    """Collects the texts and the features of messages."""
+    """Collects the size and the features of messages."""
 
     __slots__ = ("extra_size", "features", "texts")
 
@@ -84,6 +104,8 @@ class _ContentReader:
                 pending_values += value
             elif isinstance(value, dict):
                 kind = None if is_tool_input else value.get("role") or value.get("type")
+                if kind in _IGNORED_TYPES:
+                    continue
                 if isinstance(kind, str):
                     self.features.add(_FEATURES_BY_ATTACHMENT_TYPE.get(kind, kind))
                     if kind in _FEATURES_BY_ATTACHMENT_TYPE and not _is_text_document(value):
@@ -92,12 +114,12 @@ class _ContentReader:
                 for key in value:
                     if key == "input" and isinstance(kind, str) and kind.endswith("tool_use"):
                         self.read_value(value[key], is_tool_input=True)
-                    elif key not in _STRUCTURE_KEYS:
+                    elif key not in _IGNORED_KEYS:
                         pending_values.append(value[key])
 
-    def take_content(self) -> bytes:
-        content, self.texts = "".join(self.texts).encode(errors="replace"), []
-        return content
+    def get_size(self) -> int:
+        sizes = (len(text) if text.isascii() else len(text.encode(errors="replace")) for text in self.texts)
+        return sum(sizes) + self.extra_size
 
 
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
@@ -118,26 +140,21 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             reader.extra_size += len(msgspec.json.encode(value, enc_hook=str))
             reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
 
-    repeated_size = 0
-    if api is RESPONSES_API:
-        repeated_size = len("".join(reader.texts).encode(errors="replace")) + reader.extra_size
+    repeated_size = reader.get_size() if api is RESPONSES_API else 0
     messages = fields.get(api.messages_field)
     messages = messages if isinstance(messages, list) else [messages]
+    reader.read_value(messages)
     messages, prefill = _split_prefill(messages)
     answer_start, answer_end = _find_last_answer(messages)
-    # `read_value` reads a list from its end.
-    reader.read_value(messages[:answer_start][::-1])
-    earlier_content = reader.take_content()
-    reader.read_value(messages[answer_start:][::-1])
-    content = earlier_content + reader.take_content()
-    reader.read_value(prefill)
-    size = len(content) + len(reader.take_content()) + reader.extra_size
-    key = compute_key(stored_ids.get("conversation", content))
+    earlier_key = _hash_prompts([*map(fields.get, SYSTEM_FIELDS), *messages[:answer_start]], _INITIAL_KEY)
+    key = _hash_prompts(messages[answer_end:], earlier_key)
+    if "conversation" in stored_ids:
+        key = compute_key(stored_ids["conversation"])
 
     result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
     result_ids[:0] = [identifier for message in prefill for identifier in _get_server_call_ids(message)][::-1]
     item_ids = [message.get("id") for message in messages[:answer_end] if _is_item_reference(message)]
-    identifiers, earlier_key = [*stored_ids.values(), *result_ids, *item_ids[::-1]], compute_key(earlier_content)
+    identifiers = [*stored_ids.values(), *result_ids, *item_ids[::-1]]
     earlier_keys = [
         *compute_identifier_keys(identifiers, earlier_key),
         *[key] * bool(prefill and not stored_ids),  # A prefill can be the unfinished answer to the same messages.
@@ -145,19 +162,36 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         *compute_identifier_keys(identifiers),
     ]
     return RequestProfile(
-        max(1, size // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
+        max(1, reader.get_size() // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
         repeated_size // BYTES_PER_TOKEN, fields.get("truncation") == "auto" or "context_management" in reader.features,
+        fields.get("service_tier") == "flex",
     )  # fmt: skip
 
 
 def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> list[int]:
     """Return the keys of the IDs of tool calls, responses and items. That of a counter depends on `request_key`."""
+    texts = [text.partition(_ID_SUFFIX_START)[0] for text in identifiers if isinstance(text, str)]
     return [
         compute_key(text, request_key if len(text) < _MIN_UNIQUE_ID_LENGTH or _find_counter(text[-5:]) else 0)
-        for text in identifiers
-        if isinstance(text, str)
+        for text in map(_replace_special_characters, texts)
     ]
+
+
+def _hash_prompts(messages: list[Any], key: int) -> int:
+    """Extend `key` by each message that no model wrote. Clients rewrite answers, as by dropping their reasoning."""
+    for message in messages:
+        texts, pending_values = [], [] if _is_model_output(message) else [message]
+        while pending_values:
+            if isinstance(value := pending_values.pop(), str):
+                texts.append(value)
+            elif isinstance(value, list):
+                pending_values += reversed(value)
+            elif isinstance(value, dict):
+                pending_values += map(value.get, _TEXT_KEYS)
+        if texts:
+            key = compute_key("".join(texts).encode(errors="replace").translate(None, _WHITESPACE), key)
+    return key
 
 
 def _split_prefill(messages: list[Any]) -> tuple[list[Any], list[Any]]:

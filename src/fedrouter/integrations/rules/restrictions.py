@@ -81,9 +81,13 @@ def refuse_misplaced_parameters(names: Iterable[object]) -> None:
             )
 
 
+def list_upstream_fallbacks(fields: Mapping[str, Any]) -> list[str]:
+    return [name for name in _UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]
+
+
 def refuse_upstream_fallbacks(fields: Mapping[str, Any]) -> None:
     """Call this with the `fields` that an upstream gets, if the request restricts the model."""
-    if names := [name for name in _UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]:
+    if names := list_upstream_fallbacks(fields):
         raise InvalidInputError(f"{names} would let an upstream choose a model outside the request's restrictions")
 
 

@@ -1,5 +1,6 @@
 """Detects a provider that accepts calls but answers none, long before their timeout."""
 
+import math
 from collections.abc import Container
 
 import msgspec
@@ -55,6 +56,13 @@ class StallDetector:
         latency.unanswered_count += 1
         self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
         return call
+
+    def exempt_call(self, call: PendingCall) -> None:
+        """The call may wait long by design, so it never stalls, and its latency says nothing about other calls."""
+        self.discard_call(call)
+        call.latency.unanswered_count -= 1
+        call.latency = _Latency()
+        call.max_silence_seconds = call.latency.peak_seconds = math.inf
 
     def record_answer(self, call: PendingCall, now: float) -> None:
         """Call this at the first content of the answer."""

@@ -1,15 +1,21 @@
-"""What one answer cost."""
+"""What one answer cost, and who stated that."""
 
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.pricing import DEFAULT_CACHED_PRICE_SHARE, CostSource, Prices, TokenUsage, compute_call_cost
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.capabilities import ModelSettings
-from fedrouter.integrations.usage.store import Prices
 
-# A token that is written to the prompt cache costs this share of the input price on top, and more if it stays an hour.
-_CACHE_WRITE_SURCHARGE = 0.25
-_LONG_CACHE_WRITE_SURCHARGE = 1.0 - _CACHE_WRITE_SURCHARGE
+
+class Tariff(NamedTuple):
+    """The prices of one model. The last two fields are set only if they are the pool's list prices."""
+
+    prices: Prices
+    table_version: int | None = None
+    registered_prices: Prices | None = None
 
 
 class Usage(NamedTuple):
@@ -20,36 +26,68 @@ class Usage(NamedTuple):
     output_tokens: int
     cost: float
     is_estimate: bool
+    cost_source: CostSource
+    price_version: int | None = None
+    price_factor: float | None = None
+    is_substituted: bool = False
 
 
-def get_prices(settings: ModelSettings) -> Prices | None:
-    if settings.input_price is None or settings.cached_input_price is None or settings.output_price is None:
+def create_tariff(settings: ModelSettings, spec: ModelSpec, table_version: int | None) -> Tariff | None:
+    """Use the firm's own prices, or else the list prices of `spec`."""
+
+    def create_prices(input_price: float, cached_price: float | None, output_price: float) -> Prices:
+        cached_price = DEFAULT_CACHED_PRICE_SHARE * input_price if cached_price is None else cached_price
+        return Prices(input_price, cached_price, output_price, settings.surcharges)
+
+    completed = settings.complete_from_pool(spec)
+    if completed.input_price is None or completed.output_price is None:
         return None
-    return Prices(settings.input_price, settings.cached_input_price, settings.output_price)
+    prices = create_prices(completed.input_price, completed.cached_input_price, completed.output_price)
+    if settings.input_price is not None:
+        return Tariff(prices)
+    # The cache keeps its share of the input price, so that the factor of a row does not depend on its cache hits.
+    input_price, output_price = spec.input_price or 0.0, spec.output_price or 0.0
+    cached_price = prices.cached_input_price * input_price / prices.input_price if prices.input_price else None
+    return Tariff(prices, table_version, create_prices(input_price, cached_price, output_price))
 
 
-def compute_usage(answer: Answer, prices: Prices | None, expected_input_tokens: int, expected_cost: float) -> Usage:
-    """The cost is the provider's own, or else the tokens at `prices`, or else `expected_cost`."""
-    input_tokens, output_tokens = answer.input_tokens, answer.output_tokens
-    is_estimate = answer.cost is None and (prices is None or input_tokens is None or output_tokens is None)
-    is_estimate |= answer.is_estimate
-    if input_tokens is None:
-        input_tokens = expected_input_tokens
-    if output_tokens is None:
-        output_tokens = (sum(map(len, answer.text_parts)) + answer.other_output_size) // BYTES_PER_TOKEN
-    if answer.cost is not None:
-        cost = answer.cost
-    elif prices is None:
-        cost = expected_cost
-    else:
-        cost = prices.compute_cost(input_tokens, answer.cached_tokens, output_tokens)
-        surcharge = _CACHE_WRITE_SURCHARGE * answer.cache_write_tokens
-        cost += (surcharge + _LONG_CACHE_WRITE_SURCHARGE * answer.long_cache_write_tokens) * prices.input_price / 1e6
-    cached_tokens = answer.cached_tokens
-    for iteration in answer.iterations:
-        usage = compute_usage(iteration, prices, 0, 0.0)
-        input_tokens, cached_tokens = input_tokens + usage.input_tokens, cached_tokens + usage.cached_tokens
-        output_tokens += usage.output_tokens
-        if answer.cost is None:
-            cost, is_estimate = cost + usage.cost, is_estimate or usage.is_estimate
-    return Usage(input_tokens, cached_tokens, output_tokens, cost, is_estimate)
+def compute_usage(
+    answer: Answer, tariff: Tariff | None, expected_input_tokens: int, expected_cost: float,
+    tariffs_by_provider_name: Mapping[str, Tariff] = {},
+) -> Usage:  # fmt: skip
+    """The cost is the provider's own, or else the tokens at `tariff`, or else `expected_cost`.
+
+    A model that the provider has used by itself is priced from `tariffs_by_provider_name`, or as the dearest of them.
+    """
+    reported = answer.usage
+    output_size = sum(map(len, answer.text_parts)) + answer.other_output_size
+    calls = [(reported, reported.count_tokens(expected_input_tokens, output_size // BYTES_PER_TOKEN))]
+    calls += [(iteration, iteration.count_tokens(0, 0)) for iteration in reported.iterations]
+    counts = [sum(getattr(tokens, name) for _, tokens in calls) for name in Usage._fields[:3]]
+    usage = Usage(counts[0], counts[1], counts[2], expected_cost, True, "estimate", is_substituted=bool(reported.model))
+    if reported.cost is not None and not reported.is_estimate:
+        return usage._replace(cost=reported.cost, is_estimate=False, cost_source="provider")
+    if reported.cost is not None or tariff is None:
+        return usage._replace(cost=expected_cost if reported.cost is None else reported.cost)
+    cost, is_estimate = 0.0, False
+    for call, tokens in calls:
+        candidates = [tariff]
+        if call.model is not None:
+            known_tariff = tariffs_by_provider_name.get(call.model)
+            candidates = [known_tariff] if known_tariff else [tariff, *tariffs_by_provider_name.values()]
+        call_cost = max(compute_call_cost(tokens, candidate.prices) for candidate in candidates)
+        cost += call_cost.amount
+        is_estimate |= call_cost.is_assumed or call.has_estimated_counts() or call.model is not None
+    if is_estimate:
+        return usage._replace(cost=cost)
+    usage = usage._replace(cost=cost, is_estimate=False)
+    if tariff.registered_prices is None:
+        return usage._replace(cost_source="firm_price")
+    factor = _compute_price_factor(cost, [tokens for _, tokens in calls], tariff.registered_prices)
+    return usage._replace(cost_source="list_price", price_version=tariff.table_version, price_factor=factor)
+
+
+def _compute_price_factor(cost: float, calls: list[TokenUsage], registered_prices: Prices) -> float | None:
+    """No factor relates a price of 0 to another."""
+    registered_cost = sum(compute_call_cost(tokens, registered_prices).amount for tokens in calls)
+    return cost / registered_cost if cost and registered_cost else None

@@ -17,6 +17,7 @@ from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.formats.files import create_private_directory
+from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.disk_timeout import write_with_timeout
 from fedrouter.integrations.shared_call import SharedCall
 from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
@@ -24,7 +25,6 @@ from fedrouter.integrations.usage.store import (
     DIRECTORY_NAME,
     LOCK_TIMEOUT_SECONDS,
     OVERHEAD_SUFFIX,
-    Prices,
     Spend,
     list_spool_directories,
     open_usage_store,
@@ -33,6 +33,7 @@ from fedrouter.integrations.usage.store import (
 )
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.state.retention_clock import get_retention_time
 
 _Result = TypeVar("_Result")
 
@@ -41,6 +42,7 @@ SYNC_INTERVAL_SECONDS = 1.0
 _SYNC_TIMEOUT_SECONDS = 1.0
 # If no spool file can be written, this many records wait in memory.
 _MAX_UNWRITTEN_COUNT = 500_000
+_EXPIRY_INTERVAL_SECONDS = 600.0
 _ADMISSION_INTERVAL_SECONDS = 0.1
 _ADMISSION_TIMEOUT_SECONDS = 60.0
 # While the spend is unreadable, each process may use this share of the budget that remained at its last read.
@@ -89,12 +91,12 @@ class UsageRecorder:
             if estimate.decision_id in self._open_calls:
                 self._open_call(estimate)
 
-    def end_call(self, decision_id: str, may_be_billed: bool) -> None:
-        """End a call without an answer. This does nothing if the call has already ended."""
+    def end_call(self, decision_id: str, may_be_billed: bool, reported: UsageRecord | None = None) -> None:
+        """End a call without an answer, unless it has already ended. `reported` replaces its estimate."""
         with self._mutex:
             if (estimate := self._open_calls.pop(decision_id, None)) is None:
                 return
-            record = replace(_convert_to_overhead(estimate), time=int(time.time()))
+            record = replace(_convert_to_overhead(reported or estimate), time=int(time.time()))
             self._write_entry(record if may_be_billed else CallEnd(decision_id))
 
     def append_record(self, record: UsageRecord) -> None:
@@ -150,7 +152,7 @@ class UsageRecorder:
         self._max_unchecked_cost = 0.0  # The limit of `_added_cost` while the spend is unreadable.
         self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
         self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
-        self._thread = None
+        self._thread, self._expiry_time = None, 0.0
         self._error_log_time = time.monotonic() + LOCK_TIMEOUT_SECONDS  # A shorter lock is no error.
         self._spend_call = SharedCall(self._read_spend)
 
@@ -197,7 +199,7 @@ class UsageRecorder:
             is_stopped = self._stop_event.wait(SYNC_INTERVAL_SECONDS)
             self.periodic_callback()
             has_entries = self._spools or self._rotated_spools or self._unwritten_records
-            if has_entries or self._monthly_budget is not None:
+            if has_entries or self._monthly_budget is not None or time.monotonic() >= self._expiry_time:
                 self._sync_store(LOCK_TIMEOUT_SECONDS if is_stopped else _SYNC_TIMEOUT_SECONDS)
 
     def _rotate_spools(self) -> None:
@@ -221,6 +223,9 @@ class UsageRecorder:
                 if records:
                     store.insert_records(records)
                 store.update_prices(self.prices)
+                if time.monotonic() >= self._expiry_time:
+                    is_complete = not store.delete_expired_requests(get_retention_time(self._data_directory))
+                    self._expiry_time = time.monotonic() + is_complete * _EXPIRY_INTERVAL_SECONDS
                 if budget is not None:
                     self.budget_cost_weight = store.update_budget(budget, time.time()).get_cost_weight(budget)
             for spool in list(self._spools):

@@ -13,7 +13,8 @@ from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.files import PathLike
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, Prices, UsageTotal, open_usage_store
+from fedrouter.formats.pricing import Prices
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, UsageTotal, open_usage_store
 
 _LABEL_NAMES = ("model", "client", "matter")
 _SUM_NAMES = UsageTotal.__struct_fields__[len(_LABEL_NAMES) :]
@@ -52,8 +53,8 @@ class SpendReport(msgspec.Struct, frozen=True):
             )
         if total.estimated_count:
             sentences.append(
-                f"The cost of {total.estimated_count:,} calls is an estimate, because the model has no prices or "
-                "the provider reported no usage."
+                f"The cost of {total.estimated_count:,} calls is an estimate, because the model lacks a price that "
+                "applies, or the provider's usage was missing or inconsistent."
             )
         return sentences
 
@@ -100,7 +101,7 @@ def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_mo
     own_totals = [total for total in totals if total.model == model]
     if listed_cost := sum(_compute_cost(total, prices) for total in own_totals):
         factor = sum(total.cost for total in own_totals) / listed_cost
-        return Prices(*(factor * price for price in msgspec.structs.astuple(prices)))
+        return Prices(factor * prices.input_price, factor * prices.cached_input_price, factor * prices.output_price)
     if model not in prices_by_model:
         names = sorted({*prices_by_model, *(total.model for total in totals)})
         raise InvalidInputError(f"baseline_model={model!r} has no prices, expected one of {names}")
@@ -108,7 +109,7 @@ def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_mo
 
 
 def _compute_cost(total: UsageTotal, prices: Prices) -> float:
-    return prices.compute_cost(total.input_tokens, total.cached_tokens, total.output_tokens)
+    return prices.compute_base_cost(total.input_tokens, total.cached_tokens, total.output_tokens)
 
 
 def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:

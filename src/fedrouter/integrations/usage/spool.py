@@ -15,15 +15,21 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.formats.files import create_private_directory, sync_directory
+from fedrouter.formats.pricing import CostSource
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 
-SPOOL_SUFFIX = ".v1.spool"
+# Version 2 adds optional fields to a record, so one reader serves both.
+SPOOL_SUFFIX, _SPOOL_PATTERN = ".v2.spool", "*.v[12].spool"
 # This limits the memory that a process uses while the disk is full.
 _MAX_FILE_SIZE = 128 << 20
 
 
 class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One call to a provider. A missing label is "". `is_estimate` means that `cost` rests on no reported usage."""
+    """One call to a provider. A missing label is "". `cost_source` is None in a record of format version 1.
+
+    A cost at list prices has the version of the table that stated them, and `price_factor`, its ratio to the cost at
+    the registered prices. `is_substituted` means that the provider let another model answer.
+    """
 
     decision_id: str
     time: int
@@ -35,10 +41,14 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     output_tokens: int
     cost: float
     is_estimate: bool
+    cost_source: CostSource | None = None
+    price_version: int | None = None
+    price_factor: float | None = None
+    is_substituted: bool = False
 
 
 class CallStart(msgspec.Struct, frozen=True, tag="start", gc=False):
-    """A later UsageRecord or CallEnd replaces `estimate`. Release 0.3.0 skips both kinds of tagged lines."""
+    """A later UsageRecord or CallEnd replaces `estimate`."""
 
     estimate: UsageRecord
 
@@ -103,7 +113,7 @@ def _open_spools(directories: Sequence[Path]) -> Iterator[tuple[Path, FileIO]]:
     """List the directories again if a file has vanished, because its open calls have moved to a new file."""
     seen_paths, is_complete = set[Path](), False
     while not is_complete:
-        paths = {path for directory in directories for path in directory.glob(f"*{SPOOL_SUFFIX}")} - seen_paths
+        paths = {path for directory in directories for path in directory.glob(_SPOOL_PATTERN)} - seen_paths
         seen_paths, is_complete = seen_paths | paths, True
         for path in sorted(paths):
             try:

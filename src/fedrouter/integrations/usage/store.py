@@ -18,14 +18,16 @@ from msgspec.structs import replace
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
+from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
+from fedrouter.integrations.usage.migration import migrate_database
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
 from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import get_retention_time
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 DIRECTORY_NAME = "usage"
 # For this long, feedback needs no cost. Monthly totals are kept for good.
 RETENTION_SECONDS = 31 * 86_400
@@ -45,7 +47,8 @@ _MONTH = "strftime('%Y-%m', new.time, 'unixepoch')"
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
 CREATE TABLE IF NOT EXISTS requests (
-    decision_id TEXT UNIQUE, time, model, client, matter, input_tokens, cached_tokens, output_tokens, cost, is_estimate
+    decision_id TEXT UNIQUE, time, model, client, matter, input_tokens, cached_tokens, output_tokens, cost, is_estimate,
+    cost_source, price_version, price_factor, is_substituted
 );
 CREATE TABLE IF NOT EXISTS totals (
     month, model, client, matter, {", ".join(_SUM_COLUMNS)}, PRIMARY KEY (month, model, client, matter)
@@ -63,18 +66,6 @@ END;
 PRAGMA user_version = {FORMAT_VERSION};
 COMMIT;
 """
-
-
-class Prices(msgspec.Struct, frozen=True):
-    """In USD per million tokens."""
-
-    input_price: float
-    cached_input_price: float
-    output_price: float
-
-    def compute_cost(self, input_tokens: int, cached_tokens: int, output_tokens: int) -> float:
-        input_cost = (input_tokens - cached_tokens) * self.input_price + cached_tokens * self.cached_input_price
-        return (input_cost + output_tokens * self.output_price) / 1e6
 
 
 class Spend(NamedTuple):
@@ -175,13 +166,17 @@ class UsageStore:
         if self._erased_hashes:
             records = [remove_erased_labels(record, self._erased_hashes) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
-        now = min(records[0].time, get_retention_time(self._data_directory))
+        self.delete_expired_requests(records[0].time, 2 * len(records))
+
+    def delete_expired_requests(self, now: float, extra_count: int = 0) -> int:
+        """Delete a bounded number of the oldest rows, so that the transaction stays short. Return their count."""
+        expiry_time = min(now, get_retention_time(self._data_directory)) - RETENTION_SECONDS
         # The range skips the rows of a clock that was ahead, which would otherwise keep all later rows.
         first_row = "SELECT rowid FROM requests WHERE time <= ? ORDER BY rowid LIMIT 1"
-        self._execute(
+        return self._execute(
             f"DELETE FROM requests WHERE rowid < ({first_row}) + ? AND time < ?",
-            (records[0].time, 2 * len(records) + _MIN_EXPIRED_ROW_COUNT, now - RETENTION_SECONDS),
-        )
+            (now, extra_count + _MIN_EXPIRED_ROW_COUNT, expiry_time),
+        ).rowcount
 
     def _get_document(self, name: str) -> str:
         row = self._execute("SELECT content FROM documents WHERE name = ?", (name,)).fetchone()
@@ -204,6 +199,7 @@ def open_usage_store(
         if is_read_only:
             connection.executescript("PRAGMA cache_spill=OFF; PRAGMA journal_mode=MEMORY; PRAGMA temp_store=MEMORY")
         connection.execute("BEGIN IMMEDIATE")
+        migrate_database(connection)
         store = UsageStore(connection, Path(data_directory))
         if (content := read_spools(list_spool_directories(data_directory))).records:
             store.insert_records(content.records)
@@ -330,7 +326,7 @@ def _connect_database(
             version = connection.execute("PRAGMA user_version").fetchone()[0]
             if version == 0:
                 connection.executescript(_SCHEMA)
-            elif version != FORMAT_VERSION:
+            elif version > FORMAT_VERSION:
                 raise InvalidInputError(f"{path} has format_version={version}, expected {FORMAT_VERSION}")
             yield connection
     except (OSError, sqlite3.Error) as error:

@@ -1,0 +1,119 @@
+"""The price of one call to a model, from its token counts. See journal/call-pricing.md."""
+
+from collections.abc import Mapping
+from typing import Annotated, Literal, NamedTuple
+
+import msgspec
+
+from fedrouter.formats.federation import TokenPrice
+
+# Who stated a cost: the provider, the pool's list prices, the firm's own prices, or nobody.
+CostSource = Literal["provider", "list_price", "firm_price", "estimate"]
+PriceFactor = Annotated[float, msgspec.Meta(ge=0, le=1000)]
+
+TOKENS_PER_PRICE_UNIT = 1e6
+# What most providers charge for a cached token, as a share of the input price.
+DEFAULT_CACHED_PRICE_SHARE = 0.1
+# Multiples of the input price by the cache entry's lifetime. "" is an unstated lifetime, which is the shortest.
+_CACHE_WRITE_FACTORS = {"": 1.25, "5m": 1.25, "30m": 1.25, "1h": 2.0, "12h": 2.5}
+
+# The values below apply where a model's own are undeclared. A cost that depends on one is an estimate.
+_ASSUMED_TIER_FACTORS = {"flex": 0.5, "batch": 0.5, "priority": 2.0, "fast": 2.0, "inference_geo_us": 1.1}
+_UNKNOWN_TIER_FACTOR = 6.0
+_ASSUMED_AUDIO_INPUT_FACTOR, _ASSUMED_AUDIO_OUTPUT_FACTOR = 17.0, 8.5
+_ASSUMED_WEB_SEARCH_PRICE = 0.014
+
+
+class LongContextPrices(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """With more input tokens than `above_tokens`, every token of a call costs these multiples of its price."""
+
+    above_tokens: Annotated[int, msgspec.Meta(ge=0)] = 0
+    input_factor: PriceFactor = 1.0
+    output_factor: PriceFactor = 1.0
+
+
+_ASSUMED_LONG_CONTEXT = LongContextPrices(200_000, 2.0, 1.5)
+
+
+class Surcharges(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
+    """What a model charges beyond its three token prices. `web_search_price` is in USD per search."""
+
+    long_context: LongContextPrices | None = None
+    service_tiers: Mapping[str, PriceFactor] = {}
+    cache_writes: Mapping[str, PriceFactor] = {}
+    audio_input_price: TokenPrice | None = None
+    audio_output_price: TokenPrice | None = None
+    web_search_price: TokenPrice | None = None
+
+
+class Prices(msgspec.Struct, frozen=True, omit_defaults=True):
+    """In USD per million tokens."""
+
+    input_price: float
+    cached_input_price: float
+    output_price: float
+    surcharges: Surcharges = Surcharges()
+
+    def compute_base_cost(self, input_tokens: int, cached_tokens: int, output_tokens: int) -> float:
+        """Return the USD without any surcharge. It is linear, so the counts may be sums over calls."""
+        input_cost = (input_tokens - cached_tokens) * self.input_price + cached_tokens * self.cached_input_price
+        return (input_cost + output_tokens * self.output_price) / TOKENS_PER_PRICE_UNIT
+
+
+class TokenUsage(msgspec.Struct, frozen=True, gc=False):
+    """What one call used.
+
+    `input_tokens` includes `cached_tokens`, `audio_input_tokens` and `cache_writes`, which has pairs of a lifetime
+    and a token count. `output_tokens` includes reasoning and `audio_output_tokens`. `service_tiers` omits the standard
+    tier.
+    """
+
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cache_writes: tuple[tuple[str, int], ...] = ()
+    audio_input_tokens: int = 0
+    audio_output_tokens: int = 0
+    web_search_count: int = 0
+    service_tiers: tuple[str, ...] = ()
+
+
+class CallCost(NamedTuple):
+    """`amount` is in USD. `is_assumed` means that it depends on a surcharge that nobody has declared."""
+
+    amount: float
+    is_assumed: bool
+
+
+def compute_call_cost(usage: TokenUsage, prices: Prices) -> CallCost:
+    surcharges, assumed_values = prices.surcharges, list[object]()
+
+    def choose_value(declared_value: float | None, assumed_value: float) -> float:
+        if declared_value is None:
+            assumed_values.append(assumed_value)
+        return assumed_value if declared_value is None else declared_value
+
+    input_cost = prices.compute_base_cost(usage.input_tokens, usage.cached_tokens, 0)
+    output_cost = prices.compute_base_cost(0, 0, usage.output_tokens)
+    for lifetime, token_count in usage.cache_writes:
+        factor = surcharges.cache_writes.get(lifetime or "default", _CACHE_WRITE_FACTORS.get(lifetime))
+        factor = choose_value(factor, max(_CACHE_WRITE_FACTORS.values()))
+        input_cost += (factor - 1) * prices.compute_base_cost(token_count, 0, 0)
+    if usage.audio_input_tokens:
+        price = choose_value(surcharges.audio_input_price, _ASSUMED_AUDIO_INPUT_FACTOR * prices.input_price)
+        input_cost += (price - prices.input_price) * usage.audio_input_tokens / TOKENS_PER_PRICE_UNIT
+    if usage.audio_output_tokens:
+        price = choose_value(surcharges.audio_output_price, _ASSUMED_AUDIO_OUTPUT_FACTOR * prices.output_price)
+        output_cost += (price - prices.output_price) * usage.audio_output_tokens / TOKENS_PER_PRICE_UNIT
+    long_context = surcharges.long_context or _ASSUMED_LONG_CONTEXT
+    if usage.input_tokens > long_context.above_tokens:
+        input_cost, output_cost = input_cost * long_context.input_factor, output_cost * long_context.output_factor
+        assumed_values += [long_context] * (surcharges.long_context is None)
+    amount = max(input_cost + output_cost, 0.0)
+    for tier in usage.service_tiers:
+        amount *= choose_value(
+            surcharges.service_tiers.get(tier), _ASSUMED_TIER_FACTORS.get(tier, _UNKNOWN_TIER_FACTOR)
+        )
+    if usage.web_search_count:
+        amount += usage.web_search_count * choose_value(surcharges.web_search_price, _ASSUMED_WEB_SEARCH_PRICE)
+    return CallCost(amount, bool(assumed_values))

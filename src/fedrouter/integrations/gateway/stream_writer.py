@@ -1,0 +1,40 @@
+"""Writes the body of a streamed reply as it arrives."""
+
+import time
+
+from fedrouter.http.server.connection import HttpConnection
+from fedrouter.http.server.messages import encode_head
+from fedrouter.integrations.gateway.upstream import STREAM_TYPE
+
+# `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
+_HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
+# The head waits this long for content, because only then can it have the answering model and an error's status.
+MAX_HEAD_DELAY_SECONDS = 10.0
+_KEEP_ALIVE_EVENT = b": keep-alive\n\n"
+
+
+class StreamWriter:
+    """The head goes out with the first part, and has the `header_lines` of that time."""
+
+    header_lines, has_started = b"", False
+
+    def __init__(self, connection: HttpConnection, is_keep_alive: bool, start_time: float) -> None:
+        self.connection, self._keep_alive_time = connection, start_time + MAX_HEAD_DELAY_SECONDS
+        # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes.
+        self._is_chunked = is_keep_alive
+
+    def keep_alive(self) -> None:
+        """Relay a provider's keep-alive as a comment, which leaves any model free to answer."""
+        if (now := time.monotonic()) >= self._keep_alive_time:
+            self._keep_alive_time = now + 1
+            self.write(_KEEP_ALIVE_EVENT)
+
+    def write(self, content: bytes, is_last: bool = False) -> None:
+        """`content` must not be empty."""
+        if self._is_chunked:
+            content = b"%x\r\n%b\r\n%b" % (len(content), content, b"0\r\n\r\n" if is_last else b"")
+        if not self.has_started:
+            lines = self.header_lines + _HEADER_LINES + b"transfer-encoding: chunked\r\n" * self._is_chunked
+            content = b"%b%b\r\n%b" % (encode_head(200, STREAM_TYPE, int(time.time())), lines, content)
+            self.has_started = True
+        self.connection.write(content)

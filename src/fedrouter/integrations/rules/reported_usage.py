@@ -1,0 +1,161 @@
+"""Reads the `usage` objects of one answer. journal/provider-formats.md lists each provider's fields."""
+
+import re
+from typing import Any
+
+from fedrouter.formats.pricing import TokenUsage
+
+_MAX_TOKEN_COUNT = 2**31 - 1
+_MAX_COST = 1e6
+_TICKS_PER_USD = 1e10
+_STANDARD_TIERS = (None, "", "auto", "default", "standard", "scale", "on_demand")
+_match_lifetime = re.compile(r"(?:ephemeral|ttl)_(\w+?)(?:_input)?_tokens").fullmatch
+# The Messages API reports the tokens of these only in `usage.iterations`.
+_OMITTED_ITERATIONS = ("compaction", "advisor_message")
+
+
+class ReportedUsage:
+    """A count or `cost` is None until the provider reports it. The counts are as in TokenUsage.
+
+    `iterations` holds the server-side calls that the counts omit. `model` is the provider's name of another model
+    than the requested one. `is_estimate` means that the counts are not the provider's, or contradict each other.
+    """
+
+    input_tokens: int | None = None
+    output_tokens: int | None = None
+    cost: float | None = None
+    model: str | None = None
+    cached_tokens = audio_input_tokens = audio_output_tokens = web_search_count = 0
+    is_estimate = _is_inconsistent = False
+
+    def __init__(self) -> None:
+        self.iterations: list[ReportedUsage] = []
+        self.cache_writes: dict[str, int] = {}
+        self._tiers: dict[str, str] = {}
+        self._fields: dict[str, Any] = {}
+
+    def read_usage(self, usage: object) -> None:
+        """The counts of a stream are cumulative, but a later event may omit some of them, or repeat them as 0."""
+        if not isinstance(usage, dict):
+            return
+        self._fields = fields = _merge_fields(self._fields, usage, depth=2)
+        input_name, output_name = ("prompt", "completion") if "prompt_tokens" in fields else ("input", "output")
+        input_details, output_details = (fields.get(f"{name}_tokens_details") for name in (input_name, output_name))
+        self._read_input(_get_count(fields, f"{input_name}_tokens"), input_details)
+        self._read_output(_get_count(fields, f"{output_name}_tokens"), output_details)
+        self.web_search_count = _get_count(fields.get("server_tool_use"), "web_search_requests") or 0
+        self.cost = _read_cost(fields)
+        self.read_service_tier(fields)
+        self._read_iterations(get_objects(fields.get("iterations")))
+
+    def read_service_tier(self, document: dict[str, Any]) -> None:
+        """The reply names the tier that served it, which can differ from the requested one."""
+        for name in ("service_tier", "speed"):
+            if isinstance(tier := document.get(name), str):
+                self._tiers[name] = tier
+        if document.get("inference_geo") == "us":
+            self._tiers["inference_geo"] = "inference_geo_us"
+
+    def has_estimated_counts(self) -> bool:
+        return self.is_estimate or self._is_inconsistent or self.input_tokens is None or self.output_tokens is None
+
+    def count_tokens(self, default_input_tokens: int, default_output_tokens: int) -> TokenUsage:
+        return TokenUsage(
+            default_input_tokens if self.input_tokens is None else self.input_tokens, self.cached_tokens,
+            default_output_tokens if self.output_tokens is None else self.output_tokens,
+            tuple(self.cache_writes.items()), self.audio_input_tokens, self.audio_output_tokens, self.web_search_count,
+            tuple({tier for tier in self._tiers.values() if tier not in _STANDARD_TIERS}),
+        )  # fmt: skip
+
+    def _read_input(self, input_tokens: int | None, details: Any) -> None:
+        fields, details = self._fields, details if isinstance(details, dict) else {}
+        # LiteLLM moves Anthropic's `cache_creation` into the details.
+        lifetimes = (
+            fields.get("cache_creation")
+            or details.get("cache_write_tokens_details")
+            or details.get("cache_creation_token_details")
+        )
+        self.cache_writes = {
+            match[1]: count
+            for name in (lifetimes if isinstance(lifetimes, dict) else ())
+            if (match := _match_lifetime(name)) and (count := _get_count(lifetimes, name))
+        }
+        write_count = _get_count(fields, "cache_creation_input_tokens") or _get_count(details, "cache_write_tokens")
+        if (unstated_count := (write_count or 0) - sum(self.cache_writes.values())) > 0:
+            self.cache_writes[""] = unstated_count
+        cached_tokens = (
+            _get_count(details, "cached_tokens")
+            or _get_count(fields, "prompt_cache_hit_tokens")
+            or _get_count(fields, "cache_read_input_tokens")
+            or 0
+        )
+        self.audio_input_tokens, self._is_inconsistent = _get_count(details, "audio_tokens") or 0, False
+        if input_tokens is None:
+            return
+        cache_tokens = cached_tokens + sum(self.cache_writes.values())
+        if "prompt_tokens" not in fields and not details:
+            input_tokens += cache_tokens  # Only in the Messages API does `input_tokens` exclude the cache.
+        elif cached_tokens > input_tokens:
+            input_tokens, self._is_inconsistent = input_tokens + cached_tokens, True
+        self.input_tokens, self.cached_tokens = input_tokens, cached_tokens
+
+    def _read_output(self, output_tokens: int | None, details: object) -> None:
+        """xAI and Gemini omit reasoning from the output's count, and include it in `total_tokens`."""
+        self.audio_output_tokens = _get_count(details, "audio_tokens") or 0
+        if output_tokens is None:
+            return
+        reasoning_tokens = _get_count(details, "reasoning_tokens") or 0
+        total_tokens = _get_count(self._fields, "total_tokens")
+        excess = 0 if self.input_tokens is None else (total_tokens or 0) - self.input_tokens - output_tokens
+        if excess > 0:
+            output_tokens += excess  # Output has the highest price.
+            self._is_inconsistent |= excess != reasoning_tokens
+        if reasoning_tokens > output_tokens:
+            output_tokens, self._is_inconsistent = output_tokens + reasoning_tokens, True
+        self.output_tokens = output_tokens
+
+    def _read_iterations(self, entries: list[dict[str, Any]]) -> None:
+        fallback = next((entry for entry in entries if entry.get("type") == "fallback_message"), None)
+        if fallback is not None:
+            self.model = str(fallback.get("model"))
+        self.iterations = []
+        for entry in entries:
+            # An attempt that another model took over may be billed too.
+            is_declined = fallback is not None and entry.get("model") != fallback.get("model")
+            if is_declined or entry.get("type") in _OMITTED_ITERATIONS:
+                self.iterations.append(iteration := ReportedUsage())
+                iteration.read_usage(entry | {"iterations": None})
+                iteration.model, iteration._tiers = str(entry["model"]) if entry.get("model") else None, self._tiers
+
+
+def get_objects(value: object) -> list[dict[str, Any]]:
+    return [entry for entry in value if isinstance(entry, dict)] if isinstance(value, list) else []
+
+
+def _merge_fields(old_fields: dict[str, Any], new_fields: dict[str, Any], depth: int) -> dict[str, Any]:
+    fields = old_fields.copy()
+    for name, value in new_fields.items():
+        if depth and isinstance(value, dict) and isinstance(old_value := fields.get(name), dict):
+            fields[name] = _merge_fields(old_value, value, depth - 1)
+        elif value or (value is not None and name not in fields):
+            fields[name] = value
+    return fields
+
+
+def _read_cost(fields: dict[str, Any]) -> float | None:
+    """With the customer's own key, OpenRouter's `cost` is only its fee."""
+    cost = _get_amount(fields, "cost", _MAX_COST)
+    if fields.get("is_byok"):
+        upstream_cost = _get_amount(fields.get("cost_details"), "upstream_inference_cost", _MAX_COST)
+        return upstream_cost + cost if upstream_cost else None
+    return cost or _get_amount(fields, "cost_in_usd_ticks", _MAX_COST * _TICKS_PER_USD) / _TICKS_PER_USD or None
+
+
+def _get_amount(fields: object, name: str, max_amount: float) -> float:
+    amount = fields.get(name) if isinstance(fields, dict) else None
+    return float(amount) if isinstance(amount, int | float) and 0 < amount <= max_amount else 0.0
+
+
+def _get_count(fields: object, name: str) -> int | None:
+    count = fields.get(name) if isinstance(fields, dict) else None
+    return int(count) if isinstance(count, int | float) and 0 <= count <= _MAX_TOKEN_COUNT else None
