@@ -15,6 +15,7 @@ app = typer.Typer(help="Change the model pool. Each change publishes a new table
 
 InputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million input tokens.")]
 OutputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million output tokens.")]
+CachedPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million cached input tokens.")]
 
 
 def describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
@@ -25,6 +26,7 @@ def describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
             "price_factor": model.price_factor,
             "input_price": model.current_input_price,
             "output_price": model.current_output_price,
+            "cached_input_price": model.current_cached_input_price,
         }
         for model in models
     ]
@@ -47,11 +49,12 @@ def add_model(
     context_tokens: Annotated[int | None, typer.Option(min=1, help="Size of the model's context window.")] = None,
     input_price: InputPriceOption = None,
     output_price: OutputPriceOption = None,
+    cached_input_price: CachedPriceOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Add a model. It gets traffic only through exploration until a round brings evidence."""
-    client = create_admin_client(context)
-    _print_change(client.add_model(name, context_tokens, input_price=input_price, output_price=output_price), as_json)
+    prices = {"input_price": input_price, "output_price": output_price, "cached_input_price": cached_input_price}
+    _print_change(create_admin_client(context).add_model(name, context_tokens, **prices), as_json)
 
 
 @app.command("retire")
@@ -77,6 +80,7 @@ def set_price(
     name: str,
     input_price: InputPriceOption = None,
     output_price: OutputPriceOption = None,
+    cached_input_price: CachedPriceOption = None,
     factor: Annotated[
         float | None, typer.Option(min=1e-6, max=1e6, help="New price divided by the price at registration.")
     ] = None,
@@ -86,9 +90,9 @@ def set_price(
     as_json: JsonOption = False,
 ) -> None:
     """Change a model's price at once, without new evaluations."""
-    if (factor is None) == (input_price is None and output_price is None):
+    has_list_price = input_price is not None or output_price is not None
+    if (factor is not None and has_list_price) or (factor, cached_input_price, has_list_price) == (None, None, False):
         raise typer.BadParameter("give either --factor, or --input-price and --output-price")
     time_ms = None if since is None else int(1000 * since.replace(tzinfo=UTC).timestamp())
-    client = create_admin_client(context)
-    change = client.set_model_price(name, factor, time_ms, input_price=input_price, output_price=output_price)
-    _print_change(change, as_json)
+    prices = {"input_price": input_price, "output_price": output_price, "cached_input_price": cached_input_price}
+    _print_change(create_admin_client(context).set_model_price(name, factor, time_ms, **prices), as_json)

@@ -207,8 +207,11 @@ class AdminClient:
         *,
         input_price: float | None = None,
         output_price: float | None = None,
+        cached_input_price: float | None = None,
     ) -> api.PoolChange:
-        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens, input_price, output_price))
+        return self.call(
+            api.ADD_MODEL, api.NewModel(name, context_tokens, input_price, output_price, cached_input_price)
+        )
 
     def retire_model(self, name: str) -> api.PoolChange:
         return self.call(api.RETIRE_MODEL, api.ModelSelector(name))
@@ -221,8 +224,11 @@ class AdminClient:
         *,
         input_price: float | None = None,
         output_price: float | None = None,
+        cached_input_price: float | None = None,
     ) -> api.PoolChange:
-        return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, input_price, output_price))
+        return self.call(
+            api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, input_price, output_price, cached_input_price)
+        )
 
     def set_model_context(self, name: str, context_tokens: int) -> api.PoolChange:
         return self.call(api.SET_CONTEXT_SIZE, api.NewContextSize(name, context_tokens))

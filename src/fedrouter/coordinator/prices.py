@@ -23,6 +23,20 @@ class _PriceEntry(msgspec.Struct, frozen=True):
 
 def change_price(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
     """Return `model` with the new price. Changes recorded for the same or a later time are replaced."""
+    if request.cached_input_price is None:
+        return _change_token_prices(model, request, now_ms)
+    if (request.factor, request.input_price, request.output_price) != (None, None, None):
+        model = _change_token_prices(model, request, now_ms)
+    if model.current_input_price is None:
+        raise InvalidInputError(f"cached_input_price needs an input_price, which model={model.name!r} lacks")
+    # No stored cost is restated by this price, so it needs no entry of its own in the history.
+    if not model.price_changes:
+        return msgspec.structs.replace(model, cached_input_price=request.cached_input_price)
+    change = msgspec.structs.replace(model.price_changes[-1], cached_input_price=request.cached_input_price)
+    return msgspec.structs.replace(model, price_changes=(*model.price_changes[:-1], change))
+
+
+def _change_token_prices(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
     time_ms = now_ms if request.effective_time_ms is None else request.effective_time_ms
     if time_ms > now_ms:
         raise InvalidInputError(f"effective_time_ms={time_ms} is in the future, but a price applies at once")
@@ -105,7 +119,9 @@ def get_initial_prices(model: ModelSpec, entry_value: str) -> ModelSpec:
     command = msgspec.json.decode(entry_value, type=_PriceEntry).command
     end_ms = (command.effective_time_ms or 0) if isinstance(command, NewPrice) else 0
     history = tuple(change for change in model.price_changes if 0 < change.effective_time_ms < end_ms)
-    return ModelSpec(model.name, None, history, *model.get_list_prices(_find_change(model, 0)))
+    return ModelSpec(
+        model.name, None, history, *model.get_list_prices(_find_change(model, 0)), model.cached_input_price
+    )
 
 
 def replay_price_entries(lost_entry: Change, entries: Sequence[Change]) -> ModelSpec:

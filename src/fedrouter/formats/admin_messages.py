@@ -89,6 +89,7 @@ class NewModel(ModelSelector, frozen=True):
     context_tokens: TokenCount | None = None
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
+    cached_input_price: TokenPrice | None = None
 
 
 class NewContextSize(ModelSelector, frozen=True):
@@ -102,6 +103,7 @@ class NewPrice(ModelSelector, frozen=True):
     effective_time_ms: NonNegativeInteger | None = None
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
+    cached_input_price: TokenPrice | None = None
 
 
 class NewRound(Request, frozen=True):

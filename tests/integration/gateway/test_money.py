@@ -14,10 +14,15 @@ import openai
 import psutil
 import pytest
 
+from fedrouter.cluster.info import load_cluster_info
+from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.usage.budget import get_month
 from fedrouter.integrations.usage.report import create_report
+from fedrouter.integrations.usage.store import find_usage_record
+from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
-from tests.support.gateway import create_completion
+from tests.support.gateway import create_completion, format_toml, run_federation, run_gateway
 from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_error, reply_with_events
 
 
@@ -139,3 +144,19 @@ def test_call_that_is_killed_before_its_answer_counts_as_no_request(start_gatewa
         psutil.Process(gateway.process.pid).children()[0].kill()
         assert call.exception() is not None
         assert wait_until(lambda: list_model_rows(gateway)) == {model: (0, 1)}
+
+
+def test_cached_tokens_cost_what_the_operator_has_stated(upstream, services, tmp_path):
+    world, space = create_world(firm_count=3, dimension=12), create_embedder(EmbedderSettings(**services.embedder))
+    config_text = format_toml({"embedder": services.embedder, "upstreams": {"new": {"base_url": upstream.url}}})
+    with run_federation(tmp_path, world.models, space.embedding_space, 3) as federation:
+        federation.run_round([world.get_log(index, 1000) for index in range(3)])
+        command = "admin", "--credentials", load_cluster_info(tmp_path / "cluster").admin_credentials, "model"
+        run_command(*command, "add", "new", "--input-price=2", "--output-price=4", "--cached-input-price=1")
+        reply = json.loads(run_command(*command, "set-price", "new", "--cached-input-price=1.5", "--json").stdout)
+        with run_gateway(tmp_path / "gateway", federation, config_text) as gateway:
+            decision_id = get_short_decision_id(create_completion(gateway).fedrouter["decision_id"])
+            record = find_usage_record(gateway.data_directory, decision_id)
+    assert reply["models"][-1]["cached_input_price"] == 1.5
+    assert record.cost == pytest.approx((2 * 2 + 1.5 + 2 * 4) / 1e6)
+    assert (record.cost_source, record.price_version) == ("list_price", reply["table_version"])

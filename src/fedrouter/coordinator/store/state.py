@@ -16,7 +16,10 @@ _SETTING_FIELDS = {
     "embedder": ("embedding_space", "embedder"),
     **{name: (name,) for name in ("min_centroid_size", "min_cell_size", "retained_round_count", "rubric", "schedule")},
 }
-_MODEL_FIELDS = {"context": ("context_tokens",), "price": ("price_changes", "input_price", "output_price")}
+_MODEL_FIELDS = {
+    "context": ("context_tokens",),
+    "price": ("price_changes", "input_price", "output_price", "cached_input_price"),
+}
 
 
 class RestoreDetectedError(RetryLaterError):

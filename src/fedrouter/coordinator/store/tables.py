@@ -416,8 +416,8 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     model = retired.pop(request.name, ModelSpec(request.name))
     model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
     requested: RequestedKeys = {f"model {model.name} context": {}} if request.context_tokens else {}
-    if (request.input_price, request.output_price) != (None, None):
-        price = NewPrice(model.name, input_price=request.input_price, output_price=request.output_price)
+    if (prices := (request.input_price, request.output_price, request.cached_input_price)) != (None, None, None):
+        price = NewPrice(model.name, None, None, *prices)
         model = _change_price(transaction, model, price)
         requested = {**requested, **describe_price_command(model.name, price, transaction.now_ms)}
     transaction.update_state(
