@@ -22,7 +22,9 @@ _EMBEDDER_NAME = "query-index"
 
 def create_embedding_space(dimension):
     """Return the space that the federation must have."""
-    settings = EmbedderSettings(model=_EMBEDDER_NAME, dimension=dimension, base_url="http://127.0.0.1")
+    settings = EmbedderSettings(
+        model=_EMBEDDER_NAME, dimension=dimension, base_url="http://127.0.0.1", filter_words=False
+    )
     return create_embedder(settings).embedding_space
 
 
@@ -44,7 +46,8 @@ def create_provider(queries, port, config_path, **node_options):
     base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'
     lines = [f"monthly_budget = {MONTHLY_BUDGET}", *(f"upstreams.{model}.{base_url}" for model in ALL_MODELS)]
     if not has_texts(queries):
-        lines += [f'embedder = {{model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, {base_url}}}']
+        settings = f'model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, filter_words = false'
+        lines += [f"embedder = {{{settings}, {base_url}}}"]
     lines += [f"node.{name} = {json.dumps(value)}" for name, value in node_options.items()]
     config_path.write_text("\n".join(lines))
     return server

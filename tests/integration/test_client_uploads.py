@@ -239,7 +239,7 @@ def test_reset_bars_excluded_rows_without_sending_them_to_a_hosted_embedder(tmp_
         frame["embedding"] = list(map(compute_mock_vector, frame["query"]))
     frame[:200].to_parquet(path)
     with serve_embeddings() as server:
-        settings = f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}\n'
+        settings = server.config
         space = open_log(path, write_config(tmp_path, settings)).detect_embedding_space()
         settings += f'embedding_space = "{space.name}"\n'
         (ledger := Ledger()).bind_identity("firm", space)

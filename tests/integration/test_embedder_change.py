@@ -57,7 +57,7 @@ def test_erased_text_is_not_sent_to_a_later_hosted_embedder(tmp_path, has_versio
     with serve_embeddings() as server:
 
         def configure_embedder(model):
-            config = write_config(tmp_path, f'[embedder]\nmodel = "{model}"\ndimension = 12\nbase_url = "{server.url}"')
+            config = write_config(tmp_path, server.config.replace("mock", model))
             return config, open_log(path, config).detect_embedding_space()
 
         config, space = configure_embedder("first")

@@ -110,7 +110,7 @@ def test_erased_text_stays_withheld_after_a_reset_in_another_space(firm, seeds):
         firm.run_client("reset-ledger", firm.log, "--force")
     FRAME.iloc[[0, 199, 200]].drop(columns="client").to_csv(path := firm.directory / "repeat.csv")
     with serve_embeddings() as server:
-        config = write_config(firm.directory, f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
+        config = write_config(firm.directory, server.config)
         log = open_source(path, config, LedgerStore(firm.directory / "state"))
         list(log.read_batches(["small"], log.detect_embedding_space()))
     assert server.inputs == [FRAME["query"][200]]

@@ -38,7 +38,7 @@ def test_text_export_from_check_to_blended_decision(create_cluster, tmp_path):
     with serve_embeddings() as server:
         config = f"""columns = {{query = "Prompt", quality = "Stars"}}
             aliases = {{"vendor/small*" = "small"}}
-            embedder = {{model = "mock", dimension = 8, base_url = "{server.url}"}}\n"""
+            embedder = {{model = "mock", dimension = 8, base_url = "{server.url}", filter_words = false}}\n"""
 
         def run_client(command, *arguments, config_text=config + "score_range = [1, 5]", expected_status=0):
             options = "--log-config", write_config(tmp_path, config_text), "--credentials", credentials_path
@@ -46,7 +46,7 @@ def test_text_export_from_check_to_blended_decision(create_cluster, tmp_path):
             assert MARKER not in result.stdout + result.stderr
             return json.loads(result.stdout) if "--json" in arguments else result.stdout
 
-        embedder = create_embedder(EmbedderSettings(model="mock", dimension=8, base_url=server.url))
+        embedder = create_embedder(EmbedderSettings(**server.settings | {"dimension": 8}))
         cluster = create_cluster(DEFAULT_MODELS, dimension=8, embedding_space=embedder.embedding_space.name)
         state = "--state-directory", tmp_path / "state"
         with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
@@ -84,8 +84,8 @@ def hosted_federation(tmp_path_factory):
     """Yield a mock embeddings endpoint, and the client options and state directory of a firm after one round."""
     directory = tmp_path_factory.mktemp("hosted")
     with serve_embeddings() as server:
-        config = write_config(directory, f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}')
-        space = create_embedder(EmbedderSettings(model="mock", dimension=12, base_url=server.url)).embedding_space
+        config = write_config(directory, server.config)
+        space = create_embedder(EmbedderSettings(**server.settings)).embedding_space
         options = "--log-config", config, "--credentials", directory / "firm.json"
         create_text_frame(100).to_csv(directory / "log.csv")
         with (

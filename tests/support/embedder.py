@@ -5,14 +5,17 @@ import functools
 import itertools
 import shutil
 import string
+import sys
 import tempfile
 from pathlib import Path
 
+import msgspec
 import numpy as np
 from safetensors.numpy import save_file
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
 from fedrouter.embedders import Embedder, load_embedder, resolve_embedder
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH
 from fedrouter.formats.embedder import EmbedderSpec
 
 
@@ -31,6 +34,9 @@ def get_test_model_directory(seed: int = 0) -> Path:
     embeddings = np.random.default_rng(seed).standard_normal((len(tokens), 256), np.float32)
     save_file({"embeddings": embeddings}, directory / "model.safetensors")
     (directory / "config.json").write_text('{"model_type": "model2vec"}')
+    # The tests' texts differ in numbers and in the names of modules.
+    words = [DEFAULT_ALLOWLIST_PATH.read_text(), *map(str, range(10_000)), *sorted(sys.stdlib_module_names)]
+    (directory / "allowlist.txt").write_text("\n".join(words))
     return directory
 
 
@@ -38,6 +44,12 @@ def get_test_model_directory(seed: int = 0) -> Path:
 def get_test_spec(dimension: int | None = None, seed: int = 0) -> EmbedderSpec:
     """Return the model's spec. Its files are in the default cache, so `load_embedder(spec)` finds them."""
     return resolve_embedder(str(get_test_model_directory(seed)), dimension)
+
+
+def read_spec_fixture(format_version: int) -> EmbedderSpec:
+    """Return the default embedder's spec. Format version 1 has no allowlist."""
+    path = Path(__file__).parents[1] / "fixtures" / f"embedder-spec-v{format_version}.json"
+    return msgspec.json.decode(path.read_bytes(), type=EmbedderSpec)
 
 
 @functools.cache

@@ -97,6 +97,9 @@ def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192):
 
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.inputs = f"http://127.0.0.1:{server.server_port}/v1", []
+        # A mock vector is a hash of the exact text, and tests identify a row by the text that the endpoint received.
+        server.settings = {"model": "mock", "dimension": 12, "base_url": server.url, "filter_words": False}
+        server.config = "".join(f"embedder.{name} = {json.dumps(value)}\n" for name, value in server.settings.items())
         server.may_reply = threading.Event()
         server.may_reply.set()
         threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()

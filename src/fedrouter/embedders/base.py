@@ -2,19 +2,25 @@
 
 import abc
 import asyncio
-from collections.abc import Iterator, Sequence
+import copy
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import contextmanager
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.messages import LAST_USER_RULE, extract_query_text, extract_question_text
 from fedrouter.embedders.settings import EmbedderSettings
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, read_allowlist
 from fedrouter.errors import FedRouterError, InvalidInputError
-from fedrouter.formats.embedder import create_embedding_space
+from fedrouter.formats.embedder import create_embedding_space, create_filtered_space
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.signatures import compute_digest
 
 BYTES_PER_TOKEN = 4
+# Bounds the characters that are filtered to fill `max_bytes`.
+_MAX_FILTERED_SIZE_FACTOR = 2
 
 
 class EmbedderError(FedRouterError):
@@ -41,16 +47,25 @@ class Embedder(abc.ABC):
     """Turns texts into unit vectors. Methods are thread-safe.
 
     An embedder with `is_inline` takes microseconds for a text, so it needs neither a thread nor a cache.
+    `word_filter` is applied to every text. It is None only in a space without an allowlist.
     """
 
     is_inline = False
 
-    def __init__(self, embedding_space: EmbeddingSpace, model_dimension: int) -> None:
+    def __init__(
+        self, embedding_space: EmbeddingSpace, model_dimension: int, word_filter: WordFilter | None = None
+    ) -> None:
         if embedding_space.dimension > model_dimension:
             raise EmbedderError(
                 f"dimension={embedding_space.dimension}, expected at most the model's {model_dimension}"
             )
-        self.embedding_space, self.model_dimension = embedding_space, model_dimension
+        self.embedding_space, self.model_dimension, self.word_filter = embedding_space, model_dimension, word_filter
+
+    def exclude_words(self, words: Iterable[str]) -> Self:
+        """Return an embedder of the same space that also removes a firm's lower-case `words`. It shares the model."""
+        embedder = copy.copy(self)
+        embedder.word_filter = self.word_filter and self.word_filter.exclude_words(words)
+        return embedder
 
     def extract_text(self, request: object) -> str:
         """Return the text to embed for a decoded request or its messages, by the rule of this embedding space."""
@@ -93,7 +108,11 @@ class ConfiguredEmbedder(Embedder):
         self._max_bytes = settings.max_bytes
         dimension = settings.dimension or model_dimension
         space = create_embedding_space(settings.model, dimension, LAST_USER_RULE, settings.max_bytes, *identity_terms)
-        super().__init__(space, model_dimension)
+        word_filter = None
+        if settings.filter_words:
+            word_filter = read_allowlist(path := settings.allowlist or DEFAULT_ALLOWLIST_PATH)
+            space = create_filtered_space(space, compute_digest(path.read_bytes()))
+        super().__init__(space, model_dimension, word_filter)
 
     def extract_text(self, request: object) -> str:
         return extract_query_text(request)
@@ -107,6 +126,8 @@ class ConfiguredEmbedder(Embedder):
 
     def _truncate_texts(self, texts: Sequence[str]) -> list[str]:
         limit = self._max_bytes
+        if word_filter := self.word_filter:
+            texts = [word_filter.filter_text(text[: _MAX_FILTERED_SIZE_FACTOR * limit]) for text in texts]
         # Endpoints refuse an empty input, which a request with only an image gives.
         return [text[:limit].encode(errors="replace")[:limit].decode(errors="ignore").strip() or "?" for text in texts]
 

@@ -19,6 +19,7 @@ from fedrouter.embedders.base import (
 from fedrouter.embedders.model_files import compute_file_digest, fetch_hub_file
 from fedrouter.embedders.question import FINGERPRINT_WEIGHT, FULL_FINGERPRINT_WORD_COUNT, find_questions
 from fedrouter.embedders.settings import EmbedderSettings
+from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.cores import count_usable_cores
 
@@ -30,12 +31,14 @@ _BATCH_TOKEN_COUNT = 512
 class TransformerEmbedder(Embedder):
     """A federation's pinned model."""
 
-    def __init__(self, spec: EmbedderSpec, tokenizer_path: Path, model_path: Path) -> None:
+    def __init__(
+        self, spec: EmbedderSpec, word_filter: WordFilter | None, tokenizer_path: Path, model_path: Path
+    ) -> None:
         self._model = _OnnxModel(EmbedderSettings(model=spec.model), model_path, tokenizer_path)
-        super().__init__(spec.embedding_space, self._model.dimension)
+        super().__init__(spec.embedding_space, self._model.dimension, word_filter)
 
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
-        content, ranges, fingerprints = find_questions(texts, self.embedding_space.dimension)
+        content, ranges, fingerprints = find_questions(texts, self.embedding_space.dimension, self.word_filter)
         questions = [content[start:end].decode() for start, end in ranges[::2]]
         normalize_into(self._model.compute_vectors(questions), vectors)
         norms = np.maximum(np.linalg.norm(fingerprints, axis=1, keepdims=True), FULL_FINGERPRINT_WORD_COUNT**0.5)

@@ -7,8 +7,9 @@ from pathlib import Path
 
 from fedrouter.embedders.base import EmbedderError
 from fedrouter.embedders.cache import get_default_cache_directory
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH
 from fedrouter.errors import NotFoundError
-from fedrouter.formats.embedder import EmbedderFile, EmbedderSpec
+from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, EmbedderFile, EmbedderSpec
 from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 
@@ -71,15 +72,15 @@ def _is_intact(path: Path) -> bool:
 
 
 def _download_file(spec: EmbedderSpec, file: EmbedderFile, fetch_file: FileFetcher | None) -> bytes:
-    content = None
-    if fetch_file:
+    content = DEFAULT_ALLOWLIST_PATH.read_bytes() if file == DEFAULT_ALLOWLIST else None
+    if fetch_file and content is None:
         with suppress(NotFoundError):
             # A download can be damaged in transit.
             for _ in range(_MAX_DOWNLOAD_COUNT):
                 if compute_digest(content := fetch_file(file.digest)) == file.digest:
                     return content
     if content is None:
-        if spec.revision is None:
+        if spec.revision is None or file == spec.allowlist:
             raise EmbedderError(f"{file.name} of model={spec.model!r} is neither cached nor served by the coordinator")
         content = fetch_hub_file(spec.model, file.name, spec.revision).read_bytes()
     if (digest := compute_digest(content)) != file.digest:

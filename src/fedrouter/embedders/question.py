@@ -36,6 +36,7 @@ from fedrouter.embedders.sentences import (
     is_question_cue,
     split_sentences,
 )
+from fedrouter.embedders.word_filter import WordFilter, join_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
@@ -65,6 +66,9 @@ _MIN_RECURRENCE_DISTANCE = 1000
 # The fingerprint's norm, relative to the question's. Unrelated remainders then give cosine 0.96, and the ledger's
 # limit for near copies is 0.985. A remainder with fewer words, such as a ticket number, weighs less.
 FINGERPRINT_WEIGHT, FULL_FINGERPRINT_WORD_COUNT = 0.2, 200
+# The fingerprint counts sequences of this many words. Shorter ones recur in documents from one template, the more so
+# without their names and numbers.
+_WINDOW_LENGTH, _FILTERED_WINDOW_LENGTH = 8, 16
 
 
 class _Scratch(threading.local):
@@ -78,19 +82,20 @@ class _Scratch(threading.local):
 _scratch = _Scratch()
 
 
-def find_questions(texts: Sequence[str], dimension: int) -> tuple[bytes, Array, Array]:
-    """Return `content`, `ranges` and `fingerprints` for n texts.
+def find_questions(
+    texts: Sequence[str], dimension: int, word_filter: WordFilter | None = None
+) -> tuple[bytes, Array, Array]:
+    """Return `content`, `ranges` and `fingerprints` for n texts. None of them depends on a word that is filtered out.
 
     `ranges` [2 * n, 2] holds the offsets in the UTF-8 `content` of each text's question, and then of the context next
     to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word sequences.
     """
-    samples = [
-        (text if len(text) <= _MAX_UNSAMPLED_LENGTH else _sample_text(text)).strip().encode("utf-8", "replace")
-        for text in texts
-    ]
-    content, sizes = b"".join(samples), np.fromiter(map(len, samples), np.int64, len(samples))
+    samples = [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else _sample_text(text)).strip() for text in texts]
+    content, sizes = word_filter.filter_into_bytes(samples) if word_filter else join_texts(samples)
     ranges, fingerprints = np.empty((2 * len(sizes), 2), np.int64), np.zeros((len(sizes), dimension), np.int16)
-    load_question_kernel()(content, sizes, BYTE_CLASSES, create_word_classes(), *_scratch.arrays, ranges, fingerprints)
+    window_shift = 32 // (_FILTERED_WINDOW_LENGTH if word_filter else _WINDOW_LENGTH)
+    tables = BYTE_CLASSES, create_word_classes()
+    load_question_kernel()(content, sizes, window_shift, *tables, *_scratch.arrays, ranges, fingerprints)
     return content, ranges, fingerprints
 
 
@@ -209,11 +214,11 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
 
 
 @define_kernel(
-    bytes, (np.int64, 1), bytes, (np.uint16, 1), *[(np.int64, 1)] * 3, (np.int64, 2), (np.int16, 2), nogil=True
+    bytes, (np.int64, 1), int, bytes, (np.uint16, 1), *[(np.int64, 1)] * 3, (np.int64, 2), (np.int16, 2), nogil=True
 )
 def load_question_kernel(
-    content: bytes, sizes: Array, byte_classes: bytes, word_classes: Array, words: Array, sentences: Array,
-    offsets: Array, ranges: Array, fingerprints: Array,
+    content: bytes, sizes: Array, window_shift: int, byte_classes: bytes, word_classes: Array, words: Array,
+    sentences: Array, offsets: Array, ranges: Array, fingerprints: Array,
 ) -> None:  # fmt: skip
     text_end = 0
     for row in range(len(sizes)):
@@ -227,10 +232,10 @@ def load_question_kernel(
                 _weigh_sentences(sentences, last)
             first, after = _select_run(sentences, last, size)
             start, end = sentences[first + START], sentences[after + START]
-            window_hash = 0  # Of the last eight words. Shorter windows recur in documents from one template.
+            window_hash = 0
             for word in range(sentences[last + FIRST_WORD]):
                 if word < sentences[first + FIRST_WORD] or word >= sentences[after + FIRST_WORD]:
-                    window_hash = window_hash >> 4 ^ words[word]
+                    window_hash = window_hash >> window_shift ^ words[word]
                     slot = get_slot(extend_hash(window_hash, 0), 2 * fingerprints.shape[1])
                     fingerprints[row, slot >> 1] += 2 * (slot & 1) - 1
         ranges[2 * row, 0], ranges[2 * row, 1] = start, end

@@ -18,6 +18,9 @@ class EmbedderSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     model: EmbedderName
     dimension: Annotated[int, msgspec.Meta(ge=2, le=MAX_DIMENSION)] | None = None
     max_bytes: Annotated[int, msgspec.Meta(ge=16, le=1_000_000)] = DEFAULT_MAX_BYTES
+    allowlist: Path | None = None
+    # False embeds every word, so centroids show names. It is for texts that name nobody; see journal/name-filter.md.
+    filter_words: bool = True
     # For an endpoint.
     base_url: str | None = None
     api_key_variable: str | None = None
@@ -35,3 +38,5 @@ class EmbedderSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, 
     def __post_init__(self) -> None:
         if self.base_url and self.dimension is None:
             raise ValueError("an embedder with base_url needs dimension")
+        if self.allowlist and not self.filter_words:
+            raise ValueError("allowlist is set although filter_words is false")

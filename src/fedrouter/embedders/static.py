@@ -21,7 +21,9 @@ from fedrouter.embedders.question import (
     find_questions,
     load_question_kernel,
 )
+from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
+from fedrouter.embedders.words import load_filter_kernel
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
@@ -37,11 +39,13 @@ _ROWS_PER_STEP = 8
 
 
 class StaticEmbedder(Embedder):
-    def __init__(self, spec: EmbedderSpec, tokenizer_path: Path, weights_path: Path) -> None:
+    def __init__(
+        self, spec: EmbedderSpec, word_filter: WordFilter | None, tokenizer_path: Path, weights_path: Path
+    ) -> None:
         with translate_load_errors(spec.model):
             self._tokenizer = StaticTokenizer(tokenizer_path)
             model_vectors = _read_token_vectors(weights_path, self._tokenizer.vocabulary_size)
-        super().__init__(spec.embedding_space, model_vectors.shape[1])
+        super().__init__(spec.embedding_space, model_vectors.shape[1], word_filter)
         self._token_vectors = _quantize_token_vectors(model_vectors[:, : spec.dimension])
         self.is_inline = self._tokenizer.has_kernel
 
@@ -56,7 +60,7 @@ class StaticEmbedder(Embedder):
             vectors[row] = self.compute_reference_vector(texts[row])
             row += 1
         if row < len(texts):
-            content, ranges, fingerprints = find_questions(texts[row:], dimension)
+            content, ranges, fingerprints = find_questions(texts[row:], dimension, self.word_filter)
             token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
             sums, ids = np.empty((3, dimension), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
             _load_pooling_kernel()(token_ids, starts, self._token_vectors, fingerprints, sums, ids, vectors[row:])
@@ -64,7 +68,7 @@ class StaticEmbedder(Embedder):
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
         """Return the vector of `embed_into` from the library's tokens and NumPy."""
-        content, ranges, (fingerprint,) = find_questions([text], self.embedding_space.dimension)
+        content, ranges, (fingerprint,) = find_questions([text], self.embedding_space.dimension, self.word_filter)
         token_ids = [self._tokenizer.tokenize_text(content[start:end].decode()) for start, end in ranges]
         sums = np.array([*(self._token_vectors[ids].sum(axis=0) for ids in token_ids), fingerprint], np.int32)
         vectors = np.empty((1, self.embedding_space.dimension), np.float32)
@@ -168,4 +172,4 @@ def _load_pooling_kernel(
         _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], vectors, row)
 
 
-KERNEL_LOADERS = (load_question_kernel, load_token_kernel, _load_pooling_kernel)
+KERNEL_LOADERS = (load_filter_kernel, load_question_kernel, load_token_kernel, _load_pooling_kernel)

@@ -7,7 +7,9 @@ import msgspec
 from fedrouter.formats.federation import MAX_DIMENSION, Digest, EmbeddingSpace, Name, NonNegativeInteger
 from fedrouter.formats.signatures import compute_digest
 
-EMBEDDER_FORMAT_VERSION = 1
+EMBEDDER_FORMAT_VERSION = 2
+ALLOWLIST_FILE_NAME = "allowlist.txt"
+_FILTER_SEPARATOR = "+words-"
 
 EmbedderName = Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x7e]{1,80}\Z")]
 
@@ -24,7 +26,8 @@ class EmbedderSpec(msgspec.Struct, frozen=True, kw_only=True):
     """Everything that determines a text's vector.
 
     `revision` is the hub's commit, or None for a model from a directory. `architecture` and `text_rule` are open
-    sets, so that a release can decode a table whose embedder it cannot run.
+    sets, so that a release can decode a table whose embedder it cannot run. Format version 2 ends `files` with the
+    allowlist. Version 1 has none, and embeds every word.
     """
 
     format_version: int = EMBEDDER_FORMAT_VERSION
@@ -36,12 +39,37 @@ class EmbedderSpec(msgspec.Struct, frozen=True, kw_only=True):
     files: tuple[EmbedderFile, ...]
 
     @property
+    def allowlist(self) -> EmbedderFile | None:
+        return next((file for file in self.files if file.name == ALLOWLIST_FILE_NAME), None)
+
+    @property
     def embedding_space(self) -> EmbeddingSpace:
-        digests = (file.digest for file in self.files)
-        return create_embedding_space(self.model, self.dimension, self.text_rule, self.architecture, *digests)
+        digests = (file.digest for file in self.files if file.name != ALLOWLIST_FILE_NAME)
+        space = create_embedding_space(self.model, self.dimension, self.text_rule, self.architecture, *digests)
+        return create_filtered_space(space, self.allowlist.digest) if self.allowlist else space
+
+    def replace_allowlist(self, allowlist: EmbedderFile) -> "EmbedderSpec":
+        files = (*(file for file in self.files if file.name != ALLOWLIST_FILE_NAME), allowlist)
+        return msgspec.structs.replace(self, format_version=EMBEDDER_FORMAT_VERSION, files=files)
+
+
+DEFAULT_ALLOWLIST = EmbedderFile(
+    ALLOWLIST_FILE_NAME, "583dc8099478066ead1274326698205d4a481a3de1a5de4d01477bcda5f410f3", 591_444
+)
 
 
 def create_embedding_space(model: str, dimension: int, *identity_terms: object) -> EmbeddingSpace:
     """`identity_terms` is whatever else changes the vectors; equal names must imply comparable vectors."""
     digest = compute_digest("\n".join(map(str, (model, dimension, *identity_terms))).encode())
     return EmbeddingSpace(f"{model}@{digest[:12]}", dimension)
+
+
+def create_filtered_space(unfiltered_space: EmbeddingSpace, allowlist_digest: str) -> EmbeddingSpace:
+    """Return the space of the same model's vectors for texts that hold only the words of an allowlist."""
+    name = f"{unfiltered_space.name}{_FILTER_SEPARATOR}{allowlist_digest[:12]}"
+    return EmbeddingSpace(name, unfiltered_space.dimension)
+
+
+def get_unfiltered_space(space: EmbeddingSpace) -> EmbeddingSpace:
+    """Invert `create_filtered_space`. Any other space is returned unchanged."""
+    return EmbeddingSpace(space.name.rsplit(_FILTER_SEPARATOR, 1)[0], space.dimension)

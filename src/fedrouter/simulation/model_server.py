@@ -61,14 +61,16 @@ def get_text_query(world: World, text: str) -> tuple[int, int, Queries]:
 
 
 def create_embedder_settings(world: World, base_url: str) -> EmbedderSettings:
-    """Each world has its own embedding space."""
+    """Each world has its own embedding space. Its queries are hashes of the exact text, so no word is filtered."""
     name = f"simulated-{world.family}-{world.seed}"
-    return EmbedderSettings(model=name, dimension=world.embedding_space.dimension, base_url=base_url)
+    return EmbedderSettings(
+        model=name, dimension=world.embedding_space.dimension, base_url=base_url, filter_words=False
+    )
 
 
 def format_gateway_config(world: World, base_url: str) -> str:
     embedder = create_embedder_settings(world, base_url)
-    tables = [f'[embedder]\nmodel = "{embedder.model}"\ndimension = {embedder.dimension}\n']
+    tables = [f'[embedder]\nmodel = "{embedder.model}"\ndimension = {embedder.dimension}\nfilter_words = false\n']
     tables += [f"[upstreams.{model}]\n" for model in world.all_models]
     return "\n".join(f'{table}base_url = "{base_url}"\n' for table in tables)
 

@@ -16,7 +16,7 @@ SETTINGS = {"cost_weight": 1e6, "node": {"exploration_rate": 0}}
 def services(tmp_path_factory):
     """A federation with a table, a mock embedder that refuses more than 8 KiB, and a mock upstream."""
     with serve_embeddings() as embeddings, run_mock_upstream() as upstream:
-        embedder = {"model": "mock", "dimension": 12, "base_url": embeddings.url}
+        embedder = embeddings.settings
         space = create_embedder(EmbedderSettings(**embedder)).embedding_space
         world = create_world(firm_count=40, dimension=12)
         # Each of these four models has evidence from every firm, and the pool's other models have none.

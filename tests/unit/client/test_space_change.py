@@ -64,7 +64,7 @@ def test_shuffled_texts_without_ids_keep_their_groups(tmp_path, is_hosted):
     frame.to_parquet(path)
     options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
     with serve_embeddings() as server:
-        (config := tmp_path / "log.toml").write_text(f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
+        (config := tmp_path / "log.toml").write_text(server.config)
         fedrouter.summarize_log(path, **options, **{"log_config": config} if is_hosted else {"table": create_table(0)})
     expected_groups = LedgerStore(tmp_path).load_ledger().queries.values["group"]
     frame[::-1].to_parquet(path)

@@ -172,7 +172,7 @@ def test_relabeled_row_leaves_the_upload_after_the_cache_is_deleted(tmp_path, co
 
     frame = create_text_frame(200).assign(client="Beta", **{column: 1_700_000_000 + np.arange(200)})
     with serve_embeddings() as server:
-        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\n'
+        config = server.config
         config += "" if is_erased else '[exclude]\nclients = ["Acme"]'
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
         evaluation_count = count_evaluations()
@@ -201,7 +201,7 @@ def test_excluded_rows_with_common_times_and_values_do_not_withdraw_absent_rows(
         client=["Acme"] * 200 + ["Beta"] * 400, timestamp=1_700_000_000 + 60 * minutes
     )
     with serve_embeddings() as server:
-        config = f'exclude.clients = ["Acme"]\n[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        config = f'exclude.clients = ["Acme"]\n{server.config}'
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
         evaluation_count = count_evaluations(frame)
         count_evaluations(frame[:400])
@@ -218,7 +218,7 @@ def test_erased_rows_that_stay_in_the_log_do_not_justify_chance_matches(tmp_path
     frame.loc[1399, ["timestamp", "quality"]] = frame.loc[0, ["timestamp", "quality"]]
     frame.loc[1398, ["timestamp", "quality"]] = frame.loc[1, ["timestamp", "quality"]]
     with serve_embeddings() as server:
-        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        config = server.config
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
         for rows in (frame[1000:], frame):
             count_evaluations(rows)
@@ -278,7 +278,7 @@ def test_reset_bars_the_erased_texts_that_have_no_cached_vector(tmp_path):
     frame, path = create_text_frame(400).assign(client="Cole"), tmp_path / "log.parquet"
     pd.concat([frame[:100].assign(client="Acme"), frame[:200]]).to_parquet(path)
     with serve_embeddings() as server:
-        config = write_config(tmp_path, f'embedder = {{model="m", dimension=12, base_url="{server.url}"}}')
+        config = write_config(tmp_path, server.config)
         source = open_log(path, config, cache_directory=tmp_path, erased_hashes=[hash_identifier("client", "Acme")])
         (ledger := Ledger()).bind_identity("firm", source.detect_embedding_space())
         source.accept_all_queries(MODELS)

@@ -22,7 +22,8 @@ FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
 
 
 def create_endpoint_embedder(server, **changes):
-    return create_embedder(EmbedderSettings(**{"model": "mock", "dimension": 8, "base_url": server.url} | changes))
+    settings = {"model": "mock", "dimension": 8, "base_url": server.url, "filter_words": False}
+    return create_embedder(EmbedderSettings(**settings | changes))
 
 
 def embed_texts_async(embedder, texts):

@@ -1,5 +1,4 @@
 import shutil
-from pathlib import Path
 
 import huggingface_hub
 import msgspec
@@ -16,8 +15,8 @@ from fedrouter.embedders import (
 )
 from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.errors import InvalidInputError, NotFoundError
-from fedrouter.formats.embedder import EmbedderSpec
-from tests.support.embedder import get_test_model_directory, get_test_spec, load_test_embedder
+from fedrouter.formats.embedder import DEFAULT_ALLOWLIST
+from tests.support.embedder import get_test_model_directory, get_test_spec, load_test_embedder, read_spec_fixture
 
 
 def read_test_file(digest):
@@ -32,9 +31,10 @@ def fail_download(*arguments, **keywords):
     pytest.fail("a cached file was downloaded again")
 
 
-def test_spec_of_format_version_1_is_the_default():
-    content = (Path(__file__).parents[2] / "fixtures" / "embedder-spec-v1.json").read_bytes()
-    assert msgspec.json.decode(content, type=EmbedderSpec) == resolve_embedder("default")
+def test_spec_of_format_version_1_is_the_default_without_its_allowlist():
+    assert read_spec_fixture(1).allowlist is None
+    assert read_spec_fixture(1).replace_allowlist(DEFAULT_ALLOWLIST) == read_spec_fixture(2)
+    assert read_spec_fixture(2) == resolve_embedder("default")
 
 
 def test_hub_model_is_pinned_by_commit_and_digests(tmp_path):
@@ -72,13 +72,13 @@ def test_file_that_the_coordinator_lacks_comes_from_the_hub_if_it_is_there(tmp_p
 
 
 def test_configured_model_keeps_its_released_name_without_asking_the_hub_again(monkeypatch):
-    settings = EmbedderSettings(model="Xenova/all-MiniLM-L6-v2", dimension=256)
+    settings = EmbedderSettings(model="Xenova/all-MiniLM-L6-v2", dimension=256, filter_words=False)
     create_embedder(settings)
     monkeypatch.setattr(huggingface_hub, "hf_hub_download", fail_download)
     assert create_embedder(settings).embedding_space.name == "Xenova/all-MiniLM-L6-v2@1aa9b529e11b"
 
 
-@pytest.mark.parametrize("change", [{"format_version": 2}, {"architecture": "static-v9"}, {"text_rule": "question-v9"}])
+@pytest.mark.parametrize("change", [{"format_version": 3}, {"architecture": "static-v9"}, {"text_rule": "question-v9"}])
 def test_embedder_of_a_later_release_asks_for_an_upgrade(change):
     with pytest.raises(EmbedderError, match="upgrade fedrouter"):
         load_embedder(msgspec.structs.replace(get_test_spec(), **change))

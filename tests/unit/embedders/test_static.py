@@ -13,7 +13,7 @@ from tokenizers import Tokenizer
 from fedrouter.embedders import fetch_embedder_files, load_embedder, question, resolve_embedder, static
 from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.embedders.wordpiece import StaticTokenizer
-from tests.support.embedder import get_test_model_directory, load_test_embedder
+from tests.support.embedder import get_test_model_directory, load_test_embedder, read_spec_fixture
 from tests.support.prompts import DOCUMENT_NAMES, PREAMBLES, create_document
 
 SAMPLES = [
@@ -65,12 +65,20 @@ def test_batch_equals_the_reference_bit_for_bit(default_embedder, entries):
             assert np.linalg.norm(vector) == pytest.approx(1, abs=1e-6)
 
 
-def test_default_space_keeps_its_name_and_vectors(default_embedder):
+@pytest.mark.parametrize(
+    ("format_version", "expected_identity"),
+    [
+        (1, ("minishlab/potion-base-8M@9a8627f69c28", "010c0e7ee6bab7e9")),
+        (2, ("minishlab/potion-base-8M@9a8627f69c28+words-583dc8099478", "e217cac2dfc08e8b")),
+    ],
+)
+def test_default_space_keeps_its_name_and_vectors(format_version, expected_identity):
     """Stored ledgers and tables depend on both. Other vectors need a new `architecture` or `text_rule`."""
+    default_embedder = load_embedder(read_spec_fixture(format_version))
     surroundings = [*PREAMBLES.values(), *map(create_document, DOCUMENT_NAMES)]
     vectors = default_embedder.embed_texts([*SAMPLES, *surroundings, *(f"{text}\nWho pays?" for text in surroundings)])
     identity = default_embedder.embedding_space.name, hashlib.sha256(vectors.astype("<f4")).hexdigest()[:16]
-    assert identity == ("minishlab/potion-base-8M@9a8627f69c28", "010c0e7ee6bab7e9")
+    assert identity == expected_identity
 
 
 def test_default_model_embeds_by_meaning(default_embedder):
@@ -78,8 +86,11 @@ def test_default_model_embeds_by_meaning(default_embedder):
     assert lease @ tenancy > lease @ code + 0.2
 
 
-def test_texts_outside_the_vocabulary_stay_distinct(default_embedder):
-    first, second = default_embedder.embed_texts(["租赁纠纷", "醉驾罚款"])
+def test_texts_outside_the_vocabulary_stay_distinct(tmp_path):
+    (allowlist := tmp_path / "words.txt").write_text("租赁纠纷 醉驾罚款")
+    first, second = load_embedder(resolve_embedder("default", allowlist=allowlist)).embed_texts(
+        ["租赁纠纷", "醉驾罚款"]
+    )
     assert first @ second < 0.5
 
 

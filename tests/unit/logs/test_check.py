@@ -83,7 +83,7 @@ def test_merged_texts_are_found_without_sending_any(tmp_path, monkeypatch, pream
     monkeypatch.setattr(check, "MAX_SAMPLE_TEXT_COUNT", 100)
     rows = [{"query": f"{preamble}question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(300)]
     with serve_embeddings() as server:
-        config = write_config(tmp_path, f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}')
+        config = write_config(tmp_path, server.config)
         result = check_log(open_log(write_json_lines(tmp_path / "log.jsonl", rows), config, cache_directory=tmp_path))
     assert (result.usable_row_count, result.distinct_query_count) == (300, expected_query_count)
     assert result.is_sampled and "question" not in str(server.inputs) and "House" not in str(server.inputs)

@@ -148,7 +148,7 @@ def test_exclusion_finds_labeled_text_in_the_cache_and_never_embeds_it(tmp_path)
     rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
     path = write_json_lines(tmp_path / "log.jsonl", rows)
     with serve_embeddings() as server:
-        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        config_text = server.config
         first_summary = summarize_log(path, config_text)
         server.inputs.clear()
         labeled_row = {**rows[0], "client": "Acme"}
@@ -175,7 +175,7 @@ def test_erased_text_leaves_the_cache_and_is_not_embedded_again(tmp_path, monkey
     ]
     path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
     with serve_embeddings() as server:
-        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        config_text = server.config
         summarize_log(path, config_text)
         space = open_log(path, tmp_path / "log.toml").detect_embedding_space()
         erased_vector, kept_vector = map(bytes, read_log(path, config_text, space=space)[0].embeddings[:2])
@@ -194,7 +194,7 @@ def test_text_labeled_after_its_release_is_erased_from_sums_and_cache(tmp_path, 
     rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
     path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
     with serve_embeddings() as server:
-        config_text = f'embedder = {{model = "mock", dimension = 12, base_url = "{server.url}"}}'
+        config_text = server.config
         first_summary = summarize_log(path, config_text)
         space = open_log(path, tmp_path / "log.toml").detect_embedding_space()
         erased_vector, kept_vector = map(bytes, read_log(path, config_text, space=space)[0].embeddings[:2])

@@ -16,7 +16,7 @@ def read_export():
     with serve_embeddings() as server:
 
         def read_with_embedder(path, config):
-            config += f'\n[embedder]\nmodel = "mock"\ndimension = 8\nbase_url = "{server.url}"'
+            config += f'\n[embedder]\nmodel = "mock"\ndimension = 8\nbase_url = "{server.url}"\nfilter_words = false'
             space = open_log(path, write_config(path.parent, config)).detect_embedding_space()
             return *read_log(path, config, space=space), server.inputs
 

@@ -84,7 +84,7 @@ def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
     questions = [" ".join([text] * 3) for text in frame["query"]]
     frame["query"] = [[MESSAGES[0], {"role": "user", "content": text}] for text in questions]
     with serve_embeddings() as server:
-        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        config = server.config
         config_path = write_config(tmp_path, config) if is_hosted else None
         with monkeypatch.context() as patch:
             patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
@@ -103,7 +103,7 @@ def test_messages_that_an_earlier_release_erased_whole_are_not_embedded_again(tm
     frame = create_text_frame(100)
     frame["query"] = [MESSAGES, *frame["query"][1:]]
     with serve_embeddings() as server:
-        config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"'
+        config = server.config
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config)}
         with monkeypatch.context() as patch:
             patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))

@@ -29,7 +29,7 @@ EXCLUDED_ROW = ROW | {"query": MARKER, "client": "Müller GmbH"}
 @pytest.fixture
 def server():
     with serve_embeddings() as server:
-        server.config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\n'
+        server.config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\nfilter_words = false\n'
         yield server
 
 

@@ -235,7 +235,7 @@ def test_usage_records_lose_their_labels(tmp_path):
 def test_another_user_finds_the_cache_of_the_log_config(tmp_path, monkeypatch):
     rows = [{"query": f"q{index}", "model": "a", "quality": 1, "cost": 0.01, "matter": index} for index in range(50)]
     with serve_embeddings() as server:
-        config_text = f'cache_directory = "cache"\nembedder = {{model="m", dimension=12, base_url="{server.url}"}}'
+        config_text = f'cache_directory = "cache"\n{server.config}'
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config_text)}
         fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=["a"], **options)
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "root"))

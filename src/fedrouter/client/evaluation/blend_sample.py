@@ -8,6 +8,7 @@ import numpy as np
 from fedrouter.client.evaluation.sampling import encode_queries
 from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
+from fedrouter.embedders import resolve_embedder
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
@@ -26,17 +27,18 @@ Columns = list[Array]
 
 def create_blend(
     log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT, *,
-    prices: Iterable[ModelSpec] = (),
+    prices: Iterable[ModelSpec] = (), embedder: str | None = None,
 ) -> Blend:  # fmt: skip
     """Sample a firm's log for `RoutingTable.apply_blend`. The result also applies to later tables.
 
     `prices` states what the firm pays for the models for which that is not the list price.
+    `embedder` embeds a text log if the table names no embedder, as in `summarize_log`.
     """
     check_type("table", table, RoutingTable)
     source = open_log(log) if isinstance(log, str | os.PathLike) else log
     if not hasattr(source, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
-    set_default_embedder(source, table.header.embedder)
+    set_default_embedder(source, table.header.embedder if embedder is None else resolve_embedder(embedder))
     set_model_pool(source, table.header.models)
     header = BlendHeader(table.models, table.embedding_space, _parse_prices(prices, table.header.models))
     no_embeddings = np.zeros((0, table.embedding_space.dimension), np.float32)

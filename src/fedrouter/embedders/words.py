@@ -1,0 +1,130 @@
+"""Defines the words of a text, and removes those outside a hash table with a kernel.
+
+A word is a run of characters that are no separators. The separators are fixed ranges, and not Unicode categories, so
+that every Python version finds the same words. The definition is part of every filtered embedding space.
+"""
+
+import re
+from collections.abc import Iterable, Sequence
+
+import numpy as np
+from numpy import uint64
+
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import compile_inline, define_kernel
+
+# Spaces, punctuation, currency signs and mathematical operators. An invisible character is part of its word.
+# A lone surrogate is encoded as a question mark.
+_SEPARATOR_RANGES = (
+    *((0x00, 0x2F), (0x3A, 0x40), (0x5B, 0x60), (0x7B, 0xA9), (0xAB, 0xAC), (0xAE, 0xB1), (0xB4, 0xB4), (0xB6, 0xB8)),
+    *((0xBB, 0xBB), (0xBF, 0xBF), (0xD7, 0xD7), (0xF7, 0xF7), (0x60C, 0x60C), (0x61F, 0x61F), (0x964, 0x965)),
+    *((0x2000, 0x200A), (0x2010, 0x2029), (0x202F, 0x205F), (0x20A0, 0x20CF), (0x2190, 0x22FF), (0x3000, 0x3003)),
+    *((0x3008, 0x3011), (0xD800, 0xDFFF), (0xFF01, 0xFF0F), (0xFF1A, 0xFF20)),
+)
+WORD_PATTERN = re.compile("[^{}]+".format("".join(rf"\u{first:04x}-\u{last:04x}" for first, last in _SEPARATOR_RANGES)))
+# Replaces a word that starts with a digit. That a text has numbers predicts its task, and their values do not.
+NUMBER_PLACEHOLDER = "0"
+
+_ZERO, _NINE, _SPACE = b"09 "
+_HASH_FACTOR = 0x9E3779B97F4A7C15
+# The last entry stands for all code points above the Basic Multilingual Plane.
+_IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
+for _first, _last in _SEPARATOR_RANGES:
+    _IS_WORD_CHARACTER[_first : _last + 1] = 0
+# The rows of the kernel's scratch array.
+_HASHES, _STARTS, _ENDS = range(3)
+_BLOCK_WORD_COUNT = 256
+
+
+class WordTable:
+    """The kernel's form of a set of words. Thread-safe."""
+
+    def __init__(self, words: Iterable[str]) -> None:
+        # Short words are frequent, so they get their own slots.
+        entries = sorted(words, key=len)
+        self._slots = np.zeros(1 << (2 * len(entries) + 1).bit_length(), np.uint32)
+        self._run_kernel([" ".join(entries).encode()], is_inserting=True)
+
+    def filter_texts(self, texts: Sequence[bytes]) -> tuple[bytes, Array]:
+        """Return the UTF-8 `texts` without the words outside the table, joined, and the size of each."""
+        return self._run_kernel(texts, is_inserting=False)
+
+    def _run_kernel(self, texts: Sequence[bytes], is_inserting: bool) -> tuple[bytes, Array]:
+        content, sizes = b"".join(texts), np.fromiter(map(len, texts), np.int64, len(texts))
+        output, scratch = np.empty(len(content), np.uint8), np.empty((3, _BLOCK_WORD_COUNT + 1), np.uint64)
+        size = load_filter_kernel()(content, sizes, _IS_WORD_CHARACTER, self._slots, is_inserting, scratch, output)
+        return output[:size].tobytes(), sizes
+
+
+# Indexes are unsigned, which spares Numba's test for a negative index.
+
+
+@compile_inline
+def _split_words(content: bytes, index: int, end: int, is_word_character: Array, scratch: Array) -> tuple[int, int]:
+    """Fill `scratch` with at most _BLOCK_WORD_COUNT words. Return their count, and the index at which to continue."""
+    word_count = word_hash = is_in_word = uint64(0)
+    start = uint64(index)
+    while index < end and word_count < _BLOCK_WORD_COUNT:
+        code_point, offset = np.int64(content[uint64(index)]), uint64(index)
+        index += 1
+        if code_point >= 0x80:
+            code_point &= 0x1F >> ((code_point >= 0xE0) + (code_point >= 0xF0))
+            while index < end and content[uint64(index)] & 0xC0 == 0x80:
+                code_point = code_point << 6 | content[uint64(index)] & 0x3F
+                index += 1
+        # The ends of words are unpredictable, so they cause no branch. Later writes replace those of a partial word.
+        scratch[_HASHES, word_count], scratch[_STARTS, word_count], scratch[_ENDS, word_count] = (
+            word_hash, start, offset
+        )  # fmt: skip
+        was_in_word, is_in_word = is_in_word, uint64(is_word_character[uint64(min(int(code_point), 0x10000))])
+        word_count += was_in_word & ~is_in_word
+        mask = uint64(0) - is_in_word
+        word_hash = (word_hash + uint64(code_point)) * uint64(_HASH_FACTOR) & mask
+        start = (start & mask) | (uint64(index) & ~mask)
+    scratch[_HASHES, word_count], scratch[_STARTS, word_count], scratch[_ENDS, word_count] = word_hash, start, index
+    return int(np.int64(word_count + is_in_word)), index
+
+
+@compile_inline
+def _copy_bytes(output: Array, position: int, content: bytes, start: int, end: int) -> int:
+    for offset in range(end - start):
+        output[uint64(position + offset)] = content[uint64(start + offset)]
+    return position + end - start
+
+
+@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), int, (np.uint64, 2), (np.uint8, 1), nogil=True)
+def load_filter_kernel(
+    content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_inserting: int, scratch: Array,
+    output: Array,
+) -> int:  # fmt: skip
+    """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size.
+
+    `slots` is a hash table with linear probing. An entry has 32 bits of a word's hash, and other bits select its slot.
+    """
+    index, position, slot_mask = 0, 0, uint64(len(slots) - 1)
+    for row in range(len(sizes)):
+        end, pending, first_position = index + sizes[row], index, position
+        while index < end:
+            word_count, index = _split_words(content, index, end, is_word_character, scratch)
+            for word in range(word_count):
+                word_hash = scratch[_HASHES, word]
+                word_hash = (word_hash ^ word_hash >> uint64(32)) * uint64(_HASH_FACTOR)
+                slot, entry = word_hash >> uint64(40) & slot_mask, np.uint32(word_hash >> uint64(8) | uint64(1))
+                while slots[slot] != entry and slots[slot]:
+                    slot = (slot + uint64(1)) & slot_mask
+                if slots[slot]:
+                    continue
+                if is_inserting:
+                    slots[slot] = entry
+                    continue
+                start = int(np.int64(scratch[_STARTS, word]))
+                position = _copy_bytes(output, position, content, pending, start)
+                pending = int(np.int64(scratch[_ENDS, word]))
+                if _ZERO <= content[start] <= _NINE:
+                    output[position] = _ZERO
+                    position += 1
+                elif pending < end and content[pending] == _SPACE:
+                    pending += position == first_position or output[position - 1] <= _SPACE
+        position = _copy_bytes(output, position, content, pending, end)
+        sizes[row] = position - first_position
+    return position

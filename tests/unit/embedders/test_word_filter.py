@@ -1,0 +1,113 @@
+import json
+
+import numpy as np
+import pytest
+from hypothesis import example, given, settings
+from hypothesis import strategies as st
+
+from fedrouter.embedders import EmbedderError, EmbedderSettings, create_embedder, load_embedder, resolve_embedder
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist
+from fedrouter.errors import InvalidInputError
+from tests.support.logs import serve_embeddings
+from tests.support.prompts import PREAMBLES, create_document
+
+FILTER = read_allowlist(DEFAULT_ALLOWLIST_PATH)
+PARTS = ["Draft", "lease", "Smith", "gdpr", "12", " ", "  ", "\n", ".", "'s", "é", "café", "\u2019", "§", "契", "😀"]
+TEXTS = st.lists(st.text(max_size=4) | st.sampled_from(PARTS)).map("".join)
+QUESTION = "Did {0} breach the lease in case {1}, and does {0} owe {2}?"
+SECRETS = [
+    ("Gallagher", "1:24-cv-03817", "$4,250,000"),
+    ("Summit Target", "2:19-cv-5", "$17,000,100"),
+    ("okonkwo", "3:21-cv-77", "$1,100,000"),
+    ("Иванов 田中 محمد", "4:20-cv-1", "$9,000,001"),
+]
+
+
+@pytest.mark.parametrize(
+    ("text", "expected_text"),
+    [
+        ("Does estoppel bar an indemnity claim under the GDPR?", None),
+        ("Explain the Court's ruling on res judicata, force majeure and laches.", None),
+        ("Write a Python function to sort a list, and don't use recursion.", None),
+        ("Meridian paid John Smith's firm.", "paid 's firm."),
+        ("did gallagher or smith pay meridian", "did or pay "),
+        ("Is the target of Target liable?", "Is the target of liable?"),
+        ("DID GALLAGHER SIGN THE LEASE?", "did sign the lease?"),
+        ("Pay $1,250.50 or twelve million by 3rd March.", "$0,0.0 or by 0 ."),
+        ("Mail j.patel@initech.example about AB12345.", "j.@.example about ."),
+        ("Sue Иванов and 田中商事 or Ⓖⓐⓛ", "and or "),
+        ("the lease of gall\u00adagher", "the lease of "),
+    ],
+)
+def test_default_list_keeps_terms_and_removes_names(text, expected_text):
+    assert FILTER.filter_text(text) == (text if expected_text is None else expected_text)
+
+
+@settings(max_examples=300)
+@given(st.lists(TEXTS, max_size=3))
+@example(["the Smith 7 " * 400, "lease " * 255 + "Smith", "lease " * 256 + "Smith", "", "\ud800 lease"])
+def test_kernel_equals_the_reference(texts):
+    expected = [FILTER.filter_text(text).encode(errors="replace") for text in texts]
+    content, sizes = FILTER.filter_into_bytes(texts)
+    assert (content, sizes.tolist()) == (b"".join(expected), list(map(len, expected)))
+
+
+def create_texts(name, case_number, amount):
+    """Return the question alone, after a preamble, and beside a pasted document that repeats the name."""
+    question = QUESTION.format(name, case_number, amount)
+    document = create_document("contract", size=6000).replace(". ", f". It binds {name} too. ", 20)
+    return [question, f"{PREAMBLES['hospital']}\n\n{question}", f"{document}\n\n{question}"]
+
+
+@pytest.mark.parametrize("name", ["default", "Xenova/all-MiniLM-L6-v2"])
+def test_texts_that_differ_in_names_and_numbers_have_equal_vectors(name):
+    embedder = load_embedder(resolve_embedder(name))
+    first, *others = (embedder.embed_texts(create_texts(*secrets)) for secrets in SECRETS)
+    np.testing.assert_array_equal(others, [first] * len(others))
+    assert len(np.unique(first[1:], axis=0)) == 2
+
+
+def test_endpoint_receives_no_name():
+    with serve_embeddings() as server:
+        embedder = create_embedder(EmbedderSettings(model="mock", dimension=12, base_url=server.url))
+        embedder.embed_texts([*(QUESTION.format(*secrets) for secrets in SECRETS), "Gallagher"])
+    assert server.inputs == [*["Did breach the lease in case 0:0--0, and does owe $0,0,0?"] * len(SECRETS), "?"]
+
+
+def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
+    first, *others = default_embedder.embed_texts(["", "Gallagher", "Договор аренды", "合同条款"])
+    np.testing.assert_array_equal(others, [first] * 3)
+    assert np.linalg.norm(first) == pytest.approx(1)
+
+
+def test_excluded_words_leave_in_every_case_and_only_the_copy(default_embedder):
+    embedder, texts = default_embedder.exclude_words(["target", "court"]), ["sue target in Court now", "sue in now"]
+    assert embedder.embedding_space == default_embedder.embedding_space
+    np.testing.assert_array_equal(*embedder.embed_texts(texts))
+    assert not np.array_equal(*default_embedder.embed_texts(texts))
+    assert embedder.word_filter.list_removed_words("Ask Acme about target 7") == ["Acme", "target", "7"]
+
+
+def test_own_allowlist_names_another_space(tmp_path):
+    (path := tmp_path / "german.txt").write_text("\ufeff# Müller\r\nKündigung, der\r\n" + "Договор", "utf-8")
+    spec = resolve_embedder("default", allowlist=path)
+    assert spec.embedding_space != resolve_embedder("default").embedding_space
+    text = "Ku\u0308ndigung der Müller, KÜNDIGUNG Der договор lease"
+    assert load_embedder(spec).word_filter.filter_text(text) == "Ku\u0308ndigung der , KÜNDIGUNG договор "
+    with pytest.raises(EmbedderError, match=r"allowlist\.txt .* neither cached nor served"):
+        load_embedder(spec, tmp_path / "empty-cache")
+
+
+def test_configured_embedder_has_one_space_per_allowlist(tmp_path):
+    (path := tmp_path / "words.txt").write_text(json.dumps(["lease"]))
+    fields = {"model": "mock", "dimension": 12, "base_url": "http://127.0.0.1"}
+    changes = {}, {"allowlist": path}, {"filter_words": False}
+    assert len({create_embedder(EmbedderSettings(**fields, **change)).embedding_space for change in changes}) == 3
+
+
+@pytest.mark.parametrize(("content", "message"), [(b"# a\n", "has no words"), (b"\xff", "cannot read"), (None, "read")])
+def test_unusable_allowlist_is_refused(tmp_path, content, message):
+    if content:
+        (tmp_path / "words.txt").write_bytes(content)
+    with pytest.raises(InvalidInputError, match=message):
+        resolve_embedder("default", allowlist=tmp_path / "words.txt")
