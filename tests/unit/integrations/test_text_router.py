@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
 from unittest import mock
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -216,11 +217,13 @@ def test_prefill_hides_no_earlier_turn(open_text_router, model, call_id):
 @pytest.mark.parametrize(("options", "is_held"), [({}, False), ({"max_quality_loss": 1}, True)])
 def test_cache_holds_no_model_beyond_the_limit_on_quality_loss(open_text_router, options, is_held):
     text_router = open_text_router(1e6)
-    decisions = (text_router.node.route_text(MESSAGES[0]["content"], allowed_models=[name]) for name in "abc")
-    worst_model = min(decisions, key=lambda decision: decision.expected_quality).model
-    start_turn(text_router, MESSAGES, allowed_models=(worst_model,))
-    messages = [*MESSAGES, {"role": "assistant", "content": "{}"}, *MESSAGES]
-    assert (start_turn(text_router, messages, **options)[1].decision.model == worst_model) == is_held
+    # The table is random, so this selects the text for which "a" is furthest below the best model.
+    texts, route_text = [f"{number} " * 1000 for number in range(100, 130)], text_router.node.route_text
+    qualities = [[route_text(text, allowed_models=[name]).expected_quality for name in "abc"] for text in texts]
+    message = {"role": "user", "content": texts[np.argmax([max(row) - row[0] for row in qualities])]}
+    start_turn(text_router, [message], allowed_models=("a",))
+    messages = [message, {"role": "assistant", "content": "{}"}, message]
+    assert (start_turn(text_router, messages, **options)[1].decision.model == "a") == is_held
 
 
 def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
