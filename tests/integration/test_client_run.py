@@ -78,5 +78,5 @@ def test_run_joins_each_round_through_a_proxy_and_survives_outages_and_bad_logs(
     assert len(proxy.tunneled_bytes) > upload_size > 0
     assert b"FRSUMMRY" not in proxy.tunneled_bytes and credentials.token.encode() not in proxy.tunneled_bytes
     warnings = [json.loads(line) for line in client_log.read_text().splitlines() if "evaluations_withheld" in line]
-    assert [warning["relocated"] for warning in warnings] == [50]
+    assert [warning["suspected_duplicate"] for warning in warnings] == [50]
     assert "proxy-password" not in client_log.read_text()

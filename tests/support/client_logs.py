@@ -1,15 +1,18 @@
 """Small evaluation logs for the client's tests."""
 
+from contextlib import suppress
 from dataclasses import dataclass, fields, replace
 
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier
 
@@ -112,6 +115,24 @@ def summarize_rows(rows, ledger=None, models=MODELS, table=None, **settings):
     )
 
 
+def resolve_holds(ledger, resolution):
+    """Answer every pending hold, and return the number of their evaluations."""
+    holds = [hold for hold in ledger.header.holds if hold.resolution is None]
+    return sum(resolve_hold(ledger, hold.hold_id, resolution).evaluation_count for hold in holds)
+
+
+def summarize_new_rows(rows, ledger, *arguments, **settings):
+    """Summarize, answer that every held row is new, and summarize again."""
+    with suppress(InvalidLogError):
+        summarize_rows(rows, ledger, *arguments, **settings)
+    resolve_holds(ledger, "new")
+    return summarize_rows(rows, ledger, *arguments, **settings)
+
+
 def assert_same_content(summary, expected):
     for name in ("centroids", "sizes", "counts", "quality_sums", "cost_sums"):
         np.testing.assert_array_equal(getattr(summary, name), getattr(expected, name), name)
+
+
+def find_withheld_queries(ledger):
+    return ledger.queries.values["withhold_reasons"] > 0

@@ -140,7 +140,7 @@ class PriceFederation:
             "models": self._driver.run(builds.read_build_input, round_id).models,
             "table": previous and RoutingTable(previous),
             "embedding_space": EmbeddingSpace(dimension=DIMENSION),
-            "settings": ReleaseSettings(thread_count=1, expired_round_count=0),
+            "settings": ReleaseSettings(thread_count=1, expired_round_count=0, row_identity="embedding"),
         }
         for firm, ledger in enumerate(self._ledgers):
             rows = self._create_rows(start_ms)

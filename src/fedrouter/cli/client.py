@@ -14,8 +14,9 @@ from typing import TYPE_CHECKING, Annotated, Any, Literal
 import msgspec
 import typer
 
-from fedrouter.cli import client_blend
+from fedrouter.cli import client_blend, client_holds
 from fedrouter.cli.client_calibration import calibrate_models
+from fedrouter.cli.client_holds import StateOption
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
@@ -31,9 +32,6 @@ if TYPE_CHECKING:
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
 
 LogArgument = Annotated[Path, typer.Argument(metavar="LOG", help="Evaluation log: a file or a directory of files.")]
-StateOption = Annotated[
-    Path, typer.Option("--state-directory", envvar="FEDROUTER_STATE_DIRECTORY", help="Directory of the release ledger.")
-]
 MaxAgeOption = Annotated[float | None, typer.Option("--max-age-days", help="Retire evidence older than this.")]
 CentroidFloorOption = Annotated[
     int, typer.Option("--min-centroid-size", min=MIN_CENTROID_SIZE, help="Distinct queries per embedding sum.")
@@ -341,13 +339,10 @@ def erase_queries(
 
 @app.command("history")
 def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> None:
-    """List every upload, erasure and reset in the ledger."""
+    """List every upload, erasure, resolved hold and reset in the ledger."""
     from fedrouter.client.erasure.erase import describe_release
-    from fedrouter.client.ledger.store import LedgerStore
 
-    if not state_directory.is_dir():
-        raise NotFoundError(f"state_directory={str(state_directory)!r} does not exist")
-    store = LedgerStore(state_directory)
+    store = client_holds.open_ledger_store(state_directory)
     records = [describe_release(store, release) for release in store.load_header().releases]
     print_result(records, as_json, format_value([_format_release(record) for record in records]))
 
@@ -393,4 +388,5 @@ def reset_release_ledger(
 
 
 register_commands(app)
+app.add_typer(client_holds.app, name="holds")
 app.command("calibrate")(calibrate_models)

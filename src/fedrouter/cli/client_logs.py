@@ -97,11 +97,17 @@ def run_check(
 
 def _format_check(result: "CheckResult") -> str:
     fields = msgspec.to_builtins(result)
+    suggestion = fields.pop("suggested_row_identity")
     lines = [format_value({key: value for key, value in fields.items() if not isinstance(value, list) and value != {}})]
     for problem in result.problems:
         lines.append(f"{'invalid' if problem.is_invalid else 'skipped'}: {problem.code}, row_count={problem.row_count}")
         lines += [f"  {problem.description}", f"  first at {', '.join(problem.first_rows)}"]
     lines += [f"warning: {warning}" for warning in result.warnings]
+    if suggestion:
+        lines.append(
+            f"suggestion: each query has its own {suggestion}. If it is never reused or rewritten, add "
+            f'row_identity = "{suggestion}" to the log config, so that no new row is held as a possible copy'
+        )
     return "\n".join(lines + [f"not ready: {error}" for error in result.errors])
 
 

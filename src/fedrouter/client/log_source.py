@@ -2,12 +2,13 @@
 
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
-from typing import Protocol, runtime_checkable
+from typing import NamedTuple, Protocol, runtime_checkable
 
 import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
@@ -16,10 +17,6 @@ UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
 # The `table_versions` entry of a row that no table routed.
 NOT_ROUTED = -1
-# An excluded or erased row whose text may not be embedded. Only an erased one has a `query_id_hash` other than 0.
-UNEMBEDDED_ROW_DTYPE = np.dtype(
-    [("timestamp_ms", "<i8"), ("query_id_hash", "<u8"), ("quality", "<f4"), ("cost", "<f4")]
-)
 
 
 @dataclass(frozen=True, repr=False)
@@ -42,6 +39,7 @@ class LogBatch:
     expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
     expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
     text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
+    text_digests: NDArray[np.uint64] | None = None  # [n]; from `compute_text_digest`, or 0 likewise.
     # Only from `read_segments`: ascending row indices, and the hashes of further values that may be their labels.
     possible_labels: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
     # From `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.
@@ -50,8 +48,20 @@ class LogBatch:
     is_feedback: NDArray[np.bool_] | None = None  # [n]; only from `read_segments`, for the rows of a node's feedback.
 
 
+class ExcludedQueries(NamedTuple):
+    """The valid embeddings [n, dimension] of some excluded rows, and `compute_text_digest` of each of their texts."""
+
+    embeddings: NDArray[np.float32]
+    text_digests: NDArray[np.uint64]
+
+
 def hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="replace"))
+
+
+def compute_text_digest(text: str) -> int:
+    """Return the nonzero identity of a query's unfiltered `text`. Case and spacing are ignored."""
+    return hash_text(" ".join(text.casefold().split())) or 1
 
 
 def list_free_periods(model: ModelSpec) -> list[bool]:
@@ -121,6 +131,10 @@ class DescribedLogSource(LogSource, Protocol):
         """Return the declared space, or else the default name with the dimension of the first usable row."""
         ...
 
+    def get_row_identity(self) -> RowIdentity | None:
+        """Return the column that the firm has declared to identify each row."""
+        ...
+
     def get_excluded_hashes(self) -> Sequence[int]:
         """Return the hashes of the excluded clients and matters. `read_batches` omits their rows."""
         ...
@@ -129,8 +143,8 @@ class DescribedLogSource(LogSource, Protocol):
         """Return each kind of label that has exclusions, and whether a row needs such a label to be released."""
         ...
 
-    def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
-        """Yield the valid embeddings [n, dimension] of those rows, so that the ledger can retire their sums."""
+    def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
+        """Yield the queries of those rows, so that the ledger can retire their sums."""
         ...
 
     def read_in_two_spaces(
@@ -164,9 +178,13 @@ class FileLogSource(LogSource, Protocol):
         """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
         ...
 
-    def take_unembedded_rows(self) -> NDArray[np.void]:
-        """Return and forget the records of UNEMBEDDED_ROW_DTYPE that the passes so far have read."""
+    def take_unembedded_digests(self) -> NDArray[np.uint64]:
+        """Return and forget `compute_text_digest` of the erased rows that were omitted for lack of a cached vector."""
         ...
+
+
+def get_row_identity(source: LogSource, settings: ReleaseSettings) -> RowIdentity | None:
+    return settings.row_identity or (source.get_row_identity() if isinstance(source, DescribedLogSource) else None)
 
 
 def set_model_pool(source: LogSource, pool: Sequence[ModelSpec]) -> None:

@@ -3,6 +3,7 @@
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
+from typing import Literal, get_args
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import MAX_CENTROID_COUNT, MIN_CELL_SIZE, MIN_CENTROID_SIZE
@@ -11,6 +12,7 @@ from fedrouter.numerics.cores import count_usable_cores
 _MAX_DEFAULT_THREAD_COUNT = 8
 _DAY_MS = 86_400_000
 
+RowIdentity = Literal["query_id", "timestamp", "embedding"]
 # Called with the number of rows done and the estimated total, if known.
 ProgressCallback = Callable[[int, int | None], None]
 
@@ -30,6 +32,8 @@ class ReleaseSettings:
     `accepted_embedding_space` is the firm's consent to the federation's new embedder: the name of its space. Only the
     first upload after a change needs it.
 
+    `row_identity` states that this column identifies each row and is never rewritten. It overrides the log config.
+
     `thread_count` defaults to OMP_NUM_THREADS, or else to the available CPUs, at most 8. It does not affect results.
     """
 
@@ -40,6 +44,7 @@ class ReleaseSettings:
     max_age_days: float | None = None
     expired_round_count: int | None = None
     accepted_embedding_space: str | None = None
+    row_identity: RowIdentity | None = None
     thread_count: int | None = None
     report_progress: ProgressCallback | None = None
 
@@ -58,6 +63,8 @@ class ReleaseSettings:
                 raise InvalidInputError(f"{name}={value}, expected >= {lower_bound}")
         if self.max_centroid_count > MAX_CENTROID_COUNT:
             raise InvalidInputError(f"max_centroid_count={self.max_centroid_count}, expected <= {MAX_CENTROID_COUNT}")
+        if self.row_identity not in (None, *get_args(RowIdentity)):
+            raise InvalidInputError(f"row_identity={self.row_identity!r}, expected one of {get_args(RowIdentity)}")
         if self.max_age_days is not None and not 0 < self.max_age_days < 1e6:
             raise InvalidInputError(f"max_age_days={self.max_age_days}, expected above 0 and below 1000000")
 

@@ -57,7 +57,6 @@ def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries():
     assert summary.quality_sums[0, 2] <= summary.counts[0, 2] / 2
 
 
-@mark_known_leak("the log equals that of a test set which was run on a new model")
 def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld():
     other_rows, values = create_rows(100, seed=2, topics=[0], models=["medium"]), create_rows(20, seed=1)
     summarize_rows(other_rows + ROWS, ledger := Ledger())

@@ -15,7 +15,13 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize import windows
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.reference import quantize_embeddings
-from tests.support.client_logs import assert_same_content, create_rows, get_topic_centers, summarize_rows
+from tests.support.client_logs import (
+    assert_same_content,
+    create_rows,
+    get_topic_centers,
+    summarize_new_rows,
+    summarize_rows,
+)
 from tests.support.logs import write_config
 
 COSINES = [0.995, 0.999, 0.9999]
@@ -74,7 +80,7 @@ def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
     ledger = Ledger()
     summarize_rows(create_anonymous_rows(1000, shared_mean_norm), ledger, max_centroid_count=1)
     rows = create_anonymous_rows(1500, shared_mean_norm, seed=1)
-    assert summarize_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
+    assert summarize_new_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
 
 
 def test_many_copies_at_the_limit_of_the_signatures_fill_no_cell():
@@ -157,7 +163,7 @@ def test_request_that_is_both_feedback_and_a_routed_row_is_released_once_and_era
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
     queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
     assert len(queries) > 1500
-    assert queries["is_barred"].all()
+    assert queries["withhold_reasons"].all()
 
 
 @pytest.mark.parametrize("name", ["log", "feedback"])
@@ -166,7 +172,7 @@ def test_similar_routed_requests_of_one_source_are_no_copies(tmp_path, name):
     summarize_routed_rows(tmp_path, **{name: rows + embed_again(rows, 0.997)})
     queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
     assert len(queries) > 500
-    assert not queries["is_barred"].any()
+    assert not queries["withhold_reasons"].any()
 
 
 @pytest.mark.parametrize("is_first_request_logged", [False, True])
@@ -182,7 +188,7 @@ def test_logged_row_is_no_copy_of_the_feedback_on_another_request(tmp_path, is_f
         summarize_log(path, firm_id="f", models=["small"], state_directory=tmp_path / "state", **options)
     queries = LedgerStore(tmp_path / "state").load_ledger().queries.values
     assert len(queries) > 700
-    assert not queries["is_barred"].any()
+    assert not queries["withhold_reasons"].any()
 
 
 def summarize_requests_of_two_clients(state_directory):
@@ -201,7 +207,7 @@ def test_erasure_keeps_the_similar_requests_of_another_client(tmp_path):
     distances = np.bitwise_count(signatures[queries, None] ^ signatures[acme_queries]).sum(axis=2).min(axis=1)
     is_distinct = distances > MAX_DUPLICATE_DISTANCE
     assert is_distinct.sum() > 300
-    assert not ledger.queries.values["is_barred"][queries[is_distinct]].any()
+    assert not ledger.queries.values["withhold_reasons"][queries[is_distinct]].any()
 
 
 def test_repeated_erasure_does_not_adopt_the_query_ids_of_similar_requests(tmp_path, monkeypatch):

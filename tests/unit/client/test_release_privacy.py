@@ -6,6 +6,7 @@ import shutil
 import tempfile
 import threading
 from contextlib import suppress
+from dataclasses import replace
 from unittest import mock
 
 import numpy as np
@@ -26,6 +27,7 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import resolve_holds
 from tests.support.leak_checker import INPUT_PRICE, QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
 from tests.support.samples import change_table, create_table_data
 
@@ -41,7 +43,7 @@ class History:
         self.directory, self.tracer, self.uploads = directory, TraceableRows(), []
         self.log, self.next_query = self.tracer.create_rows(range(initial_count)), initial_count
         self.removed_rows, self.erased_queries = self.log[:0], set()
-        self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(thread_count=1)
+        self.models, self.settings = TRACEABLE_MODELS, ReleaseSettings(row_identity="query_id", thread_count=1)
         self.first_sequence = 0
         self.upload_settings = []
         self.table, self.space, self.is_table_used, self.input_price = None, EmbeddingSpace(), True, None
@@ -95,11 +97,14 @@ class History:
 
     def change_settings(self, size, rng):
         floors = {"min_centroid_size": int(rng.integers(20, 70)), "min_cell_size": int(rng.integers(5, 13))}
-        self.settings = ReleaseSettings(**floors, max_centroid_count=1 + size % 6, thread_count=1)
+        self.settings = replace(self.settings, **floors, max_centroid_count=1 + size % 6)
 
     def change_embedder(self, size, rng):
         """The new space has the same vectors, so the sums of both spaces can be subtracted."""
         self.space = EmbeddingSpace(f"space-{size}")
+
+    def toggle_row_identity(self, size, rng):
+        self.settings = replace(self.settings, row_identity=None if self.settings.row_identity else "query_id")
 
     def toggle_table_use(self, size, rng):
         self.is_table_used = not self.is_table_used
@@ -152,6 +157,8 @@ class History:
         pool = [ModelSpec(name, input_price=self.input_price) for name in self.models]
         with suppress(InvalidLogError), store.hold_lock():
             with store.update_ledger() as ledger:
+                # No operation rewrites a row.
+                resolve_holds(ledger, "new")
                 follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
                 arguments = "firm", pool, self.space, self.settings, table
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()

@@ -6,7 +6,7 @@ import pytest
 from fedrouter import summarize_log
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.client_logs import create_rows, summarize_rows
+from tests.support.client_logs import create_rows, resolve_holds, summarize_new_rows, summarize_rows
 from tests.support.samples import create_table_data
 from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
 
@@ -45,13 +45,20 @@ def test_new_evaluations_of_the_same_queries_are_released():
     summarize_rows(ROWS[:20], ledger := Ledger(), POOL)
     answers = create_rows(21, seed=1)
     rows = rename_models(ROWS, "large").replace_columns(quality=answers.quality, cost=answers.cost)
-    assert summarize_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
+    assert summarize_new_rows(rows, ledger, POOL).quality_sums.sum(axis=0) == pytest.approx([0, rows.quality.sum(), 0])
 
 
 def test_replay_on_another_model_that_keeps_the_timestamps_is_released():
     rows, answers = ROWS.replace_columns(timestamp=1000 * np.arange(1, 22)), create_rows(21, seed=1)
     summarize_rows(rows, ledger := Ledger(), POOL)
     rows = rows.replace_columns(model="large", quality=answers.quality, cost=answers.cost)
+    assert summarize_new_rows(rows, ledger, POOL).counts.sum(axis=0).tolist() == [0, 21, 0]
+
+
+def test_later_replay_on_another_model_needs_no_answer():
+    rows, answers = ROWS.replace_columns(timestamp=1000), create_rows(21, seed=1)
+    summarize_rows(rows, ledger := Ledger(), POOL)
+    rows = rows.replace_columns(model="large", quality=answers.quality, cost=answers.cost, timestamp=2000)
     assert summarize_rows(rows, ledger, POOL).counts.sum(axis=0).tolist() == [0, 21, 0]
 
 
@@ -59,7 +66,7 @@ def test_binary_scores_of_a_model_that_replaces_another_are_released():
     rows, rng = create_rows(400, topics=[0], models=["small"]), np.random.default_rng(1)
     summarize_rows(rows.replace_columns(quality=np.rint(rows.quality)), ledger := Ledger(), POOL)
     quality = np.where(rng.random(400) < 0.8, np.rint(rows.quality), 1 - np.rint(rows.quality))
-    summary = summarize_rows(rows.replace_columns(model="large", quality=quality, cost=0.5), ledger, POOL)
+    summary = summarize_new_rows(rows.replace_columns(model="large", quality=quality, cost=0.5), ledger, POOL)
     assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]
 
 
@@ -90,9 +97,10 @@ def test_rows_that_are_renamed_at_a_change_of_the_embedder_keep_their_cells():
     ],
     ids=["scaled", "inverted_with_new_cost", "regraded", "partly_regraded_with_new_cost", "regraded_with_cost_factor"],
 )
-def test_rows_that_are_renamed_and_regraded_at_once_are_withheld(columns):
-    other_rows = create_rows(100, seed=2, topics=[0], models=["huge"])
-    summarize_rows(other_rows + ROWS[:20], ledger := Ledger(), POOL)
+@pytest.mark.parametrize("timestamp", [-1, 2000])
+def test_rows_that_are_renamed_and_regraded_at_once_are_withheld(columns, timestamp):
+    other_rows, columns = create_rows(100, seed=2, topics=[0], models=["huge"]), columns | {"timestamp": timestamp}
+    summarize_rows(other_rows + ROWS[:20].replace_columns(timestamp=min(timestamp, 1000)), ledger := Ledger(), POOL)
     summary = summarize_rows(other_rows + rename_models(ROWS, "large").replace_columns(**columns), ledger, POOL)
     assert summary.counts.sum(axis=0).tolist() == [0, 0, 100]
 
@@ -119,7 +127,7 @@ def test_successor_with_about_the_same_costs_is_released(is_flat_price):
         rng = np.random.default_rng(seed + 10)
         cost = 0.01 if is_flat_price else 100 * rows.cost * rng.uniform(1, 1.02, 400)
         quality = rng.random(400) < 0.7
-        summary = summarize_rows(rows.replace_columns(model=model, quality=quality, cost=cost), ledger, POOL)
+        summary = summarize_new_rows(rows.replace_columns(model=model, quality=quality, cost=cost), ledger, POOL)
     assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]
 
 
@@ -128,8 +136,10 @@ def test_renamed_and_regraded_log_that_is_sorted_by_cost_is_not_cut_again():
     rows = create_rows(1000, topics=[0], models=["small"]).replace_columns(quality=rng.random(1000) < 0.6, cost=cost)
     summarize_rows(rows, ledger := Ledger(), POOL)
     rows = rows.replace_columns(model="large", quality=rows.quality ^ (np.arange(1000) % 10 == 0))
-    # Only the cells without a regraded member move, which are about 0.9**5 of all.
-    assert summarize_rows(rows, ledger, POOL).counts.sum() <= 650
+    other_rows = create_rows(100, seed=2, topics=[0], models=["huge"])
+    for _ in range(2):
+        assert not summarize_rows(rows + other_rows, ledger, POOL, row_identity="query_id").counts[:, :2].any()
+        resolve_holds(ledger, "rewritten")
 
 
 def test_renamed_cells_do_not_stay_as_expired_sums_of_a_log_with_routed_rows():

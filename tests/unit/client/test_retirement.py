@@ -72,7 +72,7 @@ def test_waiting_row_that_left_the_log_is_not_released():
     rows, ledger = create_rows(60), Ledger()
     summarize_single_cluster(rows[:20], ledger)
     summarize_single_cluster(rows[:30], ledger)
-    summary = summarize_single_cluster(rows[:20] + rows[30:], ledger)
+    summary = summarize_single_cluster(rows[:20] + rows[30:], ledger, row_identity="query_id")
     np.testing.assert_allclose(summary.centroids[0], (rows[:20] + rows[30:]).embedding.mean(axis=0), atol=3e-5)
 
 
@@ -111,14 +111,14 @@ def test_rotation_retires_whole_groups_and_their_other_rows_stay_out():
     rows, ledger = create_rows(140).replace_columns(model="small"), Ledger()
     summarize_single_cluster(rows[:100], ledger)
     assert summarize_single_cluster(rows[10:100], ledger).sizes.tolist() == [100]
-    summary = summarize_single_cluster(rows[33:], ledger)
+    summary = summarize_single_cluster(rows[33:], ledger, row_identity="query_id")
     np.testing.assert_allclose(summary.centroids[0], rows.embedding[40:].mean(axis=0), atol=3e-5)
     assert summary.quality_sums[0, 0] == pytest.approx(rows.quality[35:].sum())
 
 
 def test_log_replaced_by_a_much_shorter_one_is_released(summarize):
     assert len(summarize(create_rows(3000)).sizes) > 40
-    assert summarize(create_rows(300, seed=1)).sizes.sum() >= 270
+    assert summarize(create_rows(300, seed=1), settings=ReleaseSettings(row_identity="query_id")).sizes.sum() >= 270
 
 
 def test_reset_of_a_readable_ledger_does_not_strand_new_rows():

@@ -23,7 +23,7 @@ from fedrouter.errors import LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.client_logs import MODELS, create_rows, summarize_rows
+from tests.support.client_logs import MODELS, create_rows, find_withheld_queries, summarize_rows
 from tests.support.embedder import get_test_spec, load_test_embedder
 from tests.support.logs import create_text_frame, serve_embeddings
 
@@ -88,12 +88,12 @@ def test_group_is_released_whole_and_distinct_or_not_at_all(cause):
     is_member = ledger.queries.values["group"] == ledger.queries.values["group"][0]
     rows = {
         "deleted": NEW_ROWS[1:],
-        "unlinked": NEW_ROWS[~is_member] + NEW_ROWS[is_member].replace_columns(query_id=""),
+        "unlinked": NEW_ROWS[~is_member] + NEW_ROWS[is_member].replace_columns(query_id="", cost=1),
         "equal": replace(NEW_ROWS, embedding=np.where(is_member[:, None], NEW_ROWS.embedding[0], NEW_ROWS.embedding)),
     }[cause]
     summary = convert_rows(rows, ledger)
     np.testing.assert_allclose(summary.sizes @ summary.centroids, NEW_ROWS.embedding[~is_member].sum(axis=0), atol=0.02)
-    assert ledger.queries.values["is_barred"][600:].all()
+    assert find_withheld_queries(ledger)[600:].all()
 
 
 @pytest.mark.parametrize("is_binary", [False, True])
@@ -120,7 +120,7 @@ def test_vectors_in_several_files_are_linked_by_position(tmp_path, is_binary, gr
 
 def assert_no_wrong_link(ledger, query_count):
     signatures = compute_signatures(NEW_ROWS.embedding[:query_count].astype(np.float32), ledger.origin.values)
-    is_linked = ledger.queries.values["is_barred"][:query_count] == 0
+    is_linked = find_withheld_queries(ledger)[:query_count] == 0
     np.testing.assert_array_equal(ledger.signatures.values[:query_count][is_linked], signatures[is_linked])
 
 
@@ -128,7 +128,7 @@ def test_shifted_row_numbers_link_no_wrong_query():
     summarize_rows(OLD_ROWS[:500].replace_columns(query_id=np.arange(500).astype(str)), ledger := Ledger())
     convert_rows((NEW_ROWS[500:550] + NEW_ROWS[100:500]).replace_columns(query_id=np.arange(450).astype(str)), ledger)
     assert_no_wrong_link(ledger, 500)
-    assert not ledger.queries.values["is_barred"][100:500].any()
+    assert not find_withheld_queries(ledger)[100:500].any()
 
 
 @pytest.mark.parametrize("has_ids", [False, True])
@@ -144,13 +144,13 @@ def test_rows_of_equal_score_in_another_order_link_no_wrong_query(has_ids):
     summarize_rows(old_rows, ledger := Ledger())
     convert_rows(new_rows[:200][::-1] + new_rows[200:], ledger)
     assert_no_wrong_link(ledger, 600)
-    assert ledger.queries.values["is_barred"][:600].sum() == (0 if has_ids else 200)
+    assert not find_withheld_queries(ledger).any()
 
 
 def test_log_that_cannot_be_linked_is_refused():
     summarize_rows(OLD_ROWS, ledger := Ledger())
     with pytest.raises(LedgerError, match="600 of 600 rows cannot be linked"):
-        convert_rows(NEW_ROWS[::-1].replace_columns(query_id=""), ledger)
+        convert_rows(NEW_ROWS[::-1].replace_columns(query_id="", cost=1), ledger)
 
 
 def test_rows_from_before_a_reset_stay_withheld_in_the_new_space():
@@ -181,7 +181,7 @@ def test_log_with_few_failures_and_corrected_costs_is_linked_by_position(is_roun
     old_cost, new_cost = (OLD_ROWS.cost, OLD_ROWS.cost.round(4)) if is_rounded else (0.01, 0.0105)
     summarize_rows(OLD_ROWS.replace_columns(**columns, cost=old_cost), ledger := Ledger())
     convert_rows(NEW_ROWS.replace_columns(**columns, cost=new_cost), ledger)
-    assert (ledger.queries.count, ledger.queries.values["is_barred"].sum()) == (600, 0)
+    assert (ledger.queries.count, find_withheld_queries(ledger).sum()) == (600, 0)
     assert_no_wrong_link(ledger, 600)
 
 

@@ -270,8 +270,8 @@ def test_erased_decisions_that_no_pass_has_read_are_withheld(summarize, tmp_path
     decision_hashes = {0, *(hash_identifier("query_id", value) for value in ROWS.query_id[200:300])}
     erase_rows(tmp_path, {"matter": ["2041"]}, decision_hashes=decision_hashes)
     summarize(rows + ROWS[200:])
-    is_barred = LedgerStore(tmp_path).load_ledger().queries.values["is_barred"]
-    assert np.flatnonzero(is_barred).tolist() == list(range(200, 300))
+    reasons = LedgerStore(tmp_path).load_ledger().queries.values["withhold_reasons"]
+    assert np.flatnonzero(reasons).tolist() == list(range(200, 300))
 
 
 def test_reset_bars_the_erased_texts_that_have_no_cached_vector(tmp_path):

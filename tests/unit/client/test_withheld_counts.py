@@ -36,7 +36,7 @@ def count_withheld(ledger, rows, models=MODELS, **settings):
     ("rows", "options", "expected_counts"),
     [
         (ROWS + NEW_VALUES[:3], {}, {}),
-        (ROWS.replace_columns(embedding=NEW_VALUES.embedding), {}, {"relocated": 20}),
+        (ROWS.replace_columns(embedding=NEW_VALUES.embedding), {}, {"suspected_duplicate": 20}),
         (ROWS, {"models": ["large"]}, {"model_retired": 20}),
         (ROWS + NEW_VALUES.replace_columns(timestamp=2000), {"max_age_days": 1}, {"too_old": 40}),
         (ROWS.replace_columns(quality=np.append([0] * 3, ROWS.quality[3:])), {}, {"cell_edited": 5}),

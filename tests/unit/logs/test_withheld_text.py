@@ -12,6 +12,7 @@ import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.migration import upgrade_ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
@@ -254,8 +255,10 @@ def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path
     erase_rows(store.directory, {"client": ["Acme"]}, decision_hashes=hashes)
     if lacks_decision_hashes:  # As release 0.3.1 left the ledger.
         (ledger := store.load_ledger()).header.erased_decision_hashes = []
+        # The flag, and the index of the cause.
+        ledger.queries.values["withhold_reasons"][0] = 1 | 1 << 16
+        upgrade_ledger(ledger, 4)
         store.save_ledger(ledger)
-        erase_rows(store.directory, {"client": ["Acme"]})
     log = open_source(path, config, store)
     assert sum(len(batch.quality) for batch in log.read_batches(MODELS, log.detect_embedding_space())) == 99
     assert len(list(log.read_queries(MODELS, log.detect_embedding_space()))) == 99
@@ -329,7 +332,9 @@ def test_erased_label_of_a_last_row_without_a_line_break_reaches_the_ledger(tmp_
     assert count_released_queries(server, tmp_path, "Beta") == 100
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
     assert count_released_queries(server, tmp_path, "Acme") <= 80
-    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["is_barred"].nonzero()[0].tolist() == [99]
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["withhold_reasons"].nonzero()[0].tolist() == [
+        99
+    ]
     assert not list(read_cached_embeddings(tmp_path / "state", [hash_identifier("client", "Acme")], 12))
     assert count_released_queries(server, tmp_path, "Acme\n") <= 80
     assert len(server.inputs) == 100
@@ -342,7 +347,7 @@ def test_label_that_is_cut_to_an_erased_one_is_not_erased(tmp_path):
         path.write_text(text)
         fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=tmp_path / "state")
         assert erase_rows(tmp_path / "state", {"matter": ["20"]}).query_count == 0
-    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["is_barred"].tolist() == [0] * 100
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["withhold_reasons"].tolist() == [0] * 100
 
 
 def test_new_file_may_lack_the_label_column_of_the_other_files(tmp_path, server):

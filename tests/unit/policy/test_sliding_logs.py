@@ -6,8 +6,11 @@ import numpy as np
 import pytest
 
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.simulation.world import create_world
+
+SETTINGS = ReleaseSettings(row_identity="embedding")
 
 
 @dataclass
@@ -29,7 +32,7 @@ def test_upload_holds_most_rows_of_a_log_that_is_replaced_in_every_round(family)
         for stream in range(100, 103):
             queries = world.sample_queries(index, 3000, stream)
             log = BatchLog([world.evaluate_models(index, queries, rng.choice(firm.tried_models, 3000), stream)])
-            summary = summarize_with_ledger(ledger, log, firm_id="firm", models=world.models)
+            summary = summarize_with_ledger(ledger, log, firm_id="firm", models=world.models, settings=SETTINGS)
         shares.append(summary.list_entries()["count"].sum() / 3000)
     assert 0.8 < np.mean(shares) <= 1
 
@@ -43,7 +46,11 @@ def test_upload_of_a_partly_replaced_log_holds_as_many_rows_as_that_of_a_new_led
 
     def count_uploaded_rows(ledger, start_index):
         log = BatchLog(batches[start_index : start_index + 3])
-        return summarize_with_ledger(ledger, log, firm_id="firm", models=world.models).list_entries()["count"].sum()
+        return (
+            summarize_with_ledger(ledger, log, firm_id="firm", models=world.models, settings=SETTINGS)
+            .list_entries()["count"]
+            .sum()
+        )
 
     row_counts = [count_uploaded_rows(ledger, start_index) for start_index in range(3)]
     assert row_counts[-1] >= 0.98 * count_uploaded_rows(Ledger(), 2)

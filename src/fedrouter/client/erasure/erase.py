@@ -15,21 +15,20 @@ from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.retirement import (
-    find_feedback_pairs,
     find_tagged_queries,
     find_unknown_hashes,
-    withhold_queries,
+    withdraw_queries,
 )
 from fedrouter.client.ledger.state import (
     LABEL_BITS,
     NO_INDEX,
-    BarCause,
     EarlierSpace,
     GrowableArray,
     Ledger,
     LedgerHeader,
     Release,
     ReleaseKind,
+    WithholdReason,
 )
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import LogSource, hash_text
@@ -147,7 +146,7 @@ def erase_rows(
         ledger = store.load_ledger()
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         # A record without a decision ID has the hash 0.
-        decision_hashes = {*decision_hashes, *_recover_decision_hashes(ledger)} - {0, *hashes}
+        decision_hashes = set(decision_hashes) - {0, *hashes}
         hashes |= decision_hashes
         _tag_cached_queries(ledger, cache_directories, hashes)
         report = _erase_identifiers(ledger, store, identifiers, decision_hashes)
@@ -168,20 +167,6 @@ def erase_rows(
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report
-
-
-def _recover_decision_hashes(ledger: Ledger) -> list[int]:
-    """Return the query IDs by which release 0.3.1 barred queries, but which it did not store."""
-    queries, query_ids = ledger.queries.values, ledger.query_ids.values
-    is_unexplained = (queries["is_barred"] != 0) & (queries["bar_cause"] == BarCause.ERASED)
-    tagged_queries = find_tagged_queries(ledger, ledger.header.list_erased_hashes())
-    # A query that was barred as the other record of a request may be another client's.
-    is_unexplained[np.append(tagged_queries, find_feedback_pairs(ledger, tagged_queries)[1])] = False
-    # A query's second ID can be another client's, and an ID of several queries is a reused one.
-    is_unexplained &= np.bincount(query_ids["query"], minlength=len(queries)) == 1
-    is_selected = is_unexplained[query_ids["query"]]
-    hashes = query_ids["hash"][is_selected]
-    return list(map(int, hashes[~np.isin(hashes, query_ids["hash"][~is_selected])]))
 
 
 def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], hashes: set[int]) -> None:
@@ -212,7 +197,7 @@ def _erase_identifiers(
     header.erased_hashes = sorted({*header.erased_hashes, *hashes})
     header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *decision_hashes})
     header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if any(map(str.strip, identifiers.get(kind, ())))}
-    groups, cells = withhold_queries(ledger, query_indices, BarCause.ERASED)
+    groups, cells = withdraw_queries(ledger, query_indices, WithholdReason.ERASED)
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
@@ -291,7 +276,7 @@ def withhold_existing_queries(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], settings: ReleaseSettings
 ) -> None:
     """Mark every query of `ledger` and of `source` as never to be released."""
-    withhold_queries(ledger, np.arange(ledger.queries.count), BarCause.LEDGER_RESET)
+    withdraw_queries(ledger, np.arange(ledger.queries.count), WithholdReason.LEDGER_RESET)
     ledger.cluster_masses.values[:] = 1
     ingest_log(ledger, source, pool, settings, get_time_ms(), withhold_queries=True)
     if not ledger.rows.count:
@@ -359,4 +344,4 @@ def _append_random_signatures(signatures: GrowableArray, count: int) -> None:
 def _append_barred_queries(ledger: Ledger) -> None:
     """Add a query without rows for each new signature."""
     new_queries = ledger.queries.extend(ledger.signatures.count - ledger.queries.count)
-    new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, True, BarCause.LEDGER_RESET)
+    new_queries[:] = (NO_INDEX, NO_INDEX, NO_INDEX, 0, WithholdReason.LEDGER_RESET)

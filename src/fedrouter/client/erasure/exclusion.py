@@ -1,7 +1,8 @@
 """Retires the sums that hold a row which got an excluded client or matter only after its release.
 
-The ledger never records an excluded row, so it finds such a row by its signature. Only the queries that lost a row
-are searched: another client may have asked the same query, and those sums must stay. See journal/erasure-reach.md.
+The ledger never records an excluded row, so it finds such a row by its text digest or signature. Only the queries that
+lost a row are searched: another client may have asked the same query, and those sums must stay. See
+journal/erasure-reach.md.
 """
 
 from collections.abc import Sequence
@@ -11,16 +12,15 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
-from fedrouter.client.identity.relocated_rows import hash_values
-from fedrouter.client.identity.value_runs import compute_collision_probability, extend_keys
+from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.retirement import (
     erase_frozen_sums,
     find_tagged_queries,
     find_unlabeled_evaluations,
-    withhold_queries,
+    withdraw_queries,
 )
-from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger
+from fedrouter.client.ledger.state import DELETED_BIT, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.log_source import DescribedLogSource, FileLogSource, LogSource
 from fedrouter.numerics.arrays import Array
 
@@ -28,7 +28,6 @@ _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
 _VALUE_BIT_COUNT = np.uint64(32)
 _PART_KEY_COUNT = 1 << 16
 _MIN_DISTINCT_ID_SHARE = 0.9
-_MAX_CHANCE_MATCH_COUNT = 0.01
 
 
 def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
@@ -39,6 +38,13 @@ def compute_row_keys(ledger: Ledger) -> NDArray[np.uint64]:
     keys |= (rows["quality"].view(np.uint32) * _HASH_MULTIPLIER) ^ rows["cost"].view(np.uint32)
     keys.sort()
     return keys
+
+
+def retire_omitted_queries(ledger: Ledger, query_indices: Array) -> None:
+    """Call `erase_frozen_sums` for queries whose rows the reader omits. Their absence is no sign of a rewrite."""
+    erase_frozen_sums(ledger, query_indices)
+    evaluations = ledger.evaluations.values
+    evaluations["label_kinds"][np.isin(evaluations["query"], query_indices)] |= DELETED_BIT
 
 
 def retire_excluded_queries(
@@ -56,14 +62,17 @@ def retire_excluded_queries(
     for kind in source.get_exclusion_kinds():
         is_attributed[ledger.evaluations.values["query"][find_unlabeled_evaluations(ledger, kind)]] = False
     tagged_queries = find_tagged_queries(ledger, id_hashes)
-    erase_frozen_sums(ledger, tagged_queries[~is_attributed[tagged_queries]])
+    retire_omitted_queries(ledger, tagged_queries[~is_attributed[tagged_queries]])
     if not (ledger.header.releases and is_candidate.any()):
         return
     candidates, matches = MissingQueries(ledger.signatures.values, is_candidate, None), [np.empty(0, np.int32)]
-    for embeddings in filter(len, source.read_excluded_embeddings(ledger.header.embedding_space)):
-        queries = candidates.match_rows(compute_signatures(embeddings, ledger.origin.values))
-        matches.append(queries[queries != NO_INDEX])
-    erase_frozen_sums(ledger, np.concatenate(matches))
+    for embeddings, text_digests in source.read_excluded_queries(ledger.header.embedding_space):
+        queries = find_text_queries(ledger, text_digests)
+        matches.append(queries[(queries != NO_INDEX) & is_candidate[queries]])
+        if len(embeddings):
+            queries = candidates.match_rows(compute_signatures(embeddings, ledger.origin.values))
+            matches.append(queries[queries != NO_INDEX])
+    retire_omitted_queries(ledger, np.concatenate(matches))
 
 
 def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
@@ -73,31 +82,15 @@ def withhold_cut_queries(ledger: Ledger, source: LogSource) -> None:
         candidates = MissingQueries(ledger.signatures.values, is_candidate, None)
         signatures = compute_signatures(np.stack(embeddings), ledger.origin.values)
         queries = candidates.find_nearest_queries(signatures, MAX_MISSING_DISTANCE)
-        withhold_queries(ledger, queries[queries != NO_INDEX], BarCause.ERASED)
+        withdraw_queries(ledger, queries[queries != NO_INDEX], WithholdReason.ERASED)
 
 
-def retire_unembedded_rows(ledger: Ledger, source: LogSource) -> None:
-    """Call after a pass. Find the released rows that got an excluded or erased label and have no cached vector.
-
-    Such rows have the score, cost and timestamp or ID of absent evaluations, where chance explains no match.
-    """
-    if not (isinstance(source, FileLogSource) and len(rows := source.take_unembedded_rows())):
-        return
-    evaluations = ledger.evaluations.values
-    if not (is_absent := count_current_rows(ledger) == 0).any():
-        return
-    queries, id_hashes = evaluations["query"], np.zeros(ledger.queries.count, np.uint64)
-    id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
-    for labels, row_labels in (
-        (evaluations["time_ms"], rows["timestamp_ms"]),
-        (id_hashes[queries], rows["query_id_hash"]),
-    ):
-        keys = extend_keys(hash_values(evaluations["logged_quality"], evaluations["logged_cost"]), labels)
-        row_keys = extend_keys(hash_values(rows["quality"], rows["cost"]), row_labels)[row_labels > 0]
-        if (is_match := np.isin(keys[is_absent], row_keys)).any():
-            chance_count = compute_collision_probability(keys[labels > 0]) * len(row_keys) * len(is_match)
-            if chance_count <= _MAX_CHANCE_MATCH_COUNT:
-                erase_frozen_sums(ledger, queries[is_absent][is_match])
+def withdraw_unembedded_queries(ledger: Ledger, source: LogSource) -> None:
+    """Call after a pass. Find the released rows that got an erased label and have no cached vector."""
+    if isinstance(source, FileLogSource) and len(digests := source.take_unembedded_digests()):
+        queries = find_text_queries(ledger, digests)
+        withdraw_queries(ledger, queries := queries[queries != NO_INDEX], WithholdReason.ERASED)
+        retire_omitted_queries(ledger, queries)
 
 
 def record_erased_texts(ledger: Ledger, source: LogSource) -> None:

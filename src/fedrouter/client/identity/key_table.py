@@ -15,6 +15,8 @@ from fedrouter.numerics.ordered_tasks import map_row_ranges
 MAX_DUPLICATE_DISTANCE = 6
 # About cosine 0.7. Beyond it an equal `query_id` is a reused one, such as a row number after a rotation.
 MAX_SAME_ID_DISTANCE = 64
+# In `query_indices`, for a row that is a new query whatever its signature matches.
+NEW_QUERY = -2
 # Bounds the work per row in a dense cloud of near-duplicates.
 _MAX_CHAIN_LENGTH = 8
 # A table entry is a 36-bit key, then the query's index plus one. Zero is an empty slot.
@@ -176,7 +178,7 @@ def identify_rows(
             query_indices[row] = _find_query(table, known, signatures, keys, row)
         if not is_inserting:
             continue
-        is_new = query_indices[row] == NO_INDEX
+        is_new = query_indices[row] < 0
         if is_new:
             for index in range(SIGNATURE_WORD_COUNT):
                 known[known_count, index] = signatures[row, index]

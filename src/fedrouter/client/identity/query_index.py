@@ -39,8 +39,17 @@ class QueryIndex:
         self._is_missing = is_missing
         self._missing_queries: MissingQueries | None = None
 
-    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64] | None) -> NDArray[np.int32]:
-        """Return each row's query index. A new query gets the next index, and its signature is appended."""
+    def identify_rows(
+        self,
+        signatures: NDArray[np.uint64],
+        id_hashes: NDArray[np.uint64] | None,
+        query_indices: NDArray[np.int32] | None = None,
+        link_rows: Callable[[Array], None] | None = None,
+    ) -> NDArray[np.int32]:
+        """Return each row's query index. A new query gets the next index, and its signature is appended.
+
+        Only the NO_INDEX entries of `query_indices` are searched. `link_rows` may change the search's matches.
+        """
         known = self._ledger.signatures
         if known.count + len(signatures) > MAX_QUERY_COUNT:
             raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
@@ -48,7 +57,7 @@ class QueryIndex:
         id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
         table = self._prepare_table(signatures, id_hashes, keys_per_row)
         known.reserve(len(signatures))
-        query_indices = np.full(len(signatures), NO_INDEX, np.int32)
+        query_indices = np.full(len(signatures), NO_INDEX, np.int32) if query_indices is None else query_indices.copy()
         arguments = (
             table,
             known.buffer,
@@ -57,12 +66,17 @@ class QueryIndex:
             key_table.compute_keys(signatures, id_hashes),
             query_indices,
         )
-        if self._is_missing.any():
+        if link_rows or self._is_missing.any():
             key_table.identify_rows(*arguments, False)
+            if link_rows:
+                link_rows(query_indices)
             self._match_missing_queries(signatures, query_indices)
         known.count, added_count, _ = key_table.identify_rows(*arguments, True)
         self._entry_count += added_count
         return query_indices
+
+    def mark_present(self, query_indices: Array) -> None:
+        self._is_missing[query_indices[(query_indices >= 0) & (query_indices < len(self._is_missing))]] = False
 
     def _prepare_table(self, signatures: Array, id_hashes: Array, keys_per_row: int) -> Array:
         """Return a table that has every known key of the rows, and room for their new ones."""
@@ -104,7 +118,7 @@ class QueryIndex:
 
     def _match_missing_queries(self, signatures: NDArray[np.uint64], query_indices: NDArray[np.int32]) -> None:
         known, unmatched = self._ledger.signatures.values, np.flatnonzero(query_indices == NO_INDEX)
-        self._is_missing[query_indices[(query_indices >= 0) & (query_indices < len(self._is_missing))]] = False
+        self.mark_present(query_indices)
         if len(unmatched) and self._is_missing.any():
             self._missing_queries = self._missing_queries or MissingQueries(known, self._is_missing, self._executor)
             query_indices[unmatched] = self._missing_queries.match_rows(signatures[unmatched])

@@ -121,10 +121,11 @@ class CellCutter:
     def _select_waiting_evaluations(self) -> Array:
         """Return their indices in the order of their periods, and then of the log."""
         evaluations, queries = self._ledger.evaluations.values, self._ledger.queries.values
-        is_releasable = (queries["is_barred"] == 0) & (queries["cluster"] != NO_INDEX)
+        is_releasable = (queries["withhold_reasons"] == 0) & (queries["cluster"] != NO_INDEX)
         is_waiting = (evaluations["cell"] == NO_INDEX) & (
             evaluations["oldest_time_seconds"] >= self._min_time_ms // 1000
         )
+        is_waiting &= evaluations["hold_id"] == 0
         members = np.flatnonzero(is_waiting & (self._values.row_counts > 0) & is_releasable[evaluations["query"]])
         return members[np.argsort(evaluations["period"][members], kind="stable")]
 

@@ -5,7 +5,6 @@ import itertools
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.rounded_values import compute_rounding_errors
 from fedrouter.client.ledger.cells import CurrentValues
 from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, Ledger
@@ -18,6 +17,9 @@ _RELATIVE_COST_TOLERANCE = 0.02
 _ABSOLUTE_COST_TOLERANCE = 1e-6
 _RATIO_TOLERANCE = 1e-3
 _FLOAT32_TOLERANCE = 5e-7
+_FLOAT32_DIGIT_COUNT, _FLOAT32_EPSILON = 6, 1e-7
+# A truncated value moves by less than one step. Two different values of one precision differ by a whole step.
+_MAX_STEP_SHARE = 0.99
 # Rounding moves a rescaled value by up to this share of the largest edited value of its cell, or by its last digit.
 _ROUNDING_TOLERANCE = 0.02
 # A cell is left out if its common ratio would misstate a member's cost by more than this factor.
@@ -116,10 +118,19 @@ def _find_recomputed_costs(evaluations: Array, costs: Array, is_rescaled: Array,
     costs, frozen_costs = costs[members], evaluations["cost"][members]
     scales = np.bincount(indices, frozen_costs) / np.bincount(indices, costs)
     logged_costs, errors = evaluations["logged_cost"][members], np.abs(costs * scales[indices] / frozen_costs - 1)
-    is_near = errors <= _RELATIVE_COST_TOLERANCE + compute_rounding_errors(logged_costs) / logged_costs
+    is_near = errors <= _RELATIVE_COST_TOLERANCE + _compute_rounding_errors(logged_costs) / logged_costs
     is_recomputed, sizes = np.zeros_like(is_edited), np.bincount(indices)
     is_recomputed[members] = is_near & (2 * np.bincount(indices, is_near & is_edited[members]) > sizes)[indices]
     return is_recomputed
+
+
+def _compute_rounding_errors(values: Array) -> NDArray[np.float64]:
+    """Return just under the unit of the last nonzero decimal digit of each float32 value >= 0. That of 0 is 1."""
+    values = values.astype(np.float64)
+    steps = 10.0 ** np.floor(np.log10(np.where(values > 0, values, 1) * (1 + _FLOAT32_EPSILON)))
+    for _ in range(_FLOAT32_DIGIT_COUNT):
+        steps[np.abs(np.rint(values / steps) * steps - values) > _FLOAT32_EPSILON * values] /= 10
+    return np.asarray(_MAX_STEP_SHARE * steps)
 
 
 def _compute_cost_tolerances(costs: Array, relative_tolerance: float = _RELATIVE_COST_TOLERANCE) -> Array:
@@ -237,7 +248,7 @@ def _has_partial_rule(old_values: Array, new_values: Array, sizes: Array) -> NDA
     tolerances = _RATIO_TOLERANCE * np.maximum(new_values, _RATIO_TOLERANCE * old_values)
     np.maximum.at(max_values, member_cells[is_edited], new_values[is_edited])
     rounding_errors = np.ones(len(sizes))
-    np.minimum.at(rounding_errors, member_cells[is_edited], compute_rounding_errors(new_values[is_edited]))
+    np.minimum.at(rounding_errors, member_cells[is_edited], _compute_rounding_errors(new_values[is_edited]))
     min_errors, max_errors = np.sort([_ROUNDING_TOLERANCE * max_values, rounding_errors], axis=0)[:, member_cells]
     # Any other value kept its exact amount. If it is small, it is near the line without following it.
     may_be_rounded = is_edited | (old_values == 0)

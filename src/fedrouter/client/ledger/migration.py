@@ -2,27 +2,43 @@
 
 import numpy as np
 
+from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cells import count_current_rows, record_logged_values
+from fedrouter.client.ledger.holds import hold_queries
+from fedrouter.client.ledger.retirement import add_feedback_copies, find_feedback_pairs, find_tagged_queries
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
+    DATED_BIT,
     EVALUATION_DTYPE,
+    FEEDBACK_BIT,
+    LOG_BIT,
+    NO_INDEX,
     ROW_DTYPE,
     UNKNOWN_LABEL_BIT,
     UNKNOWN_ROW_COUNT,
     GrowableArray,
     Ledger,
     LedgerHeader,
+    WithholdReason,
 )
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 4
+LEDGER_FORMAT_VERSION = 5
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
-    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 18}),
+    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19}),
     "rows": (ROW_DTYPE, {1: 3, 2: 4}),
     "cells": (CELL_DTYPE, {1: 7, 2: 10}),
 }
+# Up to version 4, the lower half of `withhold_reasons` was a flag, and the upper half an index of the first reason.
+_REASONS_BY_CAUSE = np.array(
+    [
+        *(WithholdReason.BARRED_BEFORE_UPGRADE, WithholdReason.ERASED, WithholdReason.LEDGER_RESET),
+        *(WithholdReason.SUSPECTED_DUPLICATE, WithholdReason.ABSENT_AT_EMBEDDER_CHANGE),
+    ],
+    np.uint32,
+)
 
 
 def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
@@ -42,11 +58,57 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
         array.replace(np.zeros(len(old_records), dtype))
         array.values[list(old_records.dtype.names)] = old_records
         setattr(ledger, name, array)
-    ledger.evaluations.values["output_share"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
+    if format_version < 4:
+        ledger.evaluations.values["output_share"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
     if format_version < 3:
         _fill_version_3_fields(ledger, format_version)
+    _fill_version_5_fields(ledger)
     # The next pass reads the whole log again, for the new fields.
     ledger.header.segments = []
+
+
+def _fill_version_5_fields(ledger: Ledger) -> None:
+    evaluations, reasons = ledger.evaluations.values, ledger.queries.values["withhold_reasons"]
+    reasons[:] = np.where(reasons & 0xFFFF, _REASONS_BY_CAUSE[reasons >> 16], 0)
+    # The time of a pass also passes for a timestamp. Its rows share it, so it identifies none.
+    is_version_time = (evaluations["is_routed"] > 0) & (evaluations["time_ms"] == evaluations["period"])
+    evaluations["label_kinds"][~is_version_time] |= DATED_BIT
+    _recover_decision_hashes(ledger)
+    if len(suspects := np.flatnonzero(reasons == WithholdReason.SUSPECTED_DUPLICATE)):
+        _hold_suspected_duplicates(ledger, suspects)
+
+
+def _recover_decision_hashes(ledger: Ledger) -> None:
+    """Record the query IDs by which release 0.3.1 erased queries, but which it did not store."""
+    header, queries, query_ids = ledger.header, ledger.queries.values, ledger.query_ids.values
+    if not (is_unexplained := queries["withhold_reasons"] == WithholdReason.ERASED).any():
+        return
+    tagged_queries = find_tagged_queries(ledger, header.list_erased_hashes())
+    # A query that was withheld as the other record of a request may be another client's.
+    is_unexplained[np.append(tagged_queries, find_feedback_pairs(ledger, tagged_queries)[1])] = False
+    # A query's second ID can be another client's, and an ID of several queries is a reused one.
+    is_unexplained &= np.bincount(query_ids["query"], minlength=len(queries)) == 1
+    is_selected = is_unexplained[query_ids["query"]]
+    hashes = np.setdiff1d(query_ids["hash"][is_selected], query_ids["hash"][~is_selected])
+    header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *hashes.tolist()})
+
+
+def _hold_suspected_duplicates(ledger: Ledger, suspects: Array) -> None:
+    """Only a query's first reason was recorded, so each other one that may apply is set before its hold can end."""
+    queries, evaluations, groups = ledger.queries.values, ledger.evaluations.values, ledger.groups.values
+    erased_queries = add_feedback_copies(ledger, find_tagged_queries(ledger, ledger.header.list_erased_hashes()))
+    ledger.withhold_queries(np.intersect1d(suspects, erased_queries), WithholdReason.ERASED)
+    ledger.withhold_queries(FeedbackCopies(ledger).find_copies(suspects), WithholdReason.DUPLICATE)
+    if any(release.kind == "reset" for release in ledger.header.releases):
+        ledger.withhold_queries(suspects, WithholdReason.LEDGER_RESET)
+    suspects = suspects[queries["withhold_reasons"][suspects] == WithholdReason.SUSPECTED_DUPLICATE]
+    # Their groups were retired in the pass that made them, so the members can join others.
+    own_groups = np.unique(queries["group"][suspects])
+    own_groups = own_groups[own_groups >= 0]
+    queries["group"][np.isin(queries["group"], own_groups[groups["first_sequence"][own_groups] == 0])] = NO_INDEX
+    is_logged = np.isin(evaluations["query"], suspects) & (evaluations["label_kinds"] & FEEDBACK_BIT == 0)
+    evaluations["label_kinds"][is_logged] |= LOG_BIT
+    hold_queries(ledger, suspects, "before_upgrade")
 
 
 def _fill_version_3_fields(ledger: Ledger, format_version: int) -> None:

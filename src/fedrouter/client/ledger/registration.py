@@ -5,7 +5,17 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.state import FEEDBACK_BIT, LABEL_BITS, LOG_BIT, NO_INDEX, UNKNOWN_LABEL_BIT, Ledger
+from fedrouter.client.ledger.state import (
+    DATED_BIT,
+    DELETED_BIT,
+    FEEDBACK_BIT,
+    LABEL_BITS,
+    LOG_BIT,
+    NEW_KEY_BIT,
+    NO_INDEX,
+    UNKNOWN_LABEL_BIT,
+    Ledger,
+)
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
 from fedrouter.formats.period_sums import INITIAL_PERIOD
@@ -14,7 +24,7 @@ from fedrouter.numerics.compilation import njit
 
 
 class Candidates(NamedTuple):
-    """The first row in a window of each query that is not barred, and those of them whose query is new."""
+    """The first row in a window of each query that is not withheld, and those of them that need a cluster."""
 
     row_indices: Array
     query_indices: Array
@@ -30,7 +40,7 @@ def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
 
 
 def register_rows(
-    ledger: Ledger, window: Window, query_indices: Array, now_ms: int, period: int
+    ledger: Ledger, window: Window, query_indices: Array, has_new_key: Array, now_ms: int, period: int
 ) -> tuple[Array, Array]:
     """Return the appended records of `ledger.rows`, and whether each row introduced its query.
 
@@ -54,7 +64,7 @@ def register_rows(
     new_evaluations = evaluations.values[old_evaluation_count:]
     records["logged_cost"] = records["unclipped_cost"] = window.cost
     records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
-    new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = 0
+    new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = new_evaluations["hold_id"] = 0
     new_evaluations["output_share"] = new_evaluations["frozen_mix_ratio"] = np.nan
     shares, token_counts = evaluations.values["output_share"], window.input_tokens + window.output_tokens
     has_tokens = (np.minimum(window.input_tokens, window.output_tokens) >= 0) & (token_counts > 0)
@@ -65,6 +75,8 @@ def register_rows(
     has_values = ~np.isnan(window.quality[first_rows])
     for name, values in (("logged_quality", window.quality), ("logged_cost", window.cost)):
         new_evaluations[name] = np.where(has_values, values[first_rows], 0)
+    new_evaluations["label_kinds"][window.timestamps_ms[first_rows] >= 0] |= DATED_BIT
+    new_evaluations["label_kinds"][has_new_key[first_rows]] |= NEW_KEY_BIT
     versions = window.table_versions[first_rows]
     # A version is a Unix time, and each price change publishes one, so it tells which price a routed row has paid.
     is_undated = (window.timestamps_ms[first_rows] < 0) & (versions != NOT_ROUTED)
@@ -80,10 +92,14 @@ def find_first_rows(records: Array, old_evaluation_count: int) -> NDArray[np.int
     return np.flatnonzero(np.diff(last_indices))
 
 
-def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array) -> Candidates:
+def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array, has_no_cluster: Array) -> Candidates:
+    """`has_no_cluster` marks the known queries that were withheld from the start. This clears those it selects."""
     rows = np.arange(len(is_new)) if is_new.all() else np.sort(np.unique(query_indices, return_index=True)[1])
-    rows = rows[ledger.queries.values["is_barred"][query_indices[rows]] == 0]
-    new_rows = rows[is_new[rows]]
+    rows = rows[ledger.queries.values["withhold_reasons"][query_indices[rows]] == 0]
+    needs_cluster, known_rows = is_new.copy(), rows[query_indices[rows] < len(has_no_cluster)]
+    needs_cluster[known_rows] = has_no_cluster[query_indices[known_rows]]
+    has_no_cluster[query_indices[known_rows]] = False
+    new_rows = rows[needs_cluster[rows]]
     return Candidates(rows, query_indices[rows], new_rows, query_indices[new_rows])
 
 
@@ -100,7 +116,7 @@ def _register_rows(
         is_new[row] = query_indices[row] == query_count
         if is_new[row]:
             query.cluster = query.group = query.last_evaluation = NO_INDEX
-            query.time_seconds, query.is_barred, query.bar_cause = time_seconds, False, 0
+            query.time_seconds, query.withhold_reasons = time_seconds, 0
             query_count += 1
         index = query.last_evaluation
         while index != NO_INDEX and evaluations[index].model != model_indices[row]:
@@ -116,6 +132,6 @@ def _register_rows(
             evaluation_count += 1
         evaluation = evaluations[index]
         evaluation.oldest_time_seconds = min(evaluation.oldest_time_seconds, time_seconds)
-        evaluation.label_kinds = (evaluation.label_kinds & ~UNKNOWN_LABEL_BIT) | label_kinds[row]
+        evaluation.label_kinds = (evaluation.label_kinds & ~(UNKNOWN_LABEL_BIT | DELETED_BIT)) | label_kinds[row]
         records[row].evaluation, records[row].quality, records[row].cost = index, quality[row], cost[row]
     return query_count, evaluation_count

@@ -1,26 +1,25 @@
 """Follows rows that are now credited to another model, as after a change of an alias or of the pool.
 
 Cut into cells anew, they would be in two different sums. So a cell moves to the other model whole, with its frozen
-values, or its moved rows are never released. See journal/privacy-check.md.
+values. Rows that replace those of another model with other values are held. See journal/row-identity.md.
 """
 
 import numpy as np
-from numpy.typing import NDArray
 
+from fedrouter.client.identity.repeated_values import exceeds_chance
+from fedrouter.client.identity.suspected_duplicates import is_later_evaluation
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.corrections import ALL_FIELDS, compare_logged_values
 from fedrouter.client.ledger.floor_increase import merge_records
-from fedrouter.client.ledger.state import NO_INDEX, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.holds import hold_evaluations
+from fedrouter.client.ledger.state import DELETED_BIT, LOG_BIT, NEW_KEY_BIT, NO_INDEX, VALUE_FIELDS, Ledger
 from fedrouter.numerics.arrays import Array
 
 # Two different models seldom get equal scores on this share of the same queries.
 _MIN_AGREEMENT_SHARE = 0.95
 _MIN_CORRELATION = 0.95
-# Evaluations that replace those of another model are the same rows if this share keeps its score or its cost.
-_MIN_UNEDITED_SHARE = 0.5
-_MAX_CHANCE_SHARE = 0.1
 # With long prompts, two models at one price have costs within a few percent.
-_COST_TOLERANCE = 1e-3
+_RATIO_TOLERANCE = 1e-3
 
 
 def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
@@ -31,9 +30,11 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     is_frozen, times_seconds = evaluations["cell"] != NO_INDEX, evaluations["oldest_time_seconds"]
     is_waiting = ~is_frozen & (np.arange(len(evaluations)) < old_evaluation_count)
     for is_source in (is_waiting, is_frozen):
-        new_indices, old_indices = _find_renamed_evaluations(ledger, old_evaluation_count, is_source)
+        new_indices, old_indices, doubtful = _find_renamed_evaluations(ledger, old_evaluation_count, is_source)
         # A row without a timestamp is as old as the first pass that read it, under any model.
         times_seconds[new_indices] = np.minimum(times_seconds[new_indices], times_seconds[old_indices])
+        evaluations["label_kinds"][old_indices] |= DELETED_BIT
+    hold_evaluations(ledger, doubtful[doubtful >= old_evaluation_count], "replaced_model")
     new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
     if not len(new_indices):
         return
@@ -88,58 +89,49 @@ def _find_returns_from_merged_cells(ledger: Ledger) -> Array:
     return np.asarray(pairs[:, is_merged & np.isin(keys, keys[is_returning])])
 
 
-def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int, is_source: Array) -> tuple[Array, Array]:
-    """Return evaluations that this pass added or found again, and for each the one of `is_source` that had its row."""
+def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int, is_source: Array) -> tuple[Array, ...]:
+    """Return evaluations that this pass added or found again, and for each the one of `is_source` that had its row.
+
+    Also return those that replace an absent one of `is_source`, and may be its row with edited values.
+    """
     evaluations = ledger.evaluations.values
     is_new = (evaluations["absent_pass_count"] > 0) & (evaluations["cell"] == NO_INDEX)
     is_new[old_evaluation_count:] = True
     pairs = _list_siblings(ledger, np.flatnonzero(is_new), is_source & ~is_new)
     if not pairs.size:
-        return pairs[0], pairs[1]
+        return pairs[0], pairs[1], pairs[0]
     row_counts = count_current_rows(ledger)
     new_indices, old_indices = pairs[:, row_counts[pairs[0]] > 0]
     new, old, is_absent = evaluations[new_indices], evaluations[old_indices], row_counts[old_indices] == 0
     has_same_score, has_same_cost = compare_logged_values(new, old)
     is_renamed = np.zeros(len(new), np.bool_)
+    is_doubtful = is_absent & (new["label_kinds"] & (LOG_BIT | NEW_KEY_BIT) == LOG_BIT)
+    is_later = is_later_evaluation(new, old)
     model_pairs = 2 * (old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]) + is_absent
     for model_pair in np.unique(model_pairs):
         rows = np.flatnonzero(model_pairs == model_pair)
-        if is_absent[rows[0]]:
-            is_renamed[rows] = _find_replaced_rows(new[rows], old[rows])
-        else:
-            is_renamed[rows] = (has_same_score & has_same_cost)[rows].mean() >= _MIN_AGREEMENT_SHARE
+        # A row that replaces another may have the cost of its new model.
+        is_renamed[rows] = (has_same_score & (has_same_cost | is_absent))[rows].mean() >= _MIN_AGREEMENT_SHARE
+        if is_absent[rows[0]] and not _has_related_values(new[rows], old[rows]):
+            is_doubtful[rows] &= ~is_later[rows] | (has_same_score & has_same_cost)[rows]
+    doubtful_indices = np.setdiff1d(new_indices[is_doubtful], new_indices[is_renamed])
     new_indices, positions = np.unique(new_indices[is_renamed], return_index=True)
-    return new_indices, old_indices[is_renamed][positions]
+    return new_indices, old_indices[is_renamed][positions], doubtful_indices
 
 
-def _find_replaced_rows(new: Array, old: Array) -> NDArray[np.bool_]:
-    """Return which of one model's evaluations `new` may be the absent `old` ones again, with a score or cost edited."""
-    # Each row is paired with a random other one. In a sorted log, its neighbor would have about the same value.
-    order = np.random.default_rng(0).permutation(len(old))
-    other_rows = old[np.roll(order, 1)[np.argsort(order)]]
-    (has_same_score, has_same_cost), (has_chance_score, has_chance_cost) = (
-        compare_logged_values(new, values, _COST_TOLERANCE) for values in (old, other_rows)
-    )
-    has_same_time = new["time_ms"] == old["time_ms"]
-    # Scores on another scale lie on a line.
+def _has_related_values(new: Array, old: Array) -> bool:
+    """Return whether most pairs have one score or one ratio of costs, or their scores lie on a line."""
     new_scores, old_scores = (values["logged_quality"] - values["logged_quality"].mean() for values in (new, old))
-    if (
-        has_same_score.mean() >= min(_MIN_AGREEMENT_SHARE, has_chance_score.mean() + _MIN_UNEDITED_SHARE)
-        or has_same_cost.mean() >= has_chance_cost.mean() + _MIN_UNEDITED_SHARE
-        or _compute_common_ratio_share(new, old) >= _compute_common_ratio_share(new, other_rows) + _MIN_UNEDITED_SHARE
-        or (has_same_score & has_same_time).mean() >= _MIN_UNEDITED_SHARE
-        or abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(old_scores)
-    ):
-        return np.ones(len(new), np.bool_)
-    # If scores often agree by chance, withholding only the rows that agree would bias the others.
-    return np.asarray(has_same_score & (has_same_cost | has_same_time) & (has_chance_score.mean() < _MAX_CHANCE_SHARE))
-
-
-def _compute_common_ratio_share(new: Array, old: Array) -> float:
-    """Return the share of pairs whose logged costs have the median ratio, as after a change of the currency."""
-    is_paid = (old["logged_cost"] > 0) & (new["logged_cost"] > 0)
-    ratios = new["logged_cost"][is_paid] / old["logged_cost"][is_paid].astype(np.float64)
-    return float(np.isclose(ratios, np.median(ratios), _COST_TOLERANCE, 0).sum() / len(old)) if len(ratios) else 0.0
+    is_linear = abs(new_scores @ old_scores) > _MIN_CORRELATION * np.linalg.norm(new_scores) * np.linalg.norm(
+        old_scores
+    )
+    ratios = new["logged_cost"] / np.where(old["logged_cost"] > 0, old["logged_cost"], np.inf)
+    has_same_score, has_chance_score = (compare_logged_values(new, values)[0] for values in (old, np.roll(old, 1)))
+    return (
+        bool(is_linear)
+        or exceeds_chance(has_same_score, float(has_chance_score.mean()))
+        or exceeds_chance(np.isclose(ratios, np.median(ratios), _RATIO_TOLERANCE, 0), 0)
+    )
 
 
 def _list_siblings(ledger: Ledger, indices: Array, is_source: Array) -> Array:

@@ -22,8 +22,8 @@ from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     LABEL_BITS,
     UNKNOWN_LABEL_BIT,
-    BarCause,
     Ledger,
+    WithholdReason,
     is_in_last_release,
 )
 from fedrouter.formats.identifiers import IdentifierKind
@@ -95,11 +95,11 @@ def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
     return np.union1d(query_indices, pairs[1, is_copy])
 
 
-def withhold_queries(ledger: Ledger, query_indices: Array, cause: BarCause) -> tuple[Array, Array]:
+def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> tuple[Array, Array]:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
-    if cause == BarCause.ERASED:
+    if reason == WithholdReason.ERASED:
         query_indices = add_feedback_copies(ledger, query_indices)
-    ledger.bar_queries(query_indices, cause)
+    ledger.withhold_queries(query_indices, reason)
     return erase_frozen_sums(ledger, query_indices)
 
 
@@ -114,7 +114,9 @@ def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:
         is_rotated = _find_rotated_evaluations(evaluations, moved_evaluations)
         is_deleted = (counts == 1) & ~(is_rotated & (np.count_nonzero(is_rotated) >= _MIN_ROTATED_ROW_COUNT))
         is_deleted[moved_evaluations[0]] = False
-        evaluations["label_kinds"][is_deleted] &= ~(sum(LABEL_BITS[kind] for kind in kinds) | UNKNOWN_LABEL_BIT)
+        evaluations["label_kinds"][is_deleted] &= ~np.uint32(
+            sum(LABEL_BITS[kind] for kind in kinds) | UNKNOWN_LABEL_BIT
+        )
     header.passes_since_erasure = {
         kind: min(count + 1, max_count) for kind, count in header.passes_since_erasure.items()
     }

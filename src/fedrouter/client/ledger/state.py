@@ -10,13 +10,14 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 
 import secrets
 from collections.abc import Callable
-from enum import IntEnum
+from enum import IntFlag
 from typing import Any, Literal
 
 import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from fedrouter.client.settings import RowIdentity
 from fedrouter.errors import LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
@@ -30,12 +31,12 @@ WAITING = -2
 FIXED_POINT_SCALE = 32767
 SIGNATURE_WORD_COUNT = 4
 
-# `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A barred
-# query is never released. Flags are as wide as alignment needs: NumPy indexes unaligned fields several times slower.
+# `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A query with
+# `withhold_reasons` joins no sum. Flags are as wide as alignment needs: NumPy indexes unaligned fields far slower.
 QUERY_DTYPE = np.dtype(
     [
         *[("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4")],
-        *[("is_barred", "<u2"), ("bar_cause", "<u2")],
+        ("withhold_reasons", "<u4"),
     ]
 )
 # `cost` is at the registered price, and `input_tokens` is NaN if unknown.
@@ -47,13 +48,14 @@ VALUE_FIELDS = ("quality", "cost", "input_tokens")
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
 # `output_share` is the output's share of the tokens of the first row that had both counts, or NaN.
 # `frozen_mix_ratio` is the entry of `price_factors.compute_mix_ratios` at the prices of `cost`, or NaN if not yet set.
+# An evaluation with a `hold_id` other than 0 joins no cell.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
         *[("quality", "<f4"), ("cost", "<f4"), ("row_count", "<u2"), ("model", "<u2")],
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
-        *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<i8")],
+        *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<u4"), ("hold_id", "<u4")],
         *[("output_share", "<f4"), ("frozen_mix_ratio", "<f4")],
     ]
 )
@@ -62,8 +64,12 @@ LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 UNKNOWN_LABEL_BIT = 4
 # It also counted label copies in `row_count`. The next pass that has the rows replaces this value.
 UNKNOWN_ROW_COUNT = 2**16 - 1
-# In `label_kinds`, if a row came from a node's feedback, or from the firm's log. Releases up to 0.3.3 ignore them.
+# In `label_kinds`, if a row came from a node's feedback, or from the firm's log.
 FEEDBACK_BIT, LOG_BIT = 8, 16
+# Likewise if the first row had a timestamp, or a declared key that no earlier row had.
+DATED_BIT, NEW_KEY_BIT = 32, 64
+# Likewise if the absence of its rows is explained: by an exclusion, a renamed model or the answer to a hold.
+DELETED_BIT = 128
 # The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
 # `unclipped_cost` is `cost` without the limits on a row's price factor. It is never transmitted.
 ROW_DTYPE = np.dtype(
@@ -86,17 +92,32 @@ CELL_DTYPE = np.dtype(
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
 
 
-class BarCause(IntEnum):
-    """Why a query was first barred. Before version 3, `bar_cause` was the upper half of `is_barred`, which is 0."""
+class WithholdReason(IntFlag):
+    """Independent reasons why a query joins no sum. Only SUSPECTED_DUPLICATE is ever cleared."""
 
-    BARRED_BEFORE_UPGRADE = 0
     ERASED = 1
     LEDGER_RESET = 2
-    RELOCATED = 3
-    ABSENT_AT_EMBEDDER_CHANGE = 4
+    DUPLICATE = 4
+    ABSENT_AT_EMBEDDER_CHANGE = 8
+    BARRED_BEFORE_UPGRADE = 16
+    SUSPECTED_DUPLICATE = 32
 
 
-ReleaseKind = Literal["upload", "summary", "erasure", "reset"]
+ReleaseKind = Literal["upload", "summary", "erasure", "reset", "resolution"]
+HoldCause = Literal["repeated_values", "reused_key", "departed_rows", "replaced_model", "before_upgrade"]
+HoldResolution = Literal["new", "rewritten"]
+
+
+class Hold(msgspec.Struct):
+    """The evaluations that one pass held for one `cause`, and the range of their rows' timestamps."""
+
+    hold_id: int
+    time_ms: int
+    cause: HoldCause
+    evaluation_count: int
+    first_timestamp_ms: int | None
+    last_timestamp_ms: int | None
+    resolution: HoldResolution | None = None
 
 
 class Release(msgspec.Struct, frozen=True, kw_only=True):
@@ -134,6 +155,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `barred_text_hashes` are the texts that a reset had to bar without embedding them.
     `erased_decision_hashes` are the IDs of erased decisions that no pass had read, and the erased cached texts.
     Nodes do not receive them.
+    `row_identity` is the firm's declaration at the latest pass, and `text_key` the key of `Ledger.text_digests`.
     """
 
     firm_id: str | None = None
@@ -144,6 +166,9 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     segments: list[LedgerSegment] = []
     free_models: list[str] = []  # Those of `models` that have ever had list prices of 0.
     releases: list[Release] = []
+    holds: list[Hold] = []
+    row_identity: RowIdentity | None = None
+    text_key: int = msgspec.field(default_factory=lambda: secrets.randbits(64))
     erased_hashes: list[int] = []
     erased_decision_hashes: list[int] = []
     passes_since_erasure: dict[IdentifierKind, int] = {}
@@ -212,6 +237,10 @@ def is_in_last_release(records: Array) -> NDArray[np.bool_]:
     return np.asarray((records["first_sequence"] > 0) & (records["end_sequence"] == 0))
 
 
+def is_feedback_only(evaluations: Array) -> NDArray[np.bool_]:
+    return np.asarray(evaluations["label_kinds"] & (FEEDBACK_BIT | LOG_BIT) == FEEDBACK_BIT)
+
+
 def get_bytes(array: Array) -> NDArray[np.uint8]:
     """Return a writable view of a contiguous array's bytes. NumPy copies these faster than packed records."""
     return array.reshape(-1).view(np.uint8)
@@ -231,6 +260,9 @@ class Ledger:
         self.groups = GrowableArray(GROUP_DTYPE)
         self.cells = GrowableArray(CELL_DTYPE)
         self.query_ids = GrowableArray(IDENTIFIER_DTYPE)
+        self.text_digests = GrowableArray(IDENTIFIER_DTYPE)
+        # With row_identity="timestamp", each row's time in milliseconds plus 1.
+        self.row_times = GrowableArray(IDENTIFIER_DTYPE)
         self.clients_and_matters = GrowableArray(IDENTIFIER_DTYPE)
         # Further values that may name a client or matter, such as tags. Only an exclusion uses them.
         self.possible_labels = GrowableArray(IDENTIFIER_DTYPE)
@@ -273,11 +305,9 @@ class Ledger:
             )
         embedding_space.check_match(header.embedding_space, "the ledger")
 
-    def bar_queries(self, query_indices: Array, cause: BarCause) -> None:
+    def withhold_queries(self, query_indices: Array, reason: WithholdReason) -> None:
         """Keep the queries out of all later groups and cells."""
-        queries = self.queries.values
-        queries["bar_cause"][query_indices[queries["is_barred"][query_indices] == 0]] = cause
-        queries["is_barred"][query_indices] = True
+        self.queries.values["withhold_reasons"][query_indices] |= reason.value
 
     def drop_waiting_queries(self, is_dropped: NDArray[np.bool_]) -> None:
         """Delete the stored embeddings of the waiting queries selected by `is_dropped`."""

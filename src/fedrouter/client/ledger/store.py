@@ -89,7 +89,7 @@ class LedgerStore:
 
     @contextmanager
     def hold_lock(self) -> Iterator[None]:
-        """Exclude other runs. The kernel releases the lock if the process dies."""
+        """Exclude other runs. The kernel releases the lock if the process dies. An old ledger is migrated."""
         with open(create_private_directory(self.directory) / "lock", "ab") as file:
             inherit_owner(file.name)
             try:
@@ -98,7 +98,16 @@ class LedgerStore:
                 raise RetryLaterError(
                     f"state_directory={str(self.directory)!r} is in use by another client run", "ledger_locked"
                 ) from None
+            self._migrate_ledger()
             yield
+
+    def _migrate_ledger(self) -> None:
+        # Each caller that needs the ledger reports its damage, and a reset continues without it.
+        with suppress(FileNotFoundError, LedgerError):
+            with self.ledger_path.open("rb") as file:
+                is_outdated = file.read(len(_FORMAT.magic) + 2) in _EARLIER_FORMATS
+            if is_outdated:
+                self.save_ledger(self.load_ledger())
 
     def load_header(self) -> LedgerHeader:
         return self._load_manifest()[0].header if self._has_ledger() else LedgerHeader()

@@ -2,6 +2,7 @@
 
 from collections import Counter
 from collections.abc import Iterator, Sequence
+from dataclasses import replace
 
 import msgspec
 import numpy as np
@@ -9,14 +10,16 @@ import xxhash
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.groups import MAX_MEMBER_COSINE
+from fedrouter.client.ledger.holds import describe_pending_holds
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.log_source import LogBatch
+from fedrouter.client.log_source import LogBatch, get_row_identity
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.report import LogReport, Problem, ProblemSummary, select_printable_names
+from fedrouter.client.logs.row_keys import RowKeyCheck
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.client.logs.source import FileLog
 from fedrouter.client.logs.texts import embed_distinct_texts
-from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.client.summarize.segments import register_free_models
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import DEFAULT_SETTINGS, create_summary
@@ -38,6 +41,7 @@ class CheckResult(msgspec.Struct, frozen=True, kw_only=True):
 
     `aliased_models` gives, for each model, the other logged names that count for it. Rows with one embedding are one
     query, and a query's rows of one model are one evaluation. With `is_sampled`, those two counts are of a sample.
+    `suggested_row_identity` is a column that is complete and unique now, if the log config declares none.
     """
 
     is_ready: bool
@@ -47,6 +51,7 @@ class CheckResult(msgspec.Struct, frozen=True, kw_only=True):
     distinct_query_count: int
     evaluation_count: int
     is_sampled: bool
+    suggested_row_identity: RowIdentity | None
     embedding_space: EmbeddingSpace
     models: dict[str, int]
     aliased_models: dict[str, dict[str, int]]
@@ -82,11 +87,16 @@ def check_log(
     try:
         create_summary(ledger, trial, firm_id, pool, space, settings)
     except InvalidLogError as error:
-        if error.code != "too_few_queries":
+        if error.code == "invalid_row_identity":
+            errors.append(str(error))
+        elif error.code == "too_few_queries":
+            can_release = False
+        else:
             raise
-        can_release = False
     report, evaluations = log.report, np.unique(ledger.rows.values["evaluation"])
-    query_count = len(np.unique(ledger.evaluations.values["query"][evaluations]))
+    # Texts that share a vector count once toward the floors.
+    signatures = ledger.signatures.values[ledger.evaluations.values["query"][evaluations]]
+    query_count = len(np.unique(signatures.view(f"V{signatures.shape[1] * signatures.itemsize}")))
     if problem := report.find_blocking_problem(log.config.max_invalid_rows):
         errors.append(report.describe_blocking_problem(problem, log.config.max_invalid_rows))
     elif query_count < _MIN_DISTINCT_SHARE * (text_count := trial.count_texts()):
@@ -106,6 +116,7 @@ def check_log(
         distinct_query_count=query_count,
         evaluation_count=len(evaluations),
         is_sampled=trial.is_sampled,
+        suggested_row_identity=None if get_row_identity(log, settings) else trial.key_check.suggest_row_identity(),
         embedding_space=space,
         models={name: report.usable_row_counts[name] for name in names}
         if models
@@ -113,7 +124,11 @@ def check_log(
         aliased_models=_list_aliased_models(report, trial.models),
         unknown_models=report.list_model_names(-Problem.MODEL_NOT_IN_POOL),
         problems=[report.problems[problem] for problem in sorted(report.problems)],
-        warnings=report.list_warnings() + trial.list_warnings(),
+        warnings=[
+            *report.list_warnings(),
+            *trial.list_warnings(),
+            *filter(None, [describe_pending_holds(ledger.header)]),
+        ],
         errors=errors,
     )
 
@@ -144,7 +159,7 @@ def _describe_too_few_queries(report: LogReport, query_count: int, settings: Rel
         )
     return (
         f"nothing can be released: a centroid needs {min_count} queries whose embeddings are not nearly the same, "
-        f"{settings.min_cell_size} of them evaluated on one model, and none erased or older than a ledger reset"
+        f"{settings.min_cell_size} of them evaluated on one model, and none erased, held or older than a ledger reset"
     )
 
 
@@ -161,7 +176,7 @@ class _TrialSource:
         self.embedder_spec, self.set_default_embedder = log.embedder_spec, log.set_default_embedder
         self.detect_embedding_space, self.read_in_two_spaces = log.detect_embedding_space, log.read_in_two_spaces
         self.get_excluded_hashes, self.get_exclusion_kinds = log.get_excluded_hashes, log.get_exclusion_kinds
-        self.read_excluded_embeddings = log.read_excluded_embeddings
+        self.read_excluded_queries, self.get_row_identity = log.read_excluded_queries, log.get_row_identity
 
     @property
     def report(self) -> LogReport:
@@ -175,15 +190,20 @@ class _TrialSource:
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         log, self.models = self._log, self.models or models
+        self.key_check = RowKeyCheck()
         max_hash = self._select_sample(embedding_space) if log.cached_texts else None
-        for _, batch in log.convert_batches(self.models, embedding_space):
+        for index, batch in log.convert_batches(self.models, embedding_space):
             self._inspect_rows(batch)
             if log.embedder and max_hash is not None and batch.texts:
                 rows = np.fromiter(batch.texts, np.intp)
                 batch.omit_rows(rows[_hash_texts(batch) > max_hash].tolist(), Problem.MISSING_EMBEDDING)
                 batch.rows.embeddings[list(batch.texts)] = self._embed_sample(log.embedder, [*batch.texts.values()])
             self._text_hashes.append(_hash_texts(batch))
-            yield batch.select_usable_rows()
+            usable_rows = batch.add_text_digests().select_usable_rows()
+            is_feedback = log.is_feedback_segment(index)
+            if not is_feedback:
+                self.key_check.add_rows(usable_rows)
+            yield replace(usable_rows, is_feedback=np.full(len(usable_rows.quality), is_feedback))
 
     def count_texts(self) -> int:
         return len(np.unique(np.concatenate(self._text_hashes)))

@@ -7,6 +7,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedrouter.client.settings import RowIdentity
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
@@ -76,6 +77,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     format_version: Literal[1] = 1
     preset: Literal["litellm", "langfuse"] | None = None
     embedding_space: Name | None = None
+    row_identity: RowIdentity | None = None
     score_range: tuple[float, float] = (0.0, 1.0)
     cost_factor: Annotated[float, msgspec.Meta(ge=1e-12, le=1e6)] = 1.0
     timestamp_format: str | None = None

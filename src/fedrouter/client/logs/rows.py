@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNEMBEDDED_ROW_DTYPE, UNKNOWN_TIMESTAMP, LogBatch
+from fedrouter.client.log_source import LogBatch, compute_text_digest, hash_text
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -69,15 +69,14 @@ class ConvertedBatch:
         for row in rows:
             self.texts.pop(row, None)
 
-    def list_unembedded_rows(self) -> NDArray[np.void]:
-        """Return the excluded and the omitted erased rows. The report has the query IDs of the former."""
-        rows = np.flatnonzero(np.isin(self.problems, (*EXCLUSION_PROBLEMS, Problem.ERASED)))
-        selection, records = self._select_rows(rows), np.zeros(len(rows), UNEMBEDDED_ROW_DTYPE)
-        records["timestamp_ms"] = UNKNOWN_TIMESTAMP if selection.timestamps_ms is None else selection.timestamps_ms
-        if selection.query_id_hashes is not None:
-            records["query_id_hash"] = selection.query_id_hashes * (self.problems[rows] == Problem.ERASED)
-        records["quality"], records["cost"] = selection.quality, np.clip(selection.cost, 0, MAX_COST_USD)
-        return records
+    def add_text_digests(self) -> "ConvertedBatch":
+        """Return this batch with the `text_hashes` and `text_digests` of its texts."""
+        if not self.texts:
+            return self
+        hashes, digests = np.zeros((2, len(self.problems)), np.uint64)
+        hashes[list(self.texts)] = list(map(hash_text, self.texts.values()))
+        digests[list(self.texts)] = list(map(compute_text_digest, self.texts.values()))
+        return replace(self, rows=replace(self.rows, text_hashes=hashes, text_digests=digests))
 
     def select_usable_rows(self) -> LogBatch:
         is_usable = self.problems == Problem.NONE
@@ -207,14 +206,13 @@ class RowConverter:
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
-        """Return the valid embeddings of the excluded rows, and the texts of those that have none."""
+        """Return the valid embeddings of the excluded rows, and their texts. Only an inline embedder gets those."""
         rows = np.flatnonzero(np.isin(self.filter_rows(batch, self.read_labels(batch)), EXCLUSION_PROBLEMS))
         cells = {name: column.take(rows) for name, column in batch.cells.items()}
         excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
-        texts = {} if self.embedder and self.embedder.is_inline else texts
         has_embedding = problems == Problem.NONE
-        has_embedding[list(texts)] = False
+        has_embedding[list(texts)] = bool(self.embedder and self.embedder.is_inline)
         return embeddings[has_embedding], list(texts.values())
 
     def read_labels(self, batch: RawBatch) -> RowLabels:

@@ -20,7 +20,7 @@ from fedrouter.client.erasure.cache_locations import record_cache_directory, rec
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import UNEMBEDDED_ROW_DTYPE, LogBatch, hash_text, list_free_periods
+from fedrouter.client.log_source import ExcludedQueries, LogBatch, compute_text_digest, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
@@ -35,6 +35,7 @@ from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowCo
 from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
+from fedrouter.client.settings import RowIdentity
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import read_cached_texts
@@ -97,7 +98,7 @@ class FileLog:
         self.earlier_models: Sequence[str] = ()
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
-        self._unembedded_rows: list[NDArray[np.void]] = []
+        self._unembedded_digests: list[int] = []
         self._listed_parts = self._list_parts()
 
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
@@ -166,6 +167,9 @@ class FileLog:
         if not all(segment.metadata for segment in segments):
             return None
         return sum(segment.metadata.row_group(segment.row_group_index).num_rows for segment in segments)
+
+    def get_row_identity(self) -> RowIdentity | None:
+        return self.config.row_identity
 
     def get_excluded_hashes(self) -> list[int]:
         return self.config.exclude.list_hashes()
@@ -253,21 +257,19 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
-            if batch.texts:
-                text_hashes = np.zeros(len(batch.problems), np.uint64)
-                text_hashes[list(batch.texts)] = list(map(hash_text, batch.texts.values()))
-                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, text_hashes=text_hashes))
-            if index >= len(self._listed_parts[0].segments):
+            batch = batch.add_text_digests()
+            if self.is_feedback_segment(index):
                 is_feedback = np.ones(len(batch.problems), np.bool_)
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, is_feedback=is_feedback))
             if batch.python_cells:
                 vectors = self._embed_python_cells(batch, embedding_space)
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
-            if self.cached_texts:
-                self._unembedded_rows.append(batch.list_unembedded_rows())
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
+
+    def is_feedback_segment(self, segment_index: int) -> bool:
+        return segment_index >= len(self._listed_parts[0].segments)
 
     def _embed_python_cells(self, batch: ConvertedBatch, space: EmbeddingSpace) -> NDArray[np.float32]:
         """Return the vectors that releases up to 0.3.2 gave the rows. Only an inline embedder gets the cells."""
@@ -278,15 +280,15 @@ class FileLog:
             vectors[list(batch.python_cells)] = read_cached_texts(directory, space, cells)
         return vectors
 
-    def read_excluded_embeddings(self, embedding_space: EmbeddingSpace) -> Iterator[NDArray[np.float32]]:
-        """Yield the embeddings of the excluded rows. Their text reaches only an inline embedder."""
+    def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
+        """Yield the queries of the excluded rows. Their text reaches only an inline embedder."""
         for embeddings, texts in self.read_excluded_rows(embedding_space):
-            yield embeddings
             if self.cached_texts and texts:
-                yield self.cached_texts.look_up_texts(texts)
+                embeddings = np.concatenate([embeddings, self.cached_texts.look_up_texts(texts)])
+            yield ExcludedQueries(embeddings, np.fromiter(map(compute_text_digest, texts), np.uint64))
 
     def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[NDArray[np.float32], list[str]]]:
-        """Yield the embeddings of the excluded rows, and the texts of those that have none."""
+        """Yield the embeddings of the excluded rows, and their texts."""
         for part in self._listed_parts:
             convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
@@ -339,7 +341,7 @@ class FileLog:
             elif texts and directory:
                 vectors[list(batch.texts)] = read_cached_texts(directory, previous_space, texts)
             batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
-            if len((rows := batch.select_usable_rows()).quality):
+            if len((rows := batch.add_text_digests().select_usable_rows()).quality):
                 yield rows
 
     def hash_erased_texts(self) -> set[int]:
@@ -368,8 +370,14 @@ class FileLog:
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
-                omitted_rows = self.cached_texts.embed_rows(batch, self._earlier_erased_texts)
-                if omitted_rows:
+                texts = dict(batch.texts)
+                if omitted_rows := self.cached_texts.embed_rows(batch, self._earlier_erased_texts):
+                    erased_rows = set(batch.list_identifiers().find_rows(self.erased_hashes).tolist())
+                    self._unembedded_digests += [
+                        compute_text_digest(texts[row])
+                        for row in erased_rows.intersection(omitted_rows)
+                        if batch.row_numbers[row] != batch.unterminated_row
+                    ]
                     self.report.add_problem(Problem.ERASED, batch.segment.path, batch.row_numbers[omitted_rows])
             elif batch.texts and self._earlier_cached_texts:
                 self._earlier_cached_texts.label_earlier_vectors(batch)
@@ -385,10 +393,10 @@ class FileLog:
         embeddings, self._cut_embeddings = self._cut_embeddings, []
         return embeddings
 
-    def take_unembedded_rows(self) -> NDArray[np.void]:
-        """Return and forget the excluded and erased rows that `read_segments` has kept from the embedder."""
-        parts, self._unembedded_rows = self._unembedded_rows, []
-        return np.concatenate([np.empty(0, UNEMBEDDED_ROW_DTYPE), *parts])
+    def take_unembedded_digests(self) -> NDArray[np.uint64]:
+        """Return and forget the text digests of the erased rows that were omitted for lack of a cached vector."""
+        digests, self._unembedded_digests = self._unembedded_digests, []
+        return np.array(digests, np.uint64)
 
     def convert_batches(
         self,

@@ -5,16 +5,15 @@ import gc
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
-from functools import cache, cached_property
+from functools import cache
 from typing import Any
 
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
-from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
+from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
-from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.identity.query_index import QueryIndex
+from fedrouter.client.identity.row_identifier import RowIdentifier
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
@@ -26,7 +25,7 @@ from fedrouter.client.ledger.registration import (
     register_rows,
     select_candidates,
 )
-from fedrouter.client.ledger.state import NO_INDEX, BarCause, GrowableArray, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
 from fedrouter.client.ledger.undated_rows import date_rows_by_cost
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
@@ -66,8 +65,13 @@ def ingest_log(
     """
     row_count = 0
     for _ in range(_MAX_READ_COUNT):
-        row_count += _ingest_changed_segments(ledger, source, pool, settings, now_ms, predictor, withhold_queries)
-        if not (isinstance(source, MutableLogSource) and source.has_replaced_file()):
+        count, needs_full_read = _ingest_changed_segments(
+            ledger, source, pool, settings, now_ms, predictor, withhold_queries
+        )
+        row_count += count
+        if needs_full_read:
+            ledger.header.segments = []
+        elif not (isinstance(source, MutableLogSource) and source.has_replaced_file()):
             break
     record_logged_values(ledger)
     return row_count
@@ -81,7 +85,7 @@ def _ingest_changed_segments(
     now_ms: int,
     predictor: Predictor | None,
     withhold_queries: bool,
-) -> int:
+) -> tuple[int, bool]:
     header = ledger.header
     assert header.embedding_space is not None
     # Models that have left the pool are still read: otherwise their queries would seem to have left the log.
@@ -106,8 +110,8 @@ def _ingest_changed_segments(
                     _trim_heap(0)
                 if settings.report_progress:
                     settings.report_progress(row_count, row_count_estimate)
-        ingestion.finish_pass()
-    return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:])))
+        needs_full_read = ingestion.finish_pass()
+    return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read
 
 
 @contextmanager
@@ -156,7 +160,8 @@ class _Ingestion:
         min_time_seconds = settings.get_min_time_ms(now_ms) // 1000
         is_missing = ~find_present_queries(ledger)
         self._has_kept_row = ~is_missing
-        self._index = QueryIndex(ledger, total_row_count, is_missing, executor)
+        self._identifier = RowIdentifier(ledger, total_row_count, self._has_kept_row, executor)
+        self._has_no_cluster = ledger.queries.values["cluster"] == NO_INDEX
         self._copies, self._known_query_count = FeedbackCopies(ledger), ledger.queries.count
         self._clusters = ClusterSet(ledger, settings, executor)
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
@@ -215,49 +220,33 @@ class _Ingestion:
 
     def _register_window(self, window: Window, signatures: Array) -> Candidates:
         ledger = self._ledger
-        query_indices = self._index.identify_rows(signatures, window.query_id_hashes)
-        is_new = self._append_rows(window, query_indices)
+        query_indices, has_new_key = self._identifier.identify_rows(window, signatures)
+        is_new = self._append_rows(window, query_indices, has_new_key)
         self._append_identifiers(window, query_indices, is_new)
         known_rows = np.flatnonzero(query_indices < self._known_query_count)
         times_ms = window.timestamps_ms[known_rows]
         times_seconds = np.clip(np.where(times_ms < 0, self._now_ms, times_ms) // 1000, 1, 2**32 - 1)
         np.maximum.at(self._newest_times_seconds, query_indices[known_rows], times_seconds.astype(np.uint32))
         if self._withhold_queries:
-            ledger.bar_queries(query_indices, BarCause.LEDGER_RESET)
+            ledger.withhold_queries(query_indices, WithholdReason.LEDGER_RESET)
         if window.text_hashes is not None and len(self._barred_text_hashes):
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
-            ledger.bar_queries(barred_queries, BarCause.LEDGER_RESET)
-        ledger.bar_queries(self._copies.find_copies(query_indices[is_new]), BarCause.RELOCATED)
-        if window.previous_embeddings is not None and self._known_query_count:
-            self._bar_reembedded_queries(window.previous_embeddings, query_indices)
-        return select_candidates(ledger, query_indices, is_new)
+            ledger.withhold_queries(barred_queries, WithholdReason.LEDGER_RESET)
+        ledger.withhold_queries(self._copies.find_copies(query_indices[is_new]), WithholdReason.DUPLICATE)
+        return select_candidates(ledger, query_indices, is_new, self._has_no_cluster)
 
-    def _bar_reembedded_queries(self, previous_embeddings: Array, query_indices: Array) -> None:
-        """Bar each new query with a row whose previous embedding has the signature of a query of the pass before."""
-        ledger = self._ledger
-        if len(rows := np.flatnonzero((query_indices >= self._known_query_count) & previous_embeddings.any(axis=1))):
-            signatures = compute_signatures(previous_embeddings[rows], ledger.origin.values)
-            # Under a long system prompt, the whole cells of different questions are near each other.
-            matches = self._previous_queries.find_nearest_queries(signatures, max_distance=0)
-            ledger.bar_queries(query_indices[rows[matches != NO_INDEX]], BarCause.RELOCATED)
-
-    @cached_property
-    def _previous_queries(self) -> MissingQueries:
-        """A search among the queries that had a row in the pass before."""
-        evaluations, is_selected = self._ledger.evaluations.values, np.zeros(self._ledger.queries.count, np.bool_)
-        is_selected[evaluations["query"][evaluations["absent_pass_count"] == 0]] = True
-        count = self._known_query_count
-        return MissingQueries(self._ledger.signatures.values[:count], is_selected[:count], None)
-
-    def finish_pass(self) -> None:
-        ledger = self._ledger
+    def finish_pass(self) -> bool:
+        """Return whether the unchanged segments must be read too."""
+        ledger, needs_full_read = self._ledger, self._identifier.needs_full_read
+        if not self._withhold_queries:
+            self._identifier.verify_keys()
         # Its table is the largest array that the rest of the pass does not need.
-        del self._index, self._copies
+        del self._identifier, self._copies
         self._update_query_times()
         for model, parts in self._undated_rows.items():
             date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:
-            retirement.withhold_queries(ledger, np.concatenate(self._erased_queries), BarCause.ERASED)
+            retirement.withdraw_queries(ledger, np.concatenate(self._erased_queries), WithholdReason.ERASED)
         self._clusters.save_clusters()
         if self._predictor:
             self._predictor.save_offsets()
@@ -268,6 +257,7 @@ class _Ingestion:
             is_repeated[np.concatenate(self._repeated_queries)] = True
             for identifiers in (ledger.query_ids, ledger.clients_and_matters, ledger.possible_labels):
                 _remove_duplicate_identifiers(identifiers, is_repeated)
+        return needs_full_read
 
     def _update_query_times(self) -> None:
         """Give a known query the time of its newest row, if that is before the time at which it was first read.
@@ -284,9 +274,9 @@ class _Ingestion:
             queries = first["query"]
             times[queries] = np.maximum(times[queries], np.minimum(newest_times[queries], first["time_ms"] // 1000))
 
-    def _append_rows(self, window: Window, query_indices: Array) -> Array:
+    def _append_rows(self, window: Window, query_indices: Array, has_new_key: Array) -> Array:
         ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
-        records, is_new = register_rows(ledger, window, query_indices, self._now_ms, self._period)
+        records, is_new = register_rows(ledger, window, query_indices, has_new_key, self._now_ms, self._period)
         for model in self._pool:
             if model.price_changes:
                 selected = np.flatnonzero(model_indices == ledger.header.models.index(model.name))
@@ -323,7 +313,7 @@ class _Ingestion:
                 self._repeated_queries.append(query_indices[is_repeat])
             if len(self._erased_hashes):
                 erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
-                ledger.bar_queries(erased_queries, BarCause.ERASED)
+                ledger.withhold_queries(erased_queries, WithholdReason.ERASED)
                 self._erased_queries.append(erased_queries)
 
 

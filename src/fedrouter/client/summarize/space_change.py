@@ -10,15 +10,18 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
+from fedrouter.client.identity.key_index import KeyIndex, extend_keys
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.identity.relocated_rows import find_relocated_queries, hash_values
-from fedrouter.client.identity.value_runs import find_predictable_values, link_runs, select_run_length
+from fedrouter.client.identity.repeated_values import list_value_keys
+from fedrouter.client.identity.row_identifier import create_declared_index, key_text_digests, select_declared_keys
 from fedrouter.client.ledger.groups import compute_group_mean
+from fedrouter.client.ledger.holds import declare_row_identity, get_ledger_sizes, hold_new_queries
+from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
-from fedrouter.client.ledger.retirement import withhold_queries
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, BarCause, EarlierSpace, Ledger
-from fedrouter.client.log_source import DescribedLogSource, LogBatch, LogSource
+from fedrouter.client.ledger.retirement import withdraw_queries
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, EarlierSpace, Ledger, WithholdReason
+from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DescribedLogSource, LogBatch, LogSource, get_row_identity
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.segments import register_free_models
@@ -27,8 +30,7 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
 
-_MAX_FALSE_LINK_RATE, _MIN_RUN_LENGTH = 1e-9, 4
-_COST_TOLERANCE = 1e-3
+_MIN_DISTINCT_SHARE = 0.95
 # With fewer changes between consecutive scores, a log in another order can have the same sequence by chance.
 _MIN_SCORE_CHANGE_COUNT = 16
 
@@ -39,6 +41,7 @@ def follow_embedding_space(
     """Convert `ledger` in memory if it is in another space than `space`, and record the source's embedder."""
     if ledger.header.embedding_space not in (None, space):
         register_free_models(ledger.header, source, pool)
+        declare_row_identity(ledger, get_row_identity(source, settings))
         _convert_ledger(ledger, source, pool, space, settings)
     if isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec
@@ -47,32 +50,25 @@ def follow_embedding_space(
 def _convert_ledger(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
 ) -> None:
-    header, old_query_count, old_evaluation_count = ledger.header, ledger.queries.count, ledger.evaluations.count
+    header, sizes = ledger.header, get_ledger_sizes(ledger)
     header.models += [model.name for model in pool if model.name not in header.models]
-    old_keys, old_queries = _compute_value_keys(ledger)
-    old_quality = _select_log_rows(ledger)[0]["quality"]
+    was_present = find_present_queries(ledger)
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
-    withhold_queries(ledger, np.flatnonzero(~is_found), BarCause.ABSENT_AT_EMBEDDER_CHANGE)
-    ingest_log(ledger, source, pool, settings, now_ms := get_time_ms())
-    # A row that seems new, but has the values of a query that was not found, may be that query.
-    keys, queries = _compute_value_keys(ledger)
-    is_unlinked = (queries >= old_query_count) & np.isin(keys, old_keys[~is_found[old_queries]]).any(axis=1)
-    count = min(len(queries), len(old_queries))
-    if np.array_equal(_select_log_rows(ledger)[0]["quality"][:count], old_quality[:count]):
-        # So may a row at the position of such a query, whatever its cost is now.
-        is_unlinked[:count] |= (queries[:count] >= old_query_count) & ~is_found[old_queries[:count]]
-    is_unlinked |= np.isin(queries, find_relocated_queries(ledger, old_query_count, now_ms))
-    if 2 * np.count_nonzero(is_unlinked) > len(keys):
+    withdraw_queries(ledger, np.flatnonzero(~is_found), WithholdReason.ABSENT_AT_EMBEDDER_CHANGE)
+    ingest_log(ledger, source, pool, settings, get_time_ms())
+    move_renamed_cells(ledger, sizes.evaluation_count)
+    hold_new_queries(ledger, sizes)
+    hold_ids = ledger.evaluations.values["hold_id"][_select_log_rows(ledger)[0]["evaluation"]]
+    unlinked_count, lost_count = int(np.sum(hold_ids > sizes.hold_count)), int(np.sum(was_present & ~is_found))
+    if 2 * min(unlinked_count, lost_count) > min(len(hold_ids), int(was_present.sum())):
         raise LedgerError(
-            f"the federation now uses embedding_space={space.name!r}, but {np.count_nonzero(is_unlinked)} of "
-            f"{len(keys)} rows cannot be linked to the ledger's queries; keep each row's query_id, or keep the rows in "
-            "their order, or run `fedrouter client reset-ledger --force` to release only later rows",
+            f"the federation now uses embedding_space={space.name!r}, but {unlinked_count} of {len(hold_ids)} rows "
+            "cannot be linked to the ledger's queries; keep each row's query_id and set row_identity, or keep the rows "
+            "in their order, or run `fedrouter client reset-ledger --force` to release only later rows",
             "embedding_space_changed",
         )
-    withhold_queries(ledger, np.unique(queries[is_unlinked]), BarCause.RELOCATED)
-    move_renamed_cells(ledger, old_evaluation_count)
 
 
 def _select_log_rows(ledger: Ledger) -> tuple[Array, Array]:
@@ -81,31 +77,35 @@ def _select_log_rows(ledger: Ledger) -> tuple[Array, Array]:
     return rows, ledger.evaluations.values["query"][rows["evaluation"]]
 
 
-def _compute_value_keys(ledger: Ledger) -> tuple[Array, Array]:
-    """Return hashes [n, 2] of each row's quality with its logged and its divided cost, and each row's query."""
-    rows, queries = _select_log_rows(ledger)
-    return np.stack([hash_values(rows["quality"], rows[name]) for name in ("logged_cost", "cost")], axis=1), queries
-
-
 def _link_rows(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> Iterator[tuple[Array, Array]]:
-    """Yield embeddings in `space` and their queries, or NO_INDEX: by text, else by position, else by query ID."""
-    columns: list[tuple[Array, ...]] = [
-        tuple(np.empty(0, dtype) for dtype in (np.int32, np.float32, np.float32, np.uint64))
-    ]
+    """Yield embeddings in `space` and their queries, or NO_INDEX: by text, declared key or `_link_columns`."""
+    columns: list[tuple[Array, ...]] = [tuple(np.empty(0, dtype) for dtype in (np.float32, np.float32, np.uint64))]
     columns += (_select_columns(batch) for batch in _read_batches(ledger, source, space))
     log_columns = [np.concatenate(parts) for parts in zip(*columns, strict=True)]
     linked_queries, start = _link_columns(ledger, *log_columns), 0
     search = MissingQueries(ledger.signatures.values, np.ones(ledger.queries.count, np.bool_), None)
+    texts, declared = KeyIndex(ledger.text_digests), create_declared_index(ledger)
     for batch in _read_batches(ledger, source, space):
-        rows = slice(start, start := start + len(batch.quality))
+        rows, row_count = slice(start, start := start + len(batch.quality)), len(batch.quality)
         queries = linked_queries[rows]
         if not all(map(np.array_equal, _select_columns(batch), (column[rows] for column in log_columns))):
             # The log has changed since the first read.
-            queries = _link_query_ids(ledger, _select_columns(batch)[-1])
+            queries = np.full(row_count, NO_INDEX)
+        times_ms = np.full(row_count, UNKNOWN_TIMESTAMP) if batch.timestamps_ms is None else batch.timestamps_ms
+        keys = select_declared_keys(ledger, batch.query_id_hashes, times_ms)
+        queries = np.where((matches := declared.find_queries(keys)) == NO_INDEX, queries, matches)
         if batch.previous_embeddings is not None:
             known_rows = np.flatnonzero(batch.previous_embeddings.any(axis=1))
             signatures = compute_signatures(batch.previous_embeddings[known_rows], ledger.origin.values)
-            queries[known_rows] = search.find_nearest_queries(signatures, MAX_DUPLICATE_DISTANCE)
+            matches = search.find_nearest_queries(signatures, MAX_DUPLICATE_DISTANCE)
+            queries[known_rows] = np.where(matches == NO_INDEX, declared.find_queries(keys[known_rows]), matches)
+        if batch.text_digests is not None:
+            matches = texts.find_queries(digests := key_text_digests(ledger, batch.text_digests))
+            # Different texts can share a vector in the new space, where only their digests tell them apart.
+            new_rows = np.flatnonzero((matches == NO_INDEX) & (queries != NO_INDEX) & (digests != 0))
+            new_rows = new_rows[np.unique(digests[new_rows], return_index=True)[1]]
+            texts.add_keys(digests[new_rows], queries[new_rows])
+            queries = np.where(digests == 0, queries, texts.find_queries(digests))
         yield batch.embeddings, queries
 
 
@@ -118,64 +118,52 @@ def _read_batches(ledger: Ledger, source: LogSource, space: EmbeddingSpace) -> I
 
 
 def _select_columns(batch: LogBatch) -> tuple[Array, ...]:
-    """Return copies of the models, scores, costs and query ID hashes. A view could keep the embeddings in memory."""
+    """Return copies of the scores, costs and query ID hashes. A view could keep the embeddings in memory."""
     id_hashes = np.zeros(len(batch.quality)) if batch.query_id_hashes is None else batch.query_id_hashes
-    return (
-        batch.model_indices.astype(np.int32),
-        batch.quality.astype(np.float32),
-        batch.cost.astype(np.float32),
-        id_hashes.astype(np.uint64),
-    )
+    return batch.quality.astype(np.float32), batch.cost.astype(np.float32), id_hashes.astype(np.uint64)
 
 
-def _link_query_ids(ledger: Ledger, id_hashes: Array) -> Array:
-    query_ids = ledger.query_ids.values
-    # An ID of several queries is a reused one, such as a row number after a rotation.
-    hashes, positions, counts = np.unique(query_ids["hash"], return_index=True, return_counts=True)
-    hashes = np.append(np.uint64(0), hashes[counts == 1])
-    queries = np.append(NO_INDEX, query_ids["query"][positions[counts == 1]])
-    positions = np.searchsorted(hashes, id_hashes, "right") - 1
-    return np.where(hashes[positions] == id_hashes, queries[positions], NO_INDEX)
-
-
-def _link_columns(ledger: Ledger, models: Array, quality: Array, cost: Array, id_hashes: Array) -> Array:
-    """Return the query of each row of the log by its position or its ID, or NO_INDEX.
-
-    `ledger.rows` has the unchanged segments first, and any file may have grown, so the two orders can differ.
-    """
-    (rows, old_queries), id_queries = _select_log_rows(ledger), _link_query_ids(ledger, id_hashes)
-    old_keys, old_models = rows["quality"].view(np.uint32), ledger.evaluations.values["model"][rows["evaluation"]]
-    # Repeated rows are no chance matches.
-    first_rows = np.sort(np.unique(rows["evaluation"], return_index=True)[1])
-    length = select_run_length(old_keys[first_rows], _MAX_FALSE_LINK_RATE / max(len(rows), 1), _MIN_RUN_LENGTH)
+def _link_columns(ledger: Ledger, quality: Array, cost: Array, id_hashes: Array) -> Array:
+    """Return the query of each row, or NO_INDEX: by its ID, else by its exact values, else by its position."""
+    (rows, old_queries), query_ids = _select_log_rows(ledger), ledger.query_ids.values
     count, queries = min(len(rows), len(quality)), np.full(len(quality), NO_INDEX)
-    if np.array_equal(old_models[:count], models[:count]) and np.array_equal(rows["quality"][:count], quality[:count]):
+    if np.array_equal(rows["quality"][:count], quality[:count]) and _has_random_order(quality[:count]):
         queries[:count] = old_queries[:count]
-        # The ties of a log that is sorted by score may be in another order now.
-        if 2 * np.count_nonzero(find_predictable_values(quality[:count])) > count:
-            length = 0
     else:
-        queries = link_runs(quality.view(np.uint32), old_keys, old_queries, length)
-    if not length:
-        # No run of scores identifies a position, as in a log that is sorted by them or has few failures.
-        has_other_cost = ~np.isclose(cost[:count], rows["logged_cost"][:count], _COST_TOLERANCE, 0)
-        # Reordered rows have the costs of other rows. Corrected costs are new values.
-        is_moved = np.isin(cost[:count][has_other_cost], rows["logged_cost"])
-        if 2 * np.count_nonzero(is_moved) > len(is_moved) or not _has_random_order(old_keys[:count]):
-            queries[:count][has_other_cost] = NO_INDEX
-        return np.where(id_queries == NO_INDEX, queries, id_queries)
-    has_both = (queries != NO_INDEX) & (id_queries != NO_INDEX)
-    # Row numbers shift when the oldest rows are dropped.
-    if 2 * np.count_nonzero(has_both & (queries != id_queries)) > np.count_nonzero(has_both):
+        old_keys, keys = (
+            next(list_value_keys(*pair)) for pair in ((rows["quality"], rows["logged_cost"]), (quality, cost))
+        )
+        # Among rounded values, a new row can have the only such pair of the old log by chance.
+        if len(np.unique(old_keys)) >= _MIN_DISTINCT_SHARE * len(np.unique(rows["evaluation"])):
+            queries = _link_unique_keys(old_keys, old_queries, keys)
+    id_queries = _link_unique_keys(query_ids["hash"], query_ids["query"], id_hashes)
+    # Row numbers shift when the oldest rows are dropped. Their rows then keep no more scores than by chance.
+    is_linked, linked_queries = np.isin(old_queries, id_queries), id_queries.astype(np.uint64)
+    old_pairs = extend_keys(old_queries.astype(np.uint64), rows["quality"].view(np.uint32))[is_linked]
+    lost_count, chance_count = (
+        np.count_nonzero(~np.isin(old_pairs, extend_keys(linked_queries, scores.view(np.uint32))))
+        for scores in (quality, np.random.default_rng(0).permutation(quality))
+    )
+    if 2 * lost_count > chance_count:
         return queries
-    return np.where(queries == NO_INDEX, id_queries, queries)
+    return np.where(id_queries == NO_INDEX, queries, id_queries)
 
 
-def _has_random_order(keys: Array) -> bool:
-    """Return whether consecutive `keys` differ at least half as often as in a random order, and often enough."""
-    counts = np.unique(keys, return_counts=True)[1]
-    expected_count = len(keys) - counts @ counts / max(len(keys), 1)
-    return bool(np.count_nonzero(keys[1:] != keys[:-1]) >= max(_MIN_SCORE_CHANGE_COUNT, expected_count / 2))
+def _link_unique_keys(old_keys: Array, old_queries: Array, keys: Array) -> Array:
+    """Return the only one of `old_queries` that has each of `keys`, or NO_INDEX. The key 0 has none."""
+    values, positions, indices = np.unique(old_keys, return_index=True, return_inverse=True)
+    is_unique = np.bincount(indices, old_queries != old_queries[positions][indices], len(values)) == 0
+    values = np.append(np.uint64(0), values[is_unique])
+    queries = np.append(NO_INDEX, old_queries[positions[is_unique]])
+    positions = np.searchsorted(values, keys, "right") - 1
+    return np.where(values[positions] == keys, queries[positions], NO_INDEX)
+
+
+def _has_random_order(scores: Array) -> bool:
+    """Return whether `scores` rise and fall often enough. In a sorted log, the ties may be in another order now."""
+    steps = np.diff(scores)
+    rise_count, fall_count = np.count_nonzero(steps > 0), np.count_nonzero(steps < 0)
+    return bool(min(rise_count, fall_count) >= max(_MIN_SCORE_CHANGE_COUNT / 2, (rise_count + fall_count) / 4))
 
 
 def _replace_embeddings(

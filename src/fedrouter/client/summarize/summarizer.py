@@ -14,15 +14,21 @@ from fedrouter.client.erasure.exclusion import (
     compute_row_keys,
     record_erased_texts,
     retire_excluded_queries,
-    retire_unembedded_rows,
+    retire_omitted_queries,
+    withdraw_unembedded_queries,
     withhold_cut_queries,
 )
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
-from fedrouter.client.identity.relocated_rows import find_relocated_queries
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.holds import (
+    declare_row_identity,
+    describe_pending_holds,
+    get_ledger_sizes,
+    hold_new_queries,
+)
 from fedrouter.client.ledger.price_factors import freeze_mix_ratios, look_up_prices
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
@@ -30,14 +36,12 @@ from fedrouter.client.ledger.retirement import (
     LogCoverage,
     add_feedback_copies,
     count_absent_passes,
-    erase_frozen_sums,
     find_tagged_queries,
-    withhold_queries,
 )
-from fedrouter.client.ledger.state import BarCause, Ledger, LedgerHeader
+from fedrouter.client.ledger.state import Ledger, LedgerHeader, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries
-from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder
+from fedrouter.client.log_source import DescribedLogSource, LogSource, get_row_identity, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -156,10 +160,23 @@ def summarize_with_ledger(
 
 @contextmanager
 def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
-    """Yield the stored ledger for a pass over `source`, and commit it unless the body raises."""
+    """Yield the stored ledger for a pass over `source`, and commit it unless the body raises.
+
+    A pass that has nothing to release because it has held rows is committed too, so that the firm can answer.
+    """
+    refusal = None
     with store.update_ledger() as ledger:
-        yield ledger
+        space, hold_count = ledger.header.embedding_space, len(ledger.header.holds)
+        try:
+            yield ledger
+        except InvalidLogError as error:
+            has_new_hold = len(ledger.header.holds) > hold_count and ledger.header.embedding_space == space
+            if error.code != "too_few_queries" or not has_new_hold:
+                raise
+            refusal = error
         record_erased_texts(ledger, source)
+    if refusal:
+        raise refusal
     if isinstance(source, DescribedLogSource):
         source.delete_erased_embeddings()
 
@@ -226,17 +243,18 @@ def create_summary(
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
-    old_query_count, old_evaluation_count = ledger.queries.count, ledger.evaluations.count
+    declare_row_identity(ledger, get_row_identity(source, settings))
+    sizes = get_ledger_sizes(ledger)
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
     withhold_cut_queries(ledger, source)
-    retire_unembedded_rows(ledger, source)
-    if len(relocated_queries := find_relocated_queries(ledger, old_query_count, now_ms)):
-        withhold_queries(ledger, relocated_queries, BarCause.RELOCATED)
+    withdraw_unembedded_queries(ledger, source)
     if ledger.evaluations.values["is_routed"].any():
         # These match only the values that this pass has changed. Their groups hold enough other queries.
-        copies = FeedbackCopies(ledger).find_copies(np.arange(old_query_count, ledger.queries.count))
-        ledger.bar_queries(copies, BarCause.RELOCATED)
-    move_renamed_cells(ledger, old_evaluation_count)
+        copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
+        ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
+    move_renamed_cells(ledger, sizes.evaluation_count)
+    if hold_new_queries(ledger, sizes):
+        ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
     coverage, groups, cells = _freeze_evidence(
@@ -255,6 +273,7 @@ def create_summary(
             f"{settings.min_centroid_size} distinct queries that are not all alike, {settings.min_cell_size} of them "
             "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
             + (f": withheld_evaluation_counts={withheld_counts}" if withheld_counts else "")
+            + (f". {holds}" if (holds := describe_pending_holds(ledger.header)) else "")
             + (f". Skipped rows: {skipped_rows}" if skipped_rows else ""),
             "too_few_queries",
         )
@@ -295,7 +314,7 @@ def _ingest_with_exclusions(
     possible_labels = ledger.possible_labels.values
     possible_queries = possible_labels["query"][np.isin(possible_labels["hash"], np.array(excluded_hashes, np.uint64))]
     excluded_queries = np.union1d(find_tagged_queries(ledger, excluded_hashes), possible_queries)
-    erase_frozen_sums(ledger, add_feedback_copies(ledger, excluded_queries))
+    retire_omitted_queries(ledger, add_feedback_copies(ledger, excluded_queries))
     old_row_keys = compute_row_keys(ledger)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.

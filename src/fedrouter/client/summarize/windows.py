@@ -31,6 +31,7 @@ class Window(NamedTuple):
     client_hashes: Array | None
     matter_hashes: Array | None
     text_hashes: Array | None
+    text_digests: Array | None
     possible_label_rows: Array
     possible_label_hashes: Array
     previous_embeddings: Array | None
@@ -85,6 +86,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_hashes("client_hashes"),
         join_hashes("matter_hashes"),
         join_hashes("text_hashes"),
+        join_hashes("text_digests"),
         *_join_possible_labels(parts),
         _join_previous_embeddings(parts),
     )

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedrouter.client.ledger.retirement import LogCoverage
-from fedrouter.client.ledger.state import NO_INDEX, BarCause, Ledger, is_in_last_release
+from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason, is_in_last_release
 from fedrouter.numerics.arrays import Array
 
 WAITING_CAUSE = "waiting"
@@ -28,9 +28,11 @@ def count_unsent_evaluations(ledger: Ledger, coverage: LogCoverage, models: Sequ
         )
 
     is_retired = select_members(~coverage.classify_cells().is_live)
-    conditions = {
-        cause.name.lower(): (queries["is_barred"] > 0) & (queries["bar_cause"] == cause) for cause in BarCause
-    }
+    reasons, hold_ids = queries["withhold_reasons"].copy(), evaluations["hold_id"][indices]
+    is_rewritten = np.array([False, *(hold.resolution == "rewritten" for hold in ledger.header.holds)])[hold_ids]
+    reasons[hold_ids > 0] |= WithholdReason.SUSPECTED_DUPLICATE.value
+    reasons[is_rewritten] |= WithholdReason.DUPLICATE.value
+    conditions = {name.lower(): reasons & reason.value > 0 for name, reason in WithholdReason.__members__.items()}
     conditions |= {
         "model_retired": ~np.isin(ledger.header.models, models)[evaluations["model"][indices]],
         "too_old": coverage.is_too_old[indices] | select_cells_with(coverage.is_too_old),

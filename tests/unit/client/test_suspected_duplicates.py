@@ -1,4 +1,7 @@
-"""A released row that comes back with an unrelated embedding is not released again."""
+"""Without `row_identity`, a released row that comes back with an unrelated embedding is not released again.
+
+A history that needs `summarize_new_rows` resembles one with copies, and loses no row once the firm has answered.
+"""
 
 from contextlib import suppress
 from dataclasses import replace
@@ -11,7 +14,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import ModelSpec, PriceChange
-from tests.support.client_logs import create_rows, summarize_rows
+from tests.support.client_logs import create_rows, find_withheld_queries, summarize_new_rows, summarize_rows
 from tests.unit.client.test_space_change import NEW_ROWS, OLD_ROWS, convert_rows
 
 
@@ -33,8 +36,9 @@ def round_values(rows):
 def test_rows_that_were_absent_at_a_change_of_the_embedder_stay_withheld(convert, row_count):
     summarize_rows(convert(OLD_ROWS), ledger := Ledger())
     convert_rows(convert(NEW_ROWS)[:-row_count], ledger)
-    summarize_rows(convert(NEW_ROWS) + create_rows(300, seed=2, dimension=32), ledger)
-    assert ledger.queries.values["is_barred"][600:].tolist() == [1] * row_count + [0] * 300
+    later_rows = create_rows(300, seed=2, dimension=32).replace_columns(timestamp=2**42)
+    summarize_rows(convert(NEW_ROWS) + later_rows, ledger)
+    assert find_withheld_queries(ledger)[600:].tolist() == [1] * row_count + [0] * 300
 
 
 def test_other_text_for_all_rows_of_a_cell_but_one_does_not_isolate_it():
@@ -48,14 +52,14 @@ def test_other_text_for_all_rows_of_a_cell_but_one_does_not_isolate_it():
 
 @pytest.mark.parametrize("cost_count", [1, 50, 5000])
 @pytest.mark.parametrize("is_sorted", [False, True])
-def test_rotation_with_repeated_values_and_reused_ids_withholds_few_rows(cost_count, is_sorted):
+def test_rotation_with_repeated_values_and_reused_ids_withholds_no_row(cost_count, is_sorted):
     ledger = Ledger()
     for seed in range(3):
         rows = round_values(create_rows(2000, seed, dimension=64))
         rows = rows[np.argsort(rows.model, kind="stable")] if is_sorted else rows
         cost = (1 + np.random.default_rng(seed + 10).integers(cost_count, size=2000)) * 1e-5
-        summarize_rows(rows.replace_columns(cost=cost, query_id=np.arange(2000).astype(str)), ledger)
-    assert ledger.queries.values["is_barred"].sum() <= 4
+        summarize_new_rows(rows.replace_columns(cost=cost, query_id=np.arange(2000).astype(str)), ledger)
+    assert find_withheld_queries(ledger).sum() == 0
 
 
 ROWS, OTHER_VALUES = create_rows(300, models=["small"], dimension=64), create_rows(300, seed=5)
@@ -74,7 +78,7 @@ def redact_rows(rows):
 
 
 def count_released_queries(ledger, first_query):
-    return np.count_nonzero(ledger.queries.values["is_barred"][first_query:] == 0)
+    return np.count_nonzero(find_withheld_queries(ledger)[first_query:] == 0)
 
 
 @pytest.mark.parametrize("edit", EDITS)
@@ -113,8 +117,8 @@ def test_rotation_with_row_numbers_dates_and_default_costs_withholds_no_row(pass
         rows = rows[np.argsort(rows.model, kind="stable")]
         columns = {"quality": rng.random(2000) < pass_rate, "timestamp": 86_400_000 * rng.integers(3, size=2000)}
         cost = np.where(rows.model == "small", 0.001, 0.01) * rng.uniform(0.5, 2, 2000)
-        summarize_rows(rows.replace_columns(**columns, cost=cost, query_id=np.arange(2000).astype(str)), ledger)
-    assert ledger.queries.values["is_barred"].sum() <= 4
+        summarize_new_rows(rows.replace_columns(**columns, cost=cost, query_id=np.arange(2000).astype(str)), ledger)
+    assert find_withheld_queries(ledger).sum() == 0
 
 
 def test_new_export_with_row_numbers_a_flat_cost_and_few_failures_is_released():
@@ -122,7 +126,7 @@ def test_new_export_with_row_numbers_a_flat_cost_and_few_failures_is_released():
     for seed in range(2):
         quality = np.random.default_rng(seed + 10).random(2000) < 0.96
         rows = create_rows(2000, seed, models=["small"], dimension=64)
-        summary = summarize_rows(
+        summary = summarize_new_rows(
             rows.replace_columns(quality=quality, cost=0.002, query_id=np.arange(2000).astype(str)), ledger
         )
     assert summary.sizes.sum() > 1800
@@ -156,12 +160,12 @@ def test_shuffled_and_redacted_rows_without_ids_timestamps_or_unique_values_are_
     assert count_released_queries(ledger, 600) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nearly every rotation to a larger log has such rows")
 def test_shuffled_and_redacted_rows_with_common_values_among_new_rows_are_withheld():
     rows, new_rows = (round_values(part).replace_columns(query_id="", model="small") for part in (ROWS, OTHER_ROWS))
     summarize_rows(rows, ledger := Ledger())
-    summarize_rows((redact_rows(rows) + new_rows)[np.random.default_rng(0).permutation(600)], ledger)
-    assert count_released_queries(ledger, 300) <= 300
+    with pytest.raises(InvalidLogError, match="600 evaluations are held"):
+        summarize_rows((redact_rows(rows) + new_rows)[np.random.default_rng(0).permutation(600)], ledger)
+    assert count_released_queries(ledger, 300) == 0
 
 
 def test_redacted_rows_whose_ids_another_file_has_too_are_withheld():
@@ -182,7 +186,7 @@ def test_second_matter_of_a_checklist_with_typical_costs_is_released():
         for seed in range(2)
     )
     summarize_rows(first_rows, ledger := Ledger())
-    summarize_rows(first_rows + second_rows, ledger)
+    summarize_new_rows(first_rows + second_rows, ledger)
     assert count_released_queries(ledger, 200) >= 150
 
 
@@ -200,7 +204,7 @@ def create_matter(seed, cost_deviation=0.02, digits=9):
 def test_checklist_without_ids_in_a_fixed_order_is_released(digits):
     ledger = Ledger()
     for seed in range(3):
-        summarize_rows(create_matter(seed, digits=digits).replace_columns(query_id=""), ledger)
+        summarize_new_rows(create_matter(seed, digits=digits).replace_columns(query_id=""), ledger)
     assert count_released_queries(ledger, 0) == 600
 
 
@@ -212,10 +216,9 @@ def test_checklist_is_released_after_a_reset():
     assert count_released_queries(ledger, 0) == 200
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_second_matter_of_a_checklist_with_fixed_costs_is_released():
     summarize_rows(rows := create_matter(0, cost_deviation=0), ledger := Ledger())
-    summarize_rows(rows + create_matter(1, cost_deviation=0), ledger)
+    summarize_new_rows(rows + create_matter(1, cost_deviation=0), ledger)
     assert count_released_queries(ledger, 200) >= 150
 
 
@@ -239,15 +242,14 @@ def test_redacted_and_regraded_rows_with_rounded_costs_are_withheld_each_time(ro
 def test_rotation_during_one_table_version_withholds_no_undated_routed_row():
     rows = round_values(ROWS).replace_columns(table_version=1_700_000_000_000)
     summarize_rows(rows[:150], ledger := Ledger())
-    summarize_rows(rows[150:] + OTHER_ROWS, ledger)
+    summarize_new_rows(rows[150:] + OTHER_ROWS, ledger)
     assert count_released_queries(ledger, 150) == 450
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_rotation_during_one_date_withholds_no_row_with_a_binary_score_and_a_flat_cost():
     rows = round_values(ROWS).replace_columns(timestamp=86_400_000)
     summarize_rows(rows[:150], ledger := Ledger())
-    summarize_rows(rows[150:] + OTHER_ROWS, ledger)
+    summarize_new_rows(rows[150:] + OTHER_ROWS, ledger)
     assert count_released_queries(ledger, 150) == 450
 
 
@@ -281,7 +283,7 @@ def test_new_exports_that_are_sorted_by_a_rounded_value_are_released(columns, is
     for seed in (0, 2, 4):
         old_rows, new_rows = (create_sorted_export(seed + index, columns, quality_digits) for index in range(2))
         summarize_rows(old_rows, ledger := Ledger())
-        summarize_rows(new_rows if is_rotated else old_rows + new_rows, ledger)
+        summarize_new_rows(new_rows if is_rotated else old_rows + new_rows, ledger)
         assert count_released_queries(ledger, 600) == 600
 
 
@@ -308,30 +310,29 @@ def create_fixed_matter(index, **columns):
     return create_matter(index, cost_deviation=0).replace_columns(**{"client": ""} | columns)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 @pytest.mark.parametrize("difference", ["timestamp", "client", "query_id"])
 def test_checklist_with_fixed_costs_and_no_question_numbers_is_released(difference):
     ledger, rows = Ledger(), create_matter(0)[:0]
     for index in range(2):
         numbers = 200 * index + np.arange(1, 201)
         values = {"timestamp": numbers, "client": str(index), "query_id": numbers.astype(str)}[difference]
-        summarize_rows(rows := rows + create_fixed_matter(index, **{"query_id": "", difference: values}), ledger)
+        summarize_new_rows(rows := rows + create_fixed_matter(index, **{"query_id": "", difference: values}), ledger)
     assert count_released_queries(ledger, 0) == 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_checklist_without_labels_or_timestamps_is_released_from_its_third_matter():
     ledger, rows = Ledger(), create_matter(0)[:0]
     for index in range(4):
-        summarize_rows(rows := rows + create_fixed_matter(index), ledger)
+        summarize_new_rows(rows := rows + create_fixed_matter(index), ledger)
     assert count_released_queries(ledger, 400) == 400
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidLogError, reason="the log equals a redacted and regraded copy")
 def test_rotated_checklist_with_labels_and_timestamps_is_released():
     ledger = Ledger()
     for index in range(2):
-        summarize_rows(create_fixed_matter(index, client=str(index), timestamp=200 * index + np.arange(1, 201)), ledger)
+        summarize_new_rows(
+            create_fixed_matter(index, client=str(index), timestamp=200 * index + np.arange(1, 201)), ledger
+        )
     assert count_released_queries(ledger, 0) == 400
 
 
@@ -362,7 +363,7 @@ def test_shuffled_and_redacted_rows_with_dates_are_withheld(date_count, redacted
     summarize_rows(OTHER_ROWS + rows[:150], ledger := Ledger())
     redacted_rows = redact_rows(rows[np.random.default_rng(0).permutation(redacted_indices)])
     summarize_rows(OTHER_ROWS + redacted_rows + rows[np.delete(np.arange(150 + added_count), redacted_indices)], ledger)
-    assert ledger.queries.values["is_barred"][450:][: len(redacted_rows)].sum() == len(redacted_rows)
+    assert find_withheld_queries(ledger)[450:][: len(redacted_rows)].sum() == len(redacted_rows)
 
 
 def test_fully_sorted_log_that_is_redacted_and_rounded_is_withheld():
@@ -385,8 +386,9 @@ def test_shuffled_log_that_is_redacted_and_rounded_is_withheld(added_count, roun
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
     order = np.random.default_rng(0).permutation(300)
     rows = redact_rows(rows).replace_columns(cost=round_cost(rows.cost))[order[1:]]
-    summarize_rows(OTHER_ROWS + rows + create_rows(100, seed=9, models=["medium"], dimension=64)[:added_count], ledger)
-    assert ledger.queries.values["is_barred"][600:].tolist() == [1] * 299 + [0] * added_count
+    later_rows = create_rows(100, seed=9, models=["medium"], dimension=64).replace_columns(timestamp=2**42)
+    summarize_rows(OTHER_ROWS + rows + later_rows[:added_count], ledger)
+    assert find_withheld_queries(ledger)[600:].tolist() == [1] * 299 + [0] * added_count
 
 
 def test_shuffled_and_redacted_rows_with_few_grades_and_one_cost_are_withheld():
@@ -408,7 +410,7 @@ def test_new_exports_that_are_sorted_by_a_binary_score_are_released():
     ledger, rows = Ledger(), ROWS[:0]
     for seed in range(6):
         export = round_values(create_rows(200, seed, models=["small"], dimension=64))
-        summarize_rows(rows := rows + export[np.argsort(export.quality, kind="stable")], ledger)
+        summarize_new_rows(rows := rows + export[np.argsort(export.quality, kind="stable")], ledger)
     assert count_released_queries(ledger, 0) == 1200
 
 
@@ -427,14 +429,16 @@ def test_rotation_with_an_equal_histogram_and_new_ids_or_timestamps_is_released(
     for seed in range(2):
         rows = create_rows(300, seed, models=["small"], dimension=64)
         rows = rows.replace_columns(quality=np.random.default_rng(seed).permutation(300) < 150, cost=0.01)
-        summarize_rows(rows if label == "query_id" else rows.replace_columns(query_id="", timestamp=1 + seed), ledger)
+        summarize_new_rows(
+            rows if label == "query_id" else rows.replace_columns(query_id="", timestamp=1 + seed), ledger
+        )
     assert count_released_queries(ledger, 0) == 600
 
 
 def test_rotation_to_a_larger_log_with_more_distinct_values_withholds_no_row():
     rows = round_values(ROWS).replace_columns(query_id="")
     summarize_rows(rows[:120], ledger := Ledger())
-    summarize_rows(rows[120:] + OTHER_ROWS.replace_columns(model="small"), ledger)
+    summarize_new_rows(rows[120:] + OTHER_ROWS.replace_columns(model="small"), ledger)
     assert count_released_queries(ledger, 0) == 600
 
 
@@ -458,10 +462,9 @@ def test_anonymized_copy_of_conversations_beside_its_original_is_withheld():
     assert (ledger.queries.count, count_released_queries(ledger, 300)) == (600, 0)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log equals one with a redacted and regraded copy")
 def test_second_matter_of_a_checklist_without_labels_or_timestamps_is_released():
     summarize_rows(rows := create_fixed_matter(0), ledger := Ledger())
-    summarize_rows(rows + create_fixed_matter(1), ledger)
+    summarize_new_rows(rows + create_fixed_matter(1), ledger)
     assert count_released_queries(ledger, 200) == 200
 
 

@@ -1,0 +1,88 @@
+"""Finds new evaluations whose scores or costs repeat earlier ones in a way that chance does not explain.
+
+A checklist with fixed costs does so too, so a match only holds rows until the firm answers.
+"""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.identity.key_index import extend_keys
+from fedrouter.numerics.arrays import Array
+
+# The probability of a chance match in one pass, for each form of the values.
+_MAX_CHANCE_PROBABILITY = 1e-3
+_MAX_RUN_LENGTH = 128
+# Rounding moves some values to another bin, which ends a run. Gaps of up to this many run lengths count too.
+_MAX_GAP_RATIO = 4
+# Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
+_BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
+
+
+def list_value_keys(quality: Array, cost: Array) -> Iterator[NDArray[np.uint64]]:
+    """Yield a key per row for each form that an edit can keep: both values or one, exact or rounded."""
+    exact_columns = [values.view(np.uint32).astype(np.uint64) for values in (quality, cost)]
+    coarse_columns = [
+        np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
+        for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
+    ]
+    for columns in (exact_columns, coarse_columns):
+        yield from (extend_keys(*columns), *columns)
+
+
+def find_repeated_runs(new_keys: Array, old_sequences: list[Array], original_keys: Array) -> NDArray[np.bool_]:
+    """Return which `new_keys` are in or beside a run that one of `old_sequences` has too.
+
+    The run is so long that no two runs of `original_keys` are equal.
+    """
+    is_match = np.zeros(len(new_keys), np.bool_)
+    max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * max(map(len, old_sequences)))
+    probability = max(map(compute_collision_probability, (new_keys, original_keys)))
+    if probability == 1:
+        return is_match
+    # A sample without a collision only shows that the probability is below 1 / its number of pairs.
+    length = math.ceil(math.log(max_probability, max(probability, _MAX_CHANCE_PROBABILITY * max_probability)))
+    # Neighbors are not independent, as in a log that is sorted by model.
+    while (
+        length <= _MAX_RUN_LENGTH and compute_collision_probability(_hash_runs(original_keys, length)) > max_probability
+    ):
+        length *= 2
+    if length > _MAX_RUN_LENGTH:
+        return is_match
+    old_runs = np.concatenate([_hash_runs(keys, length) for keys in old_sequences])
+    if len(starts := np.flatnonzero(np.isin(_hash_runs(new_keys, length), old_runs))):
+        for offset in range(length):
+            is_match[starts + offset] = True
+        gap_sizes = np.diff(np.flatnonzero(np.pad(is_match, 1, constant_values=True))) - 1
+        is_match[~is_match] = np.repeat(gap_sizes <= _MAX_GAP_RATIO * length * (length > 1), gap_sizes)
+    return is_match
+
+
+def find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
+    """Return which `new_values` equal one that `original_values` has once, if over half do. Chance gives under 37%."""
+    values, counts = np.unique(original_values, return_counts=True)
+    is_match = np.isin(new_values, values[counts == 1])
+    return is_match & exceeds_chance(is_match, 1 / math.e)
+
+
+def exceeds_chance(is_match: Array, chance_share: float) -> bool:
+    """Return whether the share of matches is nearer to 1 than to `chance_share`, and significantly above the latter."""
+    share = float(is_match.mean()) if len(is_match) else 0.0
+    # Hoeffding's bound.
+    probability = math.exp(-2 * len(is_match) * (share - chance_share) ** 2)
+    return 2 * share > 1 + chance_share and probability <= 10 * _MAX_CHANCE_PROBABILITY
+
+
+def compute_collision_probability(keys: Array) -> float:
+    counts = np.unique(keys, return_counts=True)[1]
+    return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
+
+
+def _hash_runs(keys: Array, length: int) -> Array:
+    """Return a hash of the run of `length` keys that starts at each index."""
+    run_keys = np.zeros(max(len(keys) - length + 1, 0), np.uint64)
+    for offset in range(length):
+        run_keys = extend_keys(run_keys, keys[offset:][: len(run_keys)])
+    return run_keys

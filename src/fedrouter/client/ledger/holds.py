@@ -1,0 +1,143 @@
+"""Holds doubtful rows until the firm answers. A held row is in no group or cell, so either answer is still possible."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.client.identity.suspected_duplicates import find_suspected_duplicates
+from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.state import (
+    DATED_BIT,
+    DELETED_BIT,
+    NO_INDEX,
+    Hold,
+    HoldCause,
+    HoldResolution,
+    Ledger,
+    LedgerHeader,
+    WithholdReason,
+)
+from fedrouter.client.settings import RowIdentity
+from fedrouter.errors import ConflictError, NotFoundError
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.numerics.arrays import Array
+
+
+class LedgerSizes(NamedTuple):
+    """The sizes before a pass. No later record has been released."""
+
+    query_count: int
+    evaluation_count: int
+    group_count: int
+    hold_count: int
+
+
+def get_ledger_sizes(ledger: Ledger) -> LedgerSizes:
+    return LedgerSizes(ledger.queries.count, ledger.evaluations.count, ledger.groups.count, len(ledger.header.holds))
+
+
+def hold_new_queries(ledger: Ledger, sizes: LedgerSizes) -> bool:
+    """Hold the doubtful queries of a pass. Return whether the log must be read again, to group the others."""
+    if sizes.query_count in (0, ledger.queries.count):
+        return False
+    queries = ledger.evaluations.values["query"]
+    is_withheld = ledger.queries.values["withhold_reasons"] > 0
+    for cause, indices in find_suspected_duplicates(ledger, queries >= sizes.query_count).items():
+        if len(indices := indices[~is_withheld[queries[indices]]]):
+            is_withheld[queries[indices]] = True
+            hold_queries(ledger, queries[indices], cause)
+    return _dissolve_groups(ledger, sizes.group_count)
+
+
+def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None:
+    ledger.withhold_queries(query_indices, WithholdReason.SUSPECTED_DUPLICATE)
+    hold_evaluations(ledger, np.flatnonzero(np.isin(ledger.evaluations.values["query"], query_indices)), cause)
+    ledger.drop_waiting_queries(np.isin(ledger.waiting_queries.values, query_indices))
+
+
+def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
+    if not len(indices):
+        return
+    evaluations, holds = ledger.evaluations.values, ledger.header.holds
+    evaluations["hold_id"][indices] = hold_id = len(holds) + 1
+    times_ms = evaluations["time_ms"][indices][evaluations["label_kinds"][indices] & DATED_BIT > 0].tolist()
+    timestamp_range = min(times_ms, default=None), max(times_ms, default=None)
+    holds.append(Hold(hold_id, get_time_ms(), cause, len(indices), *timestamp_range))
+
+
+def describe_pending_holds(header: LedgerHeader) -> str:
+    """Return what the firm must do, or an empty string."""
+    if not (count := sum(hold.evaluation_count for hold in header.holds if hold.resolution is None)):
+        return ""
+    return (
+        f"{count} evaluations are held, because they may be rewritten copies of earlier ones; see "
+        "`fedrouter client holds list`" + ("" if header.row_identity else ", or set row_identity in the log config")
+    )
+
+
+def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Hold:
+    """Record the firm's answer. It also explains the rows that have left the log, which then cause no further hold."""
+    header, evaluations = ledger.header, ledger.evaluations.values
+    if not 0 < hold_id <= len(header.holds):
+        raise NotFoundError(f"hold_id={hold_id} does not exist; `fedrouter client holds list` shows the holds")
+    hold = header.holds[hold_id - 1]
+    if hold.resolution == resolution:
+        return hold
+    if hold.resolution == "new":
+        raise ConflictError(f"hold_id={hold_id} has resolution='new', so its rows may be uploaded; use `client erase`")
+    hold.resolution = resolution
+    evaluations["label_kinds"][count_current_rows(ledger) == 0] |= DELETED_BIT
+    indices = np.flatnonzero(evaluations["hold_id"] == hold_id)
+    if resolution == "new":
+        _release_evaluations(ledger, indices)
+    header.append_release("resolution")
+    return hold
+
+
+def declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> None:
+    """Record the firm's declaration before a pass. A new one releases the held rows that it proves new."""
+    header, evaluations = ledger.header, ledger.evaluations.values
+    if header.row_identity == row_identity:
+        return
+    # The next pass verifies every row's key.
+    header.row_identity, header.segments, ledger.row_times.count = row_identity, [], 0
+    if row_identity == "timestamp":
+        dated = evaluations[(evaluations["label_kinds"] & DATED_BIT > 0) & (evaluations["hold_id"] == 0)]
+        records = ledger.row_times.extend(len(dated))
+        records["hash"], records["query"] = dated["time_ms"] + 1, dated["query"]
+    if row_identity is None:
+        return
+    for hold in header.holds:
+        if hold.resolution is None and hold.cause != "replaced_model":
+            indices = np.flatnonzero(evaluations["hold_id"] == hold.hold_id)
+            is_later_hold = evaluations["hold_id"] >= hold.hold_id
+            doubtful = np.concatenate([indices[:0], *find_suspected_duplicates(ledger, is_later_hold).values()])
+            is_doubtful = np.isin(evaluations["query"][indices], evaluations["query"][doubtful])
+            _release_evaluations(ledger, indices[~is_doubtful])
+            if is_doubtful.any():
+                hold.evaluation_count = int(is_doubtful.sum())
+            else:
+                hold.resolution = "new"
+
+
+def _release_evaluations(ledger: Ledger, indices: Array) -> None:
+    evaluations = ledger.evaluations.values
+    evaluations["hold_id"][indices] = 0
+    reasons, queries = ledger.queries.values["withhold_reasons"], evaluations["query"][indices]
+    reasons[queries] &= ~np.uint32(WithholdReason.SUSPECTED_DUPLICATE)
+    # The ledger keeps no embedding of a held query.
+    ledger.header.segments = []
+
+
+def _dissolve_groups(ledger: Ledger, first_group: int) -> bool:
+    """Undo the groups from `first_group` on if one has a held member. Return whether they had other members."""
+    queries = ledger.queries.values
+    is_member = queries["group"] >= first_group
+    is_held = queries["withhold_reasons"] & WithholdReason.SUSPECTED_DUPLICATE.value > 0
+    if not (is_member & is_held).any():
+        return False
+    queries["group"][is_member] = NO_INDEX
+    ledger.groups.count = ledger.group_means.count = first_group
+    if has_other_members := bool((is_member & ~is_held).any()):
+        ledger.header.segments = []
+    return has_other_members

@@ -1,0 +1,298 @@
+"""Declared row identity, text digests and holds."""
+
+from contextlib import suppress
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from hypothesis import HealthCheck, Phase, given, settings
+from hypothesis import strategies as st
+
+from fedrouter import summarize_log
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.holds import resolve_hold
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import compute_text_digest
+from fedrouter.client.logs import open_log
+from fedrouter.client.logs.check import check_log
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.errors import ConflictError, InvalidLogError, NotFoundError
+from tests.support.client_logs import (
+    MODELS,
+    assert_same_content,
+    create_rows,
+    find_withheld_queries,
+    resolve_holds,
+    summarize_rows,
+)
+from tests.unit.client.test_suspected_duplicates import create_fixed_matter
+
+ROWS = create_rows(300, dimension=64).replace_columns(timestamp=np.arange(300))
+OTHER_VALUES = create_rows(300, seed=1, topics=range(4, 8), dimension=64)
+REWRITTEN_ROWS = replace(ROWS, embedding=OTHER_VALUES.embedding)
+KEY_COLUMNS = ["query_id", "timestamp"]
+
+
+def summarize_directory(directory, row_identity=None):
+    options = {"state_directory": directory / "state", "settings": ReleaseSettings(row_identity=row_identity)}
+    return summarize_log(directory / "logs", firm_id="firm", models=MODELS, **options)
+
+
+@pytest.mark.parametrize("row_identity", KEY_COLUMNS)
+def test_rewritten_rows_with_a_declared_key_keep_their_sums(row_identity):
+    expected_summary = summarize_rows(ROWS, ledger := Ledger())
+    assert_same_content(summarize_rows(REWRITTEN_ROWS[::-1], ledger, row_identity=row_identity), expected_summary)
+    assert (ledger.queries.count, ledger.header.holds) == (300, [])
+
+
+@pytest.mark.parametrize("row_identity", [*KEY_COLUMNS, "embedding"])
+@pytest.mark.parametrize("is_rotated", [False, True])
+@pytest.mark.parametrize("is_declared_late", [False, True])
+def test_declared_checklist_with_fixed_costs_is_released(row_identity, is_rotated, is_declared_late):
+    first_rows, second_rows = (
+        create_fixed_matter(index, query_id=numbers.astype(str), timestamp=numbers)
+        for index, numbers in enumerate((np.arange(200), np.arange(200, 400)))
+    )
+    summarize_rows(first_rows, ledger := Ledger())
+    rows = second_rows if is_rotated else first_rows + second_rows
+    if is_declared_late:
+        with suppress(InvalidLogError):
+            summarize_rows(rows, ledger)
+        assert find_withheld_queries(ledger).sum() == 200
+    assert summarize_rows(rows, ledger, row_identity=row_identity).counts.sum() >= len(rows) - 100
+    assert not find_withheld_queries(ledger).any()
+
+
+def test_declaration_does_not_release_held_rows_with_a_known_key():
+    summarize_rows(ROWS, ledger := Ledger())
+    rows = ROWS[:200] + REWRITTEN_ROWS[200:]
+    for row_identity in (None, "query_id"):
+        summarize_rows(rows, ledger, row_identity=row_identity)
+        assert find_withheld_queries(ledger).tolist() == [False] * 300 + [True] * 100
+
+
+def test_declaration_does_not_cover_rows_that_left_the_log_without_a_key():
+    summarize_rows(ROWS.replace_columns(query_id=""), ledger := Ledger())
+    summarize_rows(ROWS[:200] + REWRITTEN_ROWS[200:], ledger, row_identity="query_id")
+    assert find_withheld_queries(ledger).tolist() == [False] * 300 + [True] * 100
+
+
+@pytest.mark.parametrize(
+    ("rows", "message"),
+    [
+        (ROWS + OTHER_VALUES[:3].replace_columns(query_id=""), "3 rows have no query_id"),
+        (ROWS + REWRITTEN_ROWS[:9], "9 values of query_id each belong to several different queries"),
+    ],
+)
+def test_log_that_contradicts_its_declaration_is_refused(rows, message):
+    with pytest.raises(InvalidLogError, match=message):
+        summarize_rows(rows, row_identity="query_id")
+
+
+def test_declared_key_that_an_unchanged_file_has_too_is_refused(tmp_path):
+    (tmp_path / "logs").mkdir()
+    ROWS.write_parquet(tmp_path / "logs/a.parquet")
+    expected_summary = summarize_directory(tmp_path, "query_id")
+    path = OTHER_VALUES.replace_columns(query_id=ROWS.query_id).write_parquet(tmp_path / "logs/b.parquet")
+    with pytest.raises(InvalidLogError, match="several different queries"):
+        summarize_directory(tmp_path, "query_id")
+    path.unlink()
+    assert_same_content(summarize_directory(tmp_path, "query_id"), expected_summary)
+
+
+def test_hold_of_a_whole_log_is_stored_and_an_erasure_outlasts_it(tmp_path):
+    (tmp_path / "logs").mkdir()
+    ROWS.write_parquet(tmp_path / "logs/a.parquet")
+    summarize_directory(tmp_path)
+    OTHER_VALUES.write_parquet(tmp_path / "logs/a.parquet")
+    with pytest.raises(InvalidLogError, match="300 evaluations are held"):
+        summarize_directory(tmp_path)
+    erase_rows(tmp_path / "state", {"client": ["client-4"]})
+    with (store := LedgerStore(tmp_path / "state")).hold_lock(), store.update_ledger() as ledger:
+        with pytest.raises(NotFoundError, match="hold_id=2"):
+            resolve_hold(ledger, 2, "new")
+        assert resolve_hold(ledger, 1, "new").cause == "departed_rows"
+        with pytest.raises(ConflictError, match="may be uploaded"):
+            resolve_hold(ledger, 1, "rewritten")
+    assert 150 <= summarize_directory(tmp_path).counts.sum() <= np.count_nonzero(OTHER_VALUES.client != "client-4")
+    queries = store.load_ledger().queries.values[300:]
+    assert (queries["group"][OTHER_VALUES.client == "client-4"] < 0).all()
+
+
+def test_rows_that_shared_a_new_group_with_held_ones_are_released(tmp_path):
+    rows = create_rows(400, topics=[0], dimension=64)
+    (tmp_path / "logs").mkdir()
+    rows[:200].write_parquet(tmp_path / "logs/a.parquet")
+    summarize_directory(tmp_path)
+    reused_ids = np.where(np.arange(200) % 10, rows.query_id[200:], rows.query_id[:200])
+    new_rows = create_rows(200, seed=1, topics=[5], dimension=64).replace_columns(query_id=reused_ids)
+    new_rows.write_parquet(tmp_path / "logs/b.parquet")
+    assert summarize_directory(tmp_path).sizes.sum() == 380
+
+
+def test_rotated_feedback_is_never_held(tmp_path):
+    (tmp_path / "log.toml").write_text('feedback_paths = ["feedback.parquet"]')
+    options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path, "log_config": tmp_path / "log.toml"}
+    for seed in (2, 3):
+        feedback = create_rows(300, seed, dimension=64).replace_columns(quality=ROWS.quality, cost=ROWS.cost)
+        feedback.write_parquet(tmp_path / "feedback.parquet")
+        summarize_log(ROWS.write_parquet(tmp_path / "log.parquet"), **options)
+    assert not find_withheld_queries(LedgerStore(tmp_path).load_ledger()).any()
+
+
+@pytest.mark.parametrize(("query_id", "expected"), [(ROWS.query_id, "query_id"), (np.arange(300) % 30, None)])
+def test_check_suggests_only_a_unique_column(tmp_path, query_id, expected):
+    path = ROWS.replace_columns(query_id=query_id.astype(str)).write_parquet(tmp_path / "log.parquet")
+    assert check_log(open_log(path), MODELS).suggested_row_identity == expected
+
+
+class TextRows:
+    """`rows` with the digests of `texts`, as the reader of a text log gives them."""
+
+    def __init__(self, rows, texts):
+        self._rows, self.embedding = rows.replace_columns(query_id=""), rows.embedding
+        self._digests = np.array([compute_text_digest(str(text)) for text in texts], np.uint64)
+
+    def estimate_row_count(self):
+        return len(self._rows)
+
+    def read_batches(self, models, space):
+        return (replace(batch, text_digests=self._digests) for batch in self._rows.read_batches(models, space))
+
+
+def test_text_with_another_vector_keeps_its_group():
+    expected_summary = summarize_rows(TextRows(ROWS, range(300)), ledger := Ledger())
+    texts = [f" {index}\n" for index in range(300)]
+    assert_same_content(summarize_rows(TextRows(REWRITTEN_ROWS, texts), ledger), expected_summary)
+    assert ledger.queries.count == 300
+
+
+def test_texts_that_share_a_vector_are_distinct_queries():
+    siblings, ledger = OTHER_VALUES.replace_columns(embedding=ROWS.embedding, timestamp=1000), Ledger()
+    for count in (0, 100, 300):
+        rows = ROWS + ROWS[:50] + siblings[:count] + siblings[:10]
+        summarize_rows(TextRows(rows, [*range(300), *range(50), *range(300, 300 + count), *range(300, 310)]), ledger)
+        assert ledger.queries.count == 300 + max(count, 10)
+    assert not find_withheld_queries(ledger).any()
+
+
+def test_text_whose_name_was_replaced_is_the_same_query():
+    expected_summary = summarize_rows(TextRows(ROWS, range(300)), ledger := Ledger())
+    assert_same_content(summarize_rows(TextRows(ROWS, range(300, 600)), ledger), expected_summary)
+    assert ledger.queries.count == 300
+
+
+class History:
+    """A log in which `client` is each row's true identity. Rows keep their timestamps, or have none."""
+
+    def __init__(self, seed, has_ids, has_timestamps, is_binary):
+        self.rng, self.options = np.random.default_rng(seed), (has_ids, has_timestamps, is_binary)
+        self.ledger, self.row_count, self.row_identity, self.seen_rows = Ledger(), 0, None, {}
+        self.log = self._create_rows(120)
+
+    def _create_rows(self, count):
+        has_ids, has_timestamps, is_binary = self.options
+        rows = create_rows(count, self.rng.integers(2**32), dimension=64, noise=3)
+        numbers = np.arange(self.row_count, self.row_count + count)
+        self.row_count += count
+        rows = rows.replace_columns(quality=np.rint(rows.quality), cost=0.01) if is_binary else rows
+        query_id, timestamp = numbers.astype(str) if has_ids else "", numbers if has_timestamps else -1
+        return rows.replace_columns(client=numbers.astype(str), query_id=query_id, timestamp=timestamp)
+
+    def append_rows(self, count):
+        self.log += self._create_rows(count)
+
+    def rotate_log(self, count):
+        self.log = self.log[min(count, len(self.log) // 2) :]
+
+    def shuffle_log(self, count):
+        self.log = self.log[self.rng.permutation(len(self.log))]
+
+    def rewrite_rows(self, count, columns=("embedding",)):
+        is_selected = self.rng.permutation(len(self.log)) < count
+        values = create_rows(len(self.log), self.rng.integers(2**32), dimension=64, noise=3)
+        self.log = (
+            self.log[~is_selected] + replace(self.log, **{name: getattr(values, name) for name in columns})[is_selected]
+        )
+
+    def rewrite_and_edit_rows(self, count):
+        self.rewrite_rows(count, ("embedding", "model", "quality", "cost"))
+
+    def toggle_declaration(self, count):
+        columns = [name for name, is_present in zip(KEY_COLUMNS, self.options, strict=False) if is_present]
+        self.row_identity = None if self.row_identity or not columns else columns[count % len(columns)]
+
+    def answer_holds(self, count):
+        """Answer truthfully. A hold is rewritten if one of its rows is an earlier query or evaluation too."""
+        evaluations, identities = self.ledger.evaluations.values, self._list_identities()
+        for hold in [hold for hold in self.ledger.header.holds if hold.resolution is None]:
+            queries = evaluations["query"][evaluations["hold_id"] == hold.hold_id]
+            is_new = all(identities.index(identities[query]) == query for query in queries)
+            resolve_hold(self.ledger, hold.hold_id, "new" if is_new and hold.cause != "replaced_model" else "rewritten")
+
+    def release_summary(self):
+        with suppress(InvalidLogError):
+            summarize_rows(self.log, self.ledger, row_identity=self.row_identity)
+
+    def _list_identities(self):
+        records = self.ledger.clients_and_matters.values
+        assert len(records) == self.ledger.queries.count
+        return records["hash"][np.argsort(records["query"])].tolist()
+
+    def assert_no_row_is_in_two_sums(self):
+        identities, evaluations = np.array(self._list_identities(), np.uint64), self.ledger.evaluations.values
+        grouped_rows = identities[self.ledger.queries.values["group"] >= 0]
+        assert len(set(grouped_rows)) == len(grouped_rows)
+        # A renamed cell keeps its members' query.
+        frozen_rows = identities[np.unique(evaluations["query"][evaluations["cell"] >= 0])]
+        assert len(set(frozen_rows)) == len(frozen_rows)
+
+
+HARMLESS_OPERATIONS = ["append_rows", "append_rows", "rotate_log", "shuffle_log", "toggle_declaration", "answer_holds"]
+GENERATED = settings(
+    max_examples=100,
+    derandomize=True,
+    deadline=None,
+    database=None,
+    phases=[Phase.generate],
+    suppress_health_check=list(HealthCheck),
+)
+
+
+def run_history(options, steps):
+    history = History(*options)
+    history.release_summary()
+    for operation, count, is_released in steps:
+        getattr(history, operation)(count)
+        if is_released:
+            history.release_summary()
+    history.release_summary()
+    return history
+
+
+def generate_histories(operations):
+    steps = st.tuples(st.sampled_from(operations), st.integers(1, 150), st.booleans())
+    options = st.tuples(st.integers(0, 2**16), st.booleans(), st.booleans(), st.booleans())
+    return given(options, st.lists(steps, min_size=4, max_size=12))
+
+
+@GENERATED
+@generate_histories([*HARMLESS_OPERATIONS, "rewrite_rows", "rewrite_and_edit_rows"])
+def test_no_history_puts_a_row_in_two_sums(options, steps):
+    run_history(options, steps).assert_no_row_is_in_two_sums()
+
+
+@GENERATED
+@generate_histories(HARMLESS_OPERATIONS)
+def test_no_history_without_copies_loses_a_row(options, steps):
+    history = run_history(options, steps)
+    held_count = resolve_holds(history.ledger, "new")
+    history.release_summary()
+    ledger = history.ledger
+    assert not find_withheld_queries(ledger).any()
+    assert (
+        ledger.queries.values["group"][ledger.evaluations.values["query"][ledger.rows.values["evaluation"]]] != -1
+    ).all()
+    # A log with increasing timestamps needs no answer.
+    assert held_count == 0 or not options[2]
