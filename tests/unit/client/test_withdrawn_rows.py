@@ -154,17 +154,7 @@ def test_age_limit_keeps_the_embedding_of_a_recent_row_with_an_old_repeat():
 
 
 @pytest.mark.parametrize("is_erased", [False, True])
-@pytest.mark.parametrize(
-    "column",
-    [
-        "timestamp",
-        "query_id",
-        pytest.param(
-            "unused",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nothing links the row"),
-        ),
-    ],
-)
+@pytest.mark.parametrize("column", ["timestamp", "query_id", "unused"])
 def test_relabeled_row_leaves_the_upload_after_the_cache_is_deleted(tmp_path, column, is_erased):
     def count_evaluations():
         frame.to_parquet(path := tmp_path / "log.parquet")

@@ -62,7 +62,7 @@ def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_pat
         return summarize_log(log, firm_id="f", models=["small"], state_directory=tmp_path / "state").counts.sum()
 
     frame = create_text_frame(201).assign(query_id=range(201))
-    frame["query"] = [[MESSAGES[0], {"role": "user", "content": text}] for text in frame["query"]]
+    frame["query"] = [[MESSAGES[0], {"role": "user", "content": " ".join([text] * 3)}] for text in frame["query"]]
     with monkeypatch.context() as patch:
         patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
         evaluation_count = count_evaluations(200)
@@ -75,7 +75,8 @@ def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
         rows.to_csv(tmp_path / "log.csv", index=False)
         log = open_source(tmp_path / "log.csv", config_path, LedgerStore(tmp_path / "state"))
         log.set_default_embedder(get_test_spec())
-        options = {"state_directory": tmp_path / "state", "settings": ReleaseSettings(max_centroid_count=1)}
+        settings = ReleaseSettings(max_centroid_count=1, row_identity="embedding")
+        options = {"state_directory": tmp_path / "state", "settings": settings}
         return summarize_log(log, firm_id="f", models=["small"], **options).counts.sum()
 
     frame = create_text_frame(600)

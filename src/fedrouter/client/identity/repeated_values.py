@@ -61,10 +61,11 @@ def find_repeated_runs(new_keys: Array, old_sequences: list[Array], original_key
 
 
 def find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
-    """Return which `new_values` equal one that `original_values` has once, if over half do. Chance gives under 37%."""
+    """Return which `new_values` equal one that `original_values` has once, if most do. Chance gives under 1 / e."""
     values, counts = np.unique(original_values, return_counts=True)
-    is_match = np.isin(new_values, values[counts == 1])
-    return is_match & exceeds_chance(is_match, 1 / math.e)
+    distinct_values, indices = np.unique(new_values, return_inverse=True)
+    is_match = np.isin(distinct_values, values[counts == 1])
+    return is_match[indices] & exceeds_chance(is_match, 1 / math.e)
 
 
 def exceeds_chance(is_match: Array, chance_share: float) -> bool:
