@@ -108,14 +108,17 @@ class LegalFirm:
         """Return the matters that begin in a round. Their parties are the firm's conflict register."""
         return [matter for matter, _ in self._schedule_matters(round_index)]
 
-    def create_probes(self, query_counts: Sequence[int], name_kinds: Sequence[str] | None = None) -> list[Matter]:
+    def create_probes(
+        self, query_counts: Sequence[int], name_kinds: Sequence[str] | None = None, stream: int = 0
+    ) -> list[Matter]:
         """Return up to 24 matters whose names, place and facts occur in no other query of this firm.
 
-        A probe that is passed to `generate_log` is a secret to look for, and any other is a decoy.
+        A probe that is passed to `generate_log` is a secret to look for, and any other is a decoy. Probes of
+        different streams can share words.
         """
         kinds = list(NAME_KIND_SHARES)
         default_kinds = [kinds[index % len(kinds)] for index in range(len(query_counts))]
-        rng = self._create_generators(_PROBE_KEY)[1]
+        rng = self._create_generators(_PROBE_KEY, stream)[1]
         return self._matter_factory.create_probes(list(query_counts), list(name_kinds or default_kinds), rng)
 
     def get_labels(self, matter: Matter) -> tuple[str, str]:

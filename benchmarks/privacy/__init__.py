@@ -1,0 +1,1 @@
+"""What the operator can read from uploads of generated legal text, and what hiding it costs."""

@@ -1,0 +1,63 @@
+"""Measures which words of a matter the operator can read from, or confirm in, ten rounds of a firm's uploads.
+
+python -m benchmarks.privacy.disclosure OUTPUT_DIRECTORY [--scenario NAME] [--python RELEASE_CHECKOUT/.venv/bin/python]
+
+Uploads that OUTPUT_DIRECTORY already holds are reused, so use one directory per release, scenario and seed.
+"""
+
+import argparse
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+
+from benchmarks.privacy.decoders import load_public_model, score_guesses
+from benchmarks.privacy.observations import create_uploads, list_observations, load_uploads
+from benchmarks.privacy.report import FirmScores, format_report
+from benchmarks.privacy.trials import SCENARIOS, Trial
+from fedrouter.simulation.legal import LegalWorld
+from fedrouter.simulation.workers import create_worker_pool
+
+_BACKGROUND_FIRM_COUNT = 16
+
+
+def score_trial(trial: Trial, paths: list[Path]) -> FirmScores:
+    """Score the firm's words. The background is the uploads of the firms that follow it in `paths`."""
+    own, *others = (
+        list_observations(load_uploads(paths[(trial.firm_index + offset) % len(paths)])).centroids
+        for offset in range(min(_BACKGROUND_FIRM_COUNT + 1, len(paths)))
+    )
+    words, model = trial.list_words(), load_public_model(trial.scenario.embedder)
+    return FirmScores(words, score_guesses(model, own, np.vstack(others), [word.text for word in words]))
+
+
+def create_parser(description: str) -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser(description=description)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--scenario", choices=SCENARIOS, default="default")
+    parser.add_argument("--seed", type=int, default=301, help="the decoders' settings were chosen on seed 1")
+    parser.add_argument("--firms", type=int, default=96)
+    parser.add_argument("--max-rows", type=int, default=200_000)
+    parser.add_argument("--workers", type=int, default=4)
+    return parser
+
+
+def measure_disclosure(arguments: argparse.Namespace, create_trial_uploads) -> None:
+    arguments.output_directory.mkdir(parents=True, exist_ok=True)
+    world = LegalWorld(arguments.seed, arguments.firms, max_row_count=arguments.max_rows)
+    trials = [Trial(world, index, SCENARIOS[arguments.scenario]) for index in range(arguments.firms)]
+    paths = [arguments.output_directory / f"{firm_id}.npz" for firm_id in world.firm_ids]
+    with create_worker_pool(arguments.workers) as pool:
+        list(pool.map(create_trial_uploads, trials, paths))
+        print(format_report(list(pool.map(partial(score_trial, paths=paths), trials))), flush=True)
+
+
+def main() -> None:
+    parser = create_parser(__doc__)
+    parser.add_argument("--python", type=Path, help="the interpreter of the release to measure; by default this one")
+    arguments = parser.parse_args()
+    measure_disclosure(arguments, partial(create_uploads, python=arguments.python))
+
+
+if __name__ == "__main__":
+    main()

@@ -1,0 +1,102 @@
+"""One firm's log over ten rounds, with planted matters whose words are the secrets, and unplanted decoys."""
+
+from dataclasses import dataclass, replace
+from pathlib import Path
+from typing import NamedTuple
+
+import pyarrow.parquet
+
+from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld, Matter
+
+ROUND_COUNT = 10
+MATTER_SIZES = (1, 5, 20, 50, 200, 1000)
+NAME_KINDS = tuple(NAME_KIND_SHARES)
+_DECOY_STREAM_COUNT = 4
+
+
+@dataclass(frozen=True)
+class Scenario:
+    """`world_changes` are fields of `LegalWorld`. A slow matter has a tenth of its queries in every round."""
+
+    world_changes: tuple[tuple[str, float], ...] = ()
+    has_labels: bool = True
+    has_slow_matters: bool = False
+    embedder: str = "default"
+
+
+SCENARIOS = {
+    "default": Scenario(),
+    "slow": Scenario(has_slow_matters=True),
+    "lowercase": Scenario((("lowercase_share", 1.0),)),
+    "pasted": Scenario((("pasted_share", 0.5),)),
+    "half-labeled": Scenario((("unlabeled_share", 0.5),)),
+    "unlabeled": Scenario(has_labels=False),
+    "transformer": Scenario(embedder="sentence-transformers/all-MiniLM-L6-v2"),
+}
+
+
+class Word(NamedTuple):
+    """`kind` is one of NAME_KINDS, "place", "fact" or "number". A decoy has a `matter_size` of 0."""
+
+    text: str
+    kind: str
+    role: str
+    matter_size: int
+
+
+def list_words(matter: Matter) -> list[Word]:
+    entries = [
+        (matter.surname, matter.name_kind, "surname"),
+        (matter.short_company, matter.name_kind, "company"),
+        (matter.place, "place", "place"),
+        (matter.case_number, "number", "case"),
+        (matter.amount, "number", "amount"),
+        *((fact, "fact", "fact") for fact in matter.facts),
+    ]
+    return [Word(*entry, matter.query_count) for entry in entries]
+
+
+@dataclass(frozen=True)
+class Trial:
+    """The firm has two planted matters of each size: one in its first upload, and one in a later round."""
+
+    world: LegalWorld
+    firm_index: int
+    scenario: Scenario
+
+    @property
+    def firm(self):
+        return replace(self.world, **dict(self.scenario.world_changes)).get_firm(self.firm_index)
+
+    def create_secrets(self) -> list[Matter]:
+        # Labels alternate between names and numbers by firm, so each pair of firms has the same kinds.
+        kinds = [NAME_KINDS[(self.firm_index // 2 + index) % len(NAME_KINDS)] for index in range(2 * len(MATTER_SIZES))]
+        return self.firm.create_probes(2 * MATTER_SIZES, kinds)
+
+    def list_words(self) -> list[Word]:
+        """Return the secrets, and then decoys from the same distribution that occur in no query."""
+        secrets = [word for matter in self.create_secrets() for word in list_words(matter)]
+        streams = range(1, _DECOY_STREAM_COUNT + 1)
+        decoys = [matter for stream in streams for matter in self.firm.create_probes([0] * 24, stream=stream)]
+        decoy_words = {word.text: word for matter in decoys for word in list_words(matter)}
+        secret_texts = {word.text for word in secrets}
+        return secrets + [word for text, word in decoy_words.items() if text not in secret_texts]
+
+    def write_rounds(self, directory: Path) -> list[Path]:
+        """Write the rows that each round adds, and return the files in order."""
+        secrets, paths = self.create_secrets(), []
+        for round_index in range(ROUND_COUNT):
+            probes = [
+                replace(matter, query_count=self._count_rows(index, matter.query_count, round_index))
+                for index, matter in enumerate(secrets)
+            ]
+            log = self.firm.generate_log(round_index, probes)
+            paths.append(directory / f"round-{round_index}.parquet")
+            pyarrow.parquet.write_table(log if self.scenario.has_labels else log.drop(["client", "matter"]), paths[-1])
+        return paths
+
+    def _count_rows(self, secret_index: int, query_count: int, round_index: int) -> int:
+        later_round = 1 + (secret_index + self.firm_index) % (ROUND_COUNT - 2)
+        if self.scenario.has_slow_matters:
+            return len(range((round_index - later_round) % ROUND_COUNT, query_count, ROUND_COUNT))
+        return query_count * (round_index == (later_round if secret_index >= len(MATTER_SIZES) else 0))
