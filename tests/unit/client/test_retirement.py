@@ -214,6 +214,22 @@ def test_erasure_works_after_the_row_left_the_log_and_dry_run_changes_nothing(su
     assert 20 <= first.sizes.sum() - summarize(rows).sizes.sum() < 40
 
 
+@pytest.mark.parametrize("is_erased", [False, True])
+def test_withdrawal_of_3_percent_of_the_rows_keeps_80_percent_of_the_evaluations(summarize, tmp_path, is_erased):
+    is_withdrawn = np.random.default_rng(1).permutation(3000) < 90
+    rows = create_rows(3000, topics=range(10)).replace_columns(client=np.where(is_withdrawn, "Acme", "Beta"))
+    path, config = rows.write_parquet(tmp_path / "log.parquet"), tmp_path / "log.toml"
+    summarize(path)
+    config.write_text(f"[exclude]\nclients = {[] if is_erased else ['Acme']}")
+    if is_erased:
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    summary = summarize(path, log_config=config)
+    assert 0.8 * 3000 <= summary.summarized_weight == summary.list_entries()["count"].sum() <= 0.9 * 3000
+    # The other members of the retired groups and cells join no new ones.
+    assert_same_content(summarize(path, log_config=config), summary)
+    assert summary.sizes.sum() < 0.6 * 3000
+
+
 def test_erasure_needs_a_ledger(tmp_path):
     with pytest.raises(LedgerError, match="holds no ledger"):
         erase_rows(tmp_path, {"client": ["a"]})

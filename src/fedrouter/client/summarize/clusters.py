@@ -100,6 +100,11 @@ class ClusterSet:
         self._ledger.cluster_centers.replace(self._sums / self._masses[:, None])
         self._ledger.cluster_masses.replace(self._masses)
 
+    def merge_clusters(self, targets: Array) -> None:
+        """Merge each cluster into the one at its index in `targets`, which is its own target, and store the result."""
+        self._commit_merge(self._sums, self._masses, np.unique(targets, return_inverse=True)[1])
+        self.save_clusters()
+
     def _get_target_count(self, total_mass: float) -> int:
         settings = self._settings
         cluster_mass = max(settings.queries_per_centroid, 1.5 * settings.min_centroid_size)

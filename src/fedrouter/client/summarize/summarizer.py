@@ -29,6 +29,7 @@ from fedrouter.client.ledger.holds import (
     get_ledger_sizes,
     hold_new_queries,
 )
+from fedrouter.client.ledger.pooling import find_proxy_clusters
 from fedrouter.client.ledger.price_factors import freeze_mix_ratios, look_up_prices
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
@@ -38,7 +39,7 @@ from fedrouter.client.ledger.retirement import (
     count_absent_passes,
     find_tagged_queries,
 )
-from fedrouter.client.ledger.state import Ledger, LedgerHeader, WithholdReason
+from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.client.log_source import DescribedLogSource, LogSource, get_row_identity, set_default_embedder
@@ -339,6 +340,7 @@ def _freeze_evidence(
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
+    _merge_orphaned_clusters(ledger, settings, groups, coverage)
     masses = _update_cluster_masses(ledger, groups)
     if masses[masses < settings.min_centroid_size].sum() > _MAX_STRANDED_SHARE * masses.sum():
         ClusterSet(ledger, settings, None).save_clusters(enforce_floor=True)
@@ -356,6 +358,25 @@ def _freeze_evidence(
     groups.is_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
     cells.is_live[ledger.cells.values["size"] < settings.min_cell_size] = False
     return coverage, groups, cells
+
+
+def _merge_orphaned_clusters(
+    ledger: Ledger, settings: ReleaseSettings, groups: Liveness, coverage: LogCoverage
+) -> None:
+    """Merge each cluster that has lost all its groups into the nearest that has one, if its released cells remain.
+
+    A group has four times the members of a cell, so a withdrawal retires far more groups than cells.
+    """
+    has_group = _count_grouped_queries(ledger, groups) > 0
+    if has_group.all() or not has_group.any():
+        return
+    cells = ledger.cells.values[coverage.classify_cells().is_live]
+    orphans = np.unique(ledger.cluster_indices.values[cells["cluster"][cells["first_sequence"] > 0]])
+    if len(orphans := orphans[~has_group[orphans]]):
+        _update_cluster_masses(ledger, groups)
+        targets, proxies = np.arange(len(has_group)), find_proxy_clusters(ledger, has_group)
+        targets[orphans] = np.where(proxies[orphans] == NO_INDEX, orphans, proxies[orphans])
+        ClusterSet(ledger, settings, None).merge_clusters(targets)
 
 
 def _count_grouped_queries(ledger: Ledger, liveness: Liveness) -> Array:
