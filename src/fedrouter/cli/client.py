@@ -5,28 +5,26 @@ import signal
 import sys
 import threading
 import time
-from collections.abc import Set
 from dataclasses import replace
-from datetime import UTC, datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any, Literal
+from typing import TYPE_CHECKING, Annotated
 
 import msgspec
 import typer
 
 from fedrouter.cli import client_blend, client_holds
 from fedrouter.cli.client_calibration import calibrate_models
+from fedrouter.cli.client_erasure import erase_queries, format_release
 from fedrouter.cli.client_holds import StateOption
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.logging_setup import configure_logging
 
 if TYPE_CHECKING:
-    from fedrouter.client.erasure.erase import ReleaseRecord
     from fedrouter.client.upload.preview import Preview
 
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
@@ -102,9 +100,10 @@ def upload_summary(
     from fedrouter.http.transport import CoordinatorConnection
 
     member = load_credentials(credentials)
-    refresher = client_blend.create_blend_refresher(
-        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices
-    )
+    refresher, erasure_sender = client_blend.connect_nodes(
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
+        member.public_key,
+    )  # fmt: skip
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     result = upload_log(
         log,
@@ -117,7 +116,10 @@ def upload_summary(
     )
     if refresher.list_node_directories() or refresher.send_blend or refresher.prices:
         with CoordinatorConnection(member, retry_seconds) as connection:
-            refresher.refresh_blend(connection)
+            try:
+                erasure_sender.send_erasures()
+            finally:
+                refresher.refresh_blend(connection)
     receipt = result.receipt
     outcome = "acknowledged the upload" if result.was_sent else "had already acknowledged this firm's upload"
     fields = {"credited_weight": receipt.credited_weight, "upload_digest": receipt.upload_digest}
@@ -207,9 +209,10 @@ def run_client(
     for path in filter(None, (log, log_config)):
         if not path.exists():
             raise InvalidInputError(f"path={str(path)!r} does not exist")
-    refresher = client_blend.create_blend_refresher(
-        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices
-    )
+    refresher, erasure_sender = client_blend.connect_nodes(
+        log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
+        load_credentials(credentials).public_key,
+    )  # fmt: skip
 
     def request_stop(signal_number: int, frame: object) -> None:
         # An upload in progress finishes first. A second signal ends the process at once, which is also safe.
@@ -221,120 +224,12 @@ def run_client(
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
-    round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
+    with erasure_sender.send_periodically(poll_seconds):
+        round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
     print_result({"round_ids": round_ids}, as_json)
 
 
-@app.command("erase")
-def erase_queries(
-    state_directory: Annotated[
-        Path | None,
-        typer.Option(envvar="FEDROUTER_STATE_DIRECTORY", help="Directory of the release ledger, if the firm has one."),
-    ] = None,
-    query_id: Annotated[list[str] | None, typer.Option(help="Query ID to erase. Repeatable.")] = None,
-    client: Annotated[list[str] | None, typer.Option(help="Client whose rows to erase. Repeatable.")] = None,
-    matter: Annotated[list[str] | None, typer.Option(help="Matter whose rows to erase. Repeatable.")] = None,
-    query_id_file: Annotated[Path | None, typer.Option(help="File with one query ID per line.")] = None,
-    credentials: OptionalCredentials = None,
-    cache_directory: Annotated[Path | None, typer.Option(help="The log config's cache_directory, if set.")] = None,
-    data_directory: Annotated[
-        list[Path] | None,
-        typer.Option(exists=True, file_okay=False, help="Also erase from this routing node's files. Repeatable."),
-    ] = None,
-    blend: Annotated[
-        list[Path] | None, typer.Option(exists=True, dir_okay=False, help="Also erase from this blend. Repeatable.")
-    ] = None,
-    unattributed: Annotated[
-        Literal["erase", "keep"] | None,
-        typer.Option(help="What to do with a node's unlabeled records of the same queries. Default: ask."),
-    ] = None,
-    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only report what holds the rows.")] = False,
-    as_json: JsonOption = False,
-) -> None:
-    """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
-    from fedrouter.cli.client_erasure import (
-        CopyReport,
-        check_data_directories,
-        erase_copies,
-        find_erased_decisions,
-        list_blend_paths,
-        list_other_attempts,
-    )
-    from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, hash_identifiers
-    from fedrouter.client.erasure.pending_erasures import add_pending_decisions, delete_pending_decisions
-    from fedrouter.formats.files import BLEND_FILE_NAME
-    from fedrouter.router.erasure import delete_partial_files
-
-    try:
-        lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
-    except UnicodeError as error:
-        raise InvalidInputError(f"query_id_file={str(query_id_file)!r} is not UTF-8 text") from error
-    query_ids = [*(query_id or ()), *filter(str.strip, lines)]
-    query_ids += [value for directory in data_directory or () for value in list_other_attempts(directory, query_ids)]
-    identifiers: Identifiers = {"query_id": query_ids, "client": client or (), "matter": matter or ()}
-    if not any(identifiers.values()):
-        raise typer.BadParameter("give --query-id, --query-id-file, --client or --matter")
-    if client and matter:
-        raise InvalidInputError(
-            "--client does not narrow --matter: this would erase all of the client's rows, and that matter of every "
-            "client. Run one command for each if you mean both, or erase one client's matter with --query-id-file",
-            "ambiguous_erasure",
-        )
-    member = load_credentials(credentials) if credentials else None
-    check_data_directories(data_directory or ())
-    if not (state_directory or data_directory or blend):
-        raise typer.BadParameter("give --state-directory, --data-directory or --blend")
-    report, copies = ErasureReport(), None
-    hashes_by_directory = find_erased_decisions(identifiers, data_directory or ())
-    decision_hashes = set().union(*hashes_by_directory.values())
-
-    def erase_decisions(unattributed_hashes: Set[int]) -> None:
-        nonlocal report
-        decision_hashes.update(unattributed_hashes)
-        if state_directory:
-            report = erase_rows(
-                state_directory,
-                identifiers,
-                member,
-                dry_run=dry_run,
-                cache_directory=cache_directory,
-                decision_hashes=decision_hashes,
-            )
-        for directory, hashes in () if dry_run else hashes_by_directory.items():
-            if state_directory:
-                delete_pending_decisions(directory, hash_identifiers(identifiers))
-            else:
-                add_pending_decisions(directory, hash_identifiers(identifiers), hashes | unattributed_hashes)
-
-    erase_decisions(set())
-    blend = list_blend_paths(state_directory, blend or ())
-    if data_directory or blend:
-        copies, unmatched_count = erase_copies(
-            state_directory,
-            identifiers,
-            data_directory or (),
-            blend,
-            unattributed,
-            dry_run,
-            decision_hashes,
-            erase_decisions,
-        )
-        report = msgspec.structs.replace(report, unmatched_identifier_count=unmatched_count)
-    if state_directory and not dry_run:
-        delete_partial_files(state_directory, BLEND_FILE_NAME)
-    if report.query_count == 0 and not (state_directory and decision_hashes) and copies in (None, CopyReport()):
-        raise NotFoundError(
-            "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
-            "the log's query_id, client and matter columns"
-            + (". Later rows with them are withheld" if state_directory and not dry_run else "")
-        )
-    fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
-    text = format_value({**fields, "uploads": [_format_release(record) for record in report.uploads]})
-    if not data_directory:
-        text += "\nRouting nodes and blends may hold these queries too: repeat this with --data-directory and --blend."
-    elif not state_directory:
-        text += "\nUploads may hold these queries too: repeat this command, and add --state-directory."
-    print_result(fields, as_json, text)
+app.command("erase")(erase_queries)
 
 
 @app.command("history")
@@ -344,12 +239,7 @@ def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> 
 
     store = client_holds.open_ledger_store(state_directory)
     records = [describe_release(store, release) for release in store.load_header().releases]
-    print_result(records, as_json, format_value([_format_release(record) for record in records]))
-
-
-def _format_release(record: "ReleaseRecord") -> dict[str, Any]:
-    fields = msgspec.structs.asdict(record)
-    return {"time": datetime.fromtimestamp(fields.pop("time_ms") // 1000, UTC).isoformat(), **fields}
+    print_result(records, as_json, format_value([format_release(record) for record in records]))
 
 
 @app.command("confirm-ledger")

@@ -1,7 +1,6 @@
-"""The options with which `client upload` and `client run` hand the firm's blend to its routing nodes."""
+"""The options with which `client upload` and `client run` hand the blend and the erasures to a firm's nodes."""
 
 from collections.abc import Sequence
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,6 +9,7 @@ import typer
 from fedrouter.formats.federation import parse_model_list
 
 if TYPE_CHECKING:
+    from fedrouter.cli.client_delivery import ErasureSender
     from fedrouter.client.upload.blend_refresh import BlendRefresher
 
 NodeDirectoriesOption = Annotated[
@@ -18,11 +18,11 @@ NodeDirectoriesOption = Annotated[
         "--data-directory",
         exists=True,
         file_okay=False,
-        help="Give the blend to this routing node. Repeatable. By default, to the nodes whose feedback is in the log.",
+        help="Give blend and erasures to this node. Repeatable. By default, to those whose feedback is in the log.",
     ),
 ]
 NodeUrlsOption = Annotated[
-    list[str] | None, typer.Option("--node-url", help="Send the blend to the routing node at this URL. Repeatable.")
+    list[str] | None, typer.Option("--node-url", help="Send blend and erasures to the node at this URL. Repeatable.")
 ]
 NodeTokenOption = Annotated[
     Path | None, typer.Option("--node-token-file", exists=True, dir_okay=False, help="The bearer token of those nodes.")
@@ -36,7 +36,7 @@ PricesOption = Annotated[
 ]
 
 
-def create_blend_refresher(
+def connect_nodes(
     log: Path,
     log_config: Path | None,
     state_directory: Path,
@@ -45,25 +45,28 @@ def create_blend_refresher(
     node_token_file: Path | None,
     node_ca_certificate: Path | None,
     prices: str,
-) -> "BlendRefresher":
+    public_key: str,
+) -> "tuple[BlendRefresher, ErasureSender]":
+    from fedrouter.cli.client_delivery import ErasureSender
     from fedrouter.client.upload.blend_refresh import BlendRefresher
+    from fedrouter.router.client import RouterClient
 
     if bool(node_urls) != bool(node_token_file):
         raise typer.BadParameter("give --node-url and --node-token-file together")
-    return BlendRefresher(
-        log,
-        log_config,
-        state_directory,
-        data_directories or (),
-        partial(_send_blend, node_urls, node_token_file, node_ca_certificate)
-        if node_urls and node_token_file
-        else None,
-        parse_model_list(prices) if prices else (),
+
+    def open_client() -> RouterClient:
+        assert node_urls and node_token_file
+        return RouterClient(node_urls, node_token_file.read_text().strip(), ca_certificate_path=node_ca_certificate)
+
+    def send_blend(content: bytes) -> None:
+        with open_client() as client:
+            client.send_blend(content)
+
+    models = parse_model_list(prices) if prices else ()
+    refresher = BlendRefresher(
+        log, log_config, state_directory, data_directories or (), send_blend if node_urls else None, models
     )
-
-
-def _send_blend(urls: Sequence[str], token_file: Path, ca_certificate: Path | None, content: bytes) -> None:
-    from fedrouter.router.client import RouterClient
-
-    with RouterClient(urls, token=token_file.read_text().strip(), ca_certificate_path=ca_certificate) as client:
-        client.send_blend(content)
+    sender = ErasureSender(
+        state_directory, refresher.list_node_directories, open_client if node_urls else None, public_key
+    )
+    return refresher, sender

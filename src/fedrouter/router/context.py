@@ -10,14 +10,14 @@ import struct
 import numpy as np
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.policy.decision import parse_input_tokens
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
+from fedrouter.router.audit.label_sets import get_label_value
 from fedrouter.router.options import DecisionReason
 
 # `input_tokens` is the last field of a request's parameters, and the only one that is not cached with its context.
 INPUT_TOKENS_OFFSET = PARAMETER_DTYPE.itemsize - 4
-# A hash is 0 if the request has no such label. `reasons` holds DecisionReason flags.
+# `client` and `matter` hold `get_label_value`. `reasons` holds DecisionReason flags.
 CONTEXT_DTYPE = np.dtype([("client", "<u8"), ("matter", "<u8"), ("reasons", "<u4")])
 REASONS_OFFSET = 16
 LABELS_SIZE_OFFSET = CONTEXT_DTYPE.itemsize
@@ -31,10 +31,6 @@ def set_input_tokens(parameters: bytes, input_tokens: int | None) -> bytes:
     return parameters[:INPUT_TOKENS_OFFSET] + parse_input_tokens(input_tokens).to_bytes(4, "little")
 
 
-def hash_label(kind: IdentifierKind, label: str | None) -> int:
-    return hash_identifier(kind, label) if label else 0
-
-
 @functools.lru_cache(16384)
 def pack_context(client: str | None, matter: str | None, explore: bool, reasons: int) -> bytes:
     try:
@@ -42,5 +38,5 @@ def pack_context(client: str | None, matter: str | None, explore: bool, reasons:
     except UnicodeEncodeError:
         raise InvalidInputError("client and matter must be valid Unicode") from None
     reasons |= 0 if explore else DecisionReason.EXPLORATION_REFUSED
-    hashes = hash_label("client", client), hash_label("matter", matter)
-    return struct.pack("<QQII", *hashes, reasons, len(labels)) + labels
+    values = get_label_value("client", client), get_label_value("matter", matter)
+    return struct.pack("<QQII", *values, reasons, len(labels)) + labels

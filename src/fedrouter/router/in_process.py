@@ -161,6 +161,10 @@ class Router:
             return engine.embedder
 
     @property
+    def settings(self) -> NodeSettings:
+        return self._settings
+
+    @property
     def data_directory(self) -> Path:
         return self._settings.data_directory
 

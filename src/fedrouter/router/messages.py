@@ -1,11 +1,13 @@
 """JSON messages of a routing node, besides decisions."""
 
+import hmac
 from typing import Annotated, TypedDict
 
 import msgspec
 import numpy as np
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, Name
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
@@ -58,6 +60,28 @@ class BlendReceipt(msgspec.Struct, frozen=True):
     """Reply to `PUT /v1/blend`: the blend is durable."""
 
     blend_digest: str
+
+
+class ErasureDelivery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Body of `POST /v1/erasures`. `erasure_ids` names all of the client's erasures, and `entries` has some of them.
+
+    Erasing destroys records, so the callers' token is not enough: `signature` is from `sign_erasures`.
+    """
+
+    erasure_ids: list[str]
+    signature: str
+    entries: list[ErasureEntry] = []
+
+
+class ErasureReceipt(msgspec.Struct, frozen=True):
+    """Reply to `POST /v1/erasures`: the entries are durable, and the node still lacks those of `missing_ids`."""
+
+    missing_ids: list[str]
+
+
+def sign_erasures(erasure_ids: list[str], public_key: str) -> str:
+    """The federation's `public_key` is in the firm's credentials, and in no reply to a caller."""
+    return hmac.new(public_key.encode(), msgspec.json.encode(["erasures", erasure_ids]), "sha256").hexdigest()
 
 
 def create_feedback(

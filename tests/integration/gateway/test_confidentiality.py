@@ -13,11 +13,12 @@ import msgspec
 import numpy as np
 
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.summary import Summary
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.policy.table.blend import load_blend
-from fedrouter.router.erasure import read_erased_embeddings
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore
 from tests.support.cluster import run_command, wait_until
 from tests.support.embedder import get_test_model_directory
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_federation, run_gateway
@@ -55,9 +56,8 @@ def count_blend_rows(path):
 
 
 def count_node_records(data_directory):
-    return [
-        sum(map(len, read_erased_embeddings(data_directory, [hash_identifier("client", name)]))) for name in CLIENTS
-    ]
+    stores, entries = (AuditStore, FeedbackStore), [create_erasure_entry({"client": [name]}) for name in CLIENTS]
+    return [sum(store(data_directory).find_records(entry).record_count for store in stores) for entry in entries]
 
 
 def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):

@@ -90,7 +90,6 @@ def test_infinite_timeout_outlasts_a_pause(lagging_node):
         assert client.get_table_info().table_version == 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="send_blend gives each node its own timeout")
 def test_timeout_bounds_sending_a_blend_to_nodes_that_are_down():
     with socket.socket() as first, socket.socket() as second:
         for listener in (first, second):

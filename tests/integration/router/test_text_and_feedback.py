@@ -10,8 +10,10 @@ import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.embedders import estimate_token_count
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
+from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry
 from fedrouter.formats.identifiers import get_short_decision_id
 from tests.support.cluster import run_command, wait_until
 from tests.support.embedder import get_test_spec, load_test_embedder
@@ -128,3 +130,25 @@ def test_feedback_is_stored_once_and_outlives_the_deciding_node(publisher, start
         with pytest.raises(RetryLaterError, match="1 of 2 nodes"):
             client.send_blend(blend.to_bytes())
         wait_until(lambda: client.get_table_info().blend_digest == blend.digest)
+
+
+def test_node_on_another_machine_takes_the_clients_erasures_but_not_a_callers(publisher, start_node, tmp_path):
+    publisher.publish_table(5)
+    node, entry = start_node().wait_for_version(5), create_erasure_entry({"client": ["Acme"]})
+    ErasureLog(tmp_path).append_entries([entry])
+
+    def send_erasures(public_key):
+        ErasureSender(tmp_path, list, lambda: fedrouter.RouterClient(node.url, TOKEN), public_key).send_erasures()
+
+    with fedrouter.RouterClient(node.url, TOKEN) as client:
+        decision_ids = [client.route([1.0] * 256, client=name).decision_id for name in ("Acme", "Beta")]
+        with pytest.raises(fedrouter.FedRouterError, match="not signed"):
+            send_erasures("another key")
+        for decision_id in decision_ids:
+            client.send_feedback(decision_id, 1, 0)
+        for _ in range(2):
+            send_erasures(publisher.credentials.public_key)
+        with pytest.raises(fedrouter.FedRouterError, match="was erased"):
+            client.send_feedback(decision_ids[0], 1, 0, grader="late")
+    wait_until(lambda: not ErasureLog(node.data_directory).list_incomplete_entries("feedback"))
+    assert [row["client"] for row in read_feedback_rows(node.data_directory)] == ["Beta"]

@@ -1,8 +1,6 @@
 """Erasure and exclusion reach list-valued labels, feedback rows, the embedding cache and new blends."""
 
 import json
-import shutil
-from pathlib import Path
 
 import numpy as np
 import pandas as pd
@@ -11,7 +9,6 @@ import pytest
 import fedrouter
 from fedrouter.cli.client_logs import open_firm_log
 from fedrouter.client.erasure.erase import erase_rows
-from fedrouter.client.erasure.pending_erasures import find_pending_decisions
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.check import check_log
@@ -280,8 +277,3 @@ def test_check_retires_the_sums_of_a_new_exclusion(tmp_path):
     assert not check_log(log, MODELS, ledger=ledger).is_ready
     with pytest.raises(InvalidLogError, match="nothing to release"):
         summarize_log(path, EXCLUSION)
-
-
-def test_pending_erasures_of_format_version_1_open(tmp_path):
-    shutil.copy(Path(__file__).parents[2] / "fixtures/pending-erasures-v1.json", tmp_path / "pending-erasures.json")
-    assert [find_pending_decisions(tmp_path, {value}) for value in (2, 3, 4)] == [{3, 2**64 - 1}, set(), {5}]

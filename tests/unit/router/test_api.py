@@ -23,7 +23,7 @@ TEXTS = [f"Is clause {index} of lease {index**2} valid?" for index in range(600)
 def create_sender(router):
     """Return a function that sends a request `depth` times on a new connection."""
     counters, probes = RequestCounters(create_counters(1)[0]), SimpleNamespace(endpoints={})
-    api = RouterApi(router._get_engine(), router._feedback_log, None, b"token", counters, probes)
+    api = RouterApi(router._get_engine(), router._feedback_log, router.settings, b"token", counters, probes)
     state, headers = ServerState(api, HttpLimits()), b"Authorization: Bearer token\r\n"
 
     def send_request(path, depth=1, **fields):

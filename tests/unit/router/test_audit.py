@@ -14,7 +14,8 @@ import numpy as np
 import pytest
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.http.server.supervisor import supervise_workers
 from fedrouter.policy.derivation import derive_table_data
@@ -23,13 +24,12 @@ from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
-from fedrouter.router.audit.label_lists import find_label_lists
 from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.audit.records import get_record_dtype, load_record_packing
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, list_segments
 from fedrouter.router.client.nodes import DEFAULT_TIMEOUT_SECONDS
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import append_erasures
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 from fedrouter.router.serving.batches import BatchRouter
 from fedrouter.router.serving.query_queue import QueryQueue
@@ -39,6 +39,7 @@ from fedrouter.router.state.table_loader import load_served_table
 from fedrouter.router.storage import log_files, record_log
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
+from tests.support.erasure import erase_label
 from tests.support.routing import create_blend, create_embeddings, fail_writing, stall_function
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
@@ -385,7 +386,7 @@ def test_decisions_are_recorded_after_the_log_of_a_running_node_was_deleted(open
     time.sleep(0.15)
     router.route(embedding, client="Acme; Beta")
     assert (replay().replayed_count, get_gaps(replay())) == (1, [(0, 1, "rotated")])
-    assert find_label_lists(directory, {hash_identifier("client", "Beta")}) == {hash_identifier("client", "Acme; Beta")}
+    assert erase_label(directory, "client", "Beta")["audit"] == 1
 
 
 def test_stream_that_is_rotated_out_whole_is_a_gap(publisher, open_router, replay, directory):
@@ -502,7 +503,7 @@ def test_decisions_that_wait_during_a_stall_are_refused_and_not_recorded_after_a
         decisions += [router.route_with_table_options(None, lambda table: RouteOptions(client="Acme")) for _ in "ab"]
         with pytest.raises(RetryLaterError, match="audit log"):
             router.flush_decision(decisions[1])
-        ErasedIdentifiers(directory).add_hashes([hash_identifier("client", "Acme")])
+        append_erasures(directory, [create_erasure_entry({"client": ["Acme"]})])
     wait_until(lambda: try_route(router))
     with pytest.raises(RetryLaterError, match="audit log"):
         router.flush_decision(decisions[2])

@@ -12,23 +12,24 @@ from pathlib import Path
 from unittest import mock
 
 import msgspec
-import numpy as np
 import pytest
 
 from fedrouter.errors import RetryLaterError
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.files import write_file_atomically
-from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.messages import Block, PollReply
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE
-from fedrouter.router.erasure import ErasureRequest, erase_node_records
+from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.feedback import files as feedback_files
 from fedrouter.router.feedback.keys import load_keys
 from fedrouter.router.messages import Feedback
 from fedrouter.router.state import block_list, shared_state, synchronizer
 from tests.support.cluster import wait_until
+from tests.support.erasure import erase_label
 from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows, stall_function
 
 EMBEDDINGS = create_embeddings(3)
@@ -86,10 +87,9 @@ def test_incomplete_audit_record_outlasts_no_erasure(publisher, open_router, dir
         router.close()
         path.write_bytes(content[:-20] if fault == "kill" else content[:offset] + bytes(100) + content[offset + 100 :])
     content, report = path.read_bytes(), replay_log(directory, lambda *key: publisher.tables[5])
-    request = ErasureRequest(frozenset([hash_identifier("client", "Roe")]), lambda rows: np.zeros(len(rows), bool))
-    erase_node_records([directory], request, dry_run=True)
+    AuditStore(directory).find_records(create_erasure_entry({"client": ["Roe"]}))
     assert path.read_bytes() == content and any(content[offset:])
-    erase_node_records([directory], request, dry_run=False)
+    erase_label(directory, "client", "Roe")
     assert path.read_bytes() == content[:offset].ljust(len(content), b"\0")
     assert replay_log(directory, lambda *key: publisher.tables[5]) == report and report.is_verified
 
@@ -98,7 +98,7 @@ def test_erasure_keeps_an_audit_record_that_is_being_written(open_router, direct
     open_router().route(EMBEDDINGS[0])
     (path,) = (directory / "audit").iterdir()
     path.write_bytes(content := path.read_bytes()[:-20])
-    erase_node_records([directory], ErasureRequest(frozenset([1]), lambda rows: np.zeros(len(rows), bool)), False)
+    erase_label(directory, "client", "Roe")
     assert path.read_bytes() == content
 
 

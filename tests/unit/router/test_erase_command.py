@@ -12,7 +12,7 @@ import numpy as np
 import pytest
 
 import fedrouter
-from fedrouter.cli.client_erasure import erase_copies
+from fedrouter.cli.firm_erasure import FirmErasure
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
@@ -20,6 +20,7 @@ from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import NotFoundError
+from fedrouter.formats.erasure_log import ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, get_short_decision_id, hash_identifier
 from fedrouter.integrations.usage.spool import UsageRecord
@@ -29,6 +30,8 @@ from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.erasure.follower import finish_erasures
+from fedrouter.router.erasure.log import append_erasures, open_erasure_log
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
 from tests.support.logs import create_frame, serve_embeddings, write_config, write_json_lines
@@ -89,8 +92,7 @@ def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(op
     report = json.loads(run_command("client", "erase", "--data-directory", directory, "--client=102", "--json").stdout)
     assert [report[f"{name}_count"] for name in ("feedback_row", "audit_record", "usage_record")] == [1, 1, 1]
     assert [row["matter"] for row in read_feedback_rows(directory)] == ["103"]
-    [erasure] = json.loads((directory / "pending-erasures.json").read_text())["erasures"]
-    assert len(erasure["decision_hashes"]) == 1
+    assert [len(entry.decision_digests) for entry in open_erasure_log(directory).read_entries()] == [1]
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored hashes do not record their kind")
@@ -144,7 +146,6 @@ def test_erasure_from_a_node_keeps_its_decisions_for_the_ledger(open_router, pub
         report = erase_matter(tmp_path / "data", "--state-directory", state_directory, *arguments)
         assert (report["query_count"], len(report["uploads"])) == (2, 1)
     assert fedrouter.summarize_log(log_path, **options).sizes.sum() <= 80
-    assert not (tmp_path / "data/pending-erasures.json").exists()
 
 
 def test_client_with_a_matter_is_refused_as_ambiguous(open_router, publisher, tmp_path):
@@ -269,21 +270,19 @@ def test_blend_loses_the_rows_with_several_matters_unless_nothing_matches(open_r
     assert load_blend(directory / "firm.blend").details.matter_hashes.tolist() == hashes[1:]
 
 
-def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publisher, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_repeated", [True, False], ids=["by_the_command", "by_the_node"])
+def test_erasure_that_stops_at_any_record_can_be_completed(open_router, publisher, tmp_path, monkeypatch, is_repeated):
     publisher.publish_table(5)
     with open_router() as router:
         for matter in ("M-3", None):
             router.record_feedback(router.route(EMBEDDING, matter=matter).decision_id, 1, 0.01)
     for write_count in range(4):
         directory = shutil.copytree(tmp_path / "data", tmp_path / f"copy-{write_count}")
-        writers, arguments = (
-            iter([os.pwrite] * write_count),
-            (None, {"matter": ["M-3"]}, [directory], [], "erase", False),
-        )
+        writers, erasure = iter([os.pwrite] * write_count), FirmErasure(None, [directory], lambda records: True)
         with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
             patch.setattr(os, "pwrite", lambda *values, writers=writers: next(writers, fail_writing)(*values))
-            erase_copies(*arguments)
-        erase_copies(*arguments)
+            erasure.erase_identifiers({"matter": ["M-3"]})
+        erasure.erase_identifiers({"matter": ["M-3"]}) if is_repeated else finish_erasures(directory)
         assert read_feedback_rows(directory) == []
         for sequence in range(2):
             with pytest.raises(NotFoundError, match="was erased"):
@@ -327,3 +326,17 @@ def test_erased_unattributed_feedback_leaves_the_uploaded_sums(open_router, publ
     for arguments, expected_count in ((["keep", "--dry-run"], 0), (["erase", "--dry-run"], 1), (["erase"], 1)):
         report = erase_matter(tmp_path / "data", "--state-directory", state_directory, "--unattributed", *arguments)
         assert (report["query_count"], len(report["uploads"])) == (expected_count, expected_count)
+
+
+def test_unattributed_record_is_found_after_the_client_has_delivered_the_erasure(open_router, publisher, tmp_path):
+    publisher.publish_table(5)
+    directory, state = tmp_path / "data", ("--state-directory", tmp_path / "state")
+    fedrouter.summarize_log(create_rows(100, seed=1), firm_id="f", models=MODELS, state_directory=state[1])
+    with open_router() as router:
+        decision_id = [router.route(EMBEDDING, matter=matter) for matter in ("M-3", None)][1].decision_id
+    assert erase_matter(directory, *state, expected_status=1)["error"]["code"] == "unattributed_records"
+    append_erasures(directory, ErasureLog(state[1]).read_entries())
+    finish_erasures(directory)
+    assert erase_matter(directory, *state, "--unattributed", "erase")["audit_record_count"] == 1
+    with pytest.raises(NotFoundError, match="was erased"):
+        find_record(directory, decision_id)

@@ -14,17 +14,21 @@ import pytest
 import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, NoEligibleModelError, NotFoundError
-from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.erasure_log import create_erasure_entry, resolve_links
+from fedrouter.formats.identifiers import compute_identifier_digest, get_short_decision_id
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.erasure import ErasureRequest, NodeErasureReport, erase_blend_rows, erase_node_records
+from fedrouter.router.erasure.blends import BlendFilter, erase_blend_rows
+from fedrouter.router.erasure.follower import apply_erasure, list_node_stores
+from fedrouter.router.erasure.unattributed import find_unattributed_records
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command, wait_until
+from tests.support.erasure import erase_label
 from tests.support.routing import read_feedback_rows
 
 ROWS = create_rows(200)
@@ -92,11 +96,17 @@ def test_erasure_removes_feedback_rows_and_audited_queries(erase_client, open_ro
     assert replay_directory(publisher, directory) == (True, 9, [(0, 3, "erased"), (10, 1, "erased")])
 
 
-def erase_matter(directories, matter, **keywords):
+def erase_matter(directories, matter, erase_unattributed=False):
     """Every query counts as similar to the erased ones."""
-    hashes, kinds = frozenset([hash_identifier("matter", matter)]), frozenset(["matter"])
-    request = ErasureRequest(hashes, lambda embeddings: embeddings.any(axis=1), kinds, **keywords)
-    return msgspec.structs.astuple(erase_node_records(directories, request, dry_run=False))[:5]
+    stores = [store for directory in directories for store in list_node_stores(directory)]
+    entry = resolve_links(create_erasure_entry({"matter": [matter]}), stores)
+    others = find_unattributed_records(directories, entry, lambda embeddings: embeddings.any(axis=1))
+    if erase_unattributed:
+        entry = msgspec.structs.replace(entry, decision_digests=entry.decision_digests | others.decision_digests)
+    names = "feedback", "audit"
+    counts = [sum(store.find_records(entry).record_count for store in stores if store.name == name) for name in names]
+    apply_erasure(entry, {directory: list_node_stores(directory) for directory in directories})
+    return *counts, *msgspec.structs.astuple(others)[:3]
 
 
 @pytest.mark.parametrize("is_request_labelled", [True, False])
@@ -123,7 +133,7 @@ def test_ungraded_and_refused_requests_are_erased_and_cannot_be_graded(open_rout
     assert erase_matter([directory], "7") == (0, 3, 0, 1, [get_short_decision_id(unlabelled_id)])
     assert replay_directory(publisher, directory) == (True, 1, [(0, 3, "erased")])
     (path,) = (directory / "audit").iterdir()
-    assert hash_identifier("matter", "7").to_bytes(8, "little") not in path.read_bytes()
+    assert compute_identifier_digest("matter", "7").to_bytes(8, "little") not in path.read_bytes()
     assert erase_matter([directory], "7", erase_unattributed=True)[:4] == (0, 1, 0, 1)
     for decision_id in (*batch.decision_ids, unlabelled_id):
         with pytest.raises(NotFoundError, match="erased"):
@@ -155,8 +165,7 @@ def test_repeated_erasure_syncs_what_a_killed_run_has_written(open_router, publi
     with open_router() as router:
         router.record_feedback(router.route(NEW_EMBEDDINGS[0]).decision_id, quality=1, cost=0.01)
     monkeypatch.setattr(os, "fsync", lambda descriptor: synced_inodes.add(os.fstat(descriptor).st_ino))
-    request = ErasureRequest(frozenset(), lambda queries: np.zeros(len(queries), bool))
-    assert erase_node_records([directory], request, dry_run=False) == NodeErasureReport()
+    assert not any(erase_label(directory, "client", "Acme").values())
     (feedback_path,), (segment,) = (directory / "feedback").glob("*.jsonl"), list_segments(directory)
     assert synced_inodes >= {feedback_path.stat().st_ino, segment.get_path(directory).stat().st_ino}
 
@@ -285,8 +294,7 @@ def test_record_that_a_power_loss_has_torn_stays_a_gap_after_its_erasure(open_ro
         router.route(NEW_EMBEDDINGS[0], client="Acme")
     path = list_segments(directory)[0].get_path(directory)
     path.write_bytes(path.read_bytes()[:-100] + bytes(100))
-    request = ErasureRequest(frozenset([hash_identifier("client", "Acme")]), lambda rows: np.zeros(len(rows), bool))
-    assert erase_node_records([directory], request, dry_run=False).audit_record_count == 1
+    assert erase_label(directory, "client", "Acme")["audit"] == 1
     assert replay_directory(publisher, directory) == (True, 0, [(0, 1, "crash")])
     assert path.read_bytes().endswith(b"\x80" * 156 + bytes(100))
 
@@ -349,7 +357,9 @@ def test_concurrent_erasures_both_leave_the_blend(publisher, tmp_path):
                 concurrent.futures.wait(futures, timeout=1)
             return (embeddings == queries[index]).all(axis=1)
 
-        return erase_blend_rows(path, ErasureRequest(frozenset(), match_embeddings), dry_run=False)
+        return erase_blend_rows(
+            path, create_erasure_entry({"client": ["Acme"]}), BlendFilter(match_embeddings), dry_run=False
+        )
 
     with concurrent.futures.ThreadPoolExecutor() as executor:
         assert (erase_query(0), futures[0].result()) == (1, 1)

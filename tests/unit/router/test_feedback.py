@@ -14,16 +14,16 @@ import pytest
 from fedrouter import Router
 from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.router import engine
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.erasure import ErasureRequest, erase_node_records
 from fedrouter.router.feedback import files, keys
 from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.messages import Feedback
 from fedrouter.router.migration.decision_keys import derive_earlier_keys
 from tests.support.cluster import wait_until
+from tests.support.erasure import erase_label
 from tests.support.routing import create_embeddings, fail_writing, read_feedback_rows
 
 EMBEDDINGS = create_embeddings(400)
@@ -301,8 +301,7 @@ def test_rows_that_a_crash_has_torn_outlast_no_erasure(open_router, directory):
     (path,) = (directory / "feedback").iterdir()
     rows = path.read_bytes().splitlines(keepends=True)
     path.write_bytes(rows[0] + bytes(100) + rows[1][100:] + rows[2] + rows[3][:-100])
-    request = ErasureRequest(frozenset([hash_identifier("matter", "2")]), lambda rows: np.zeros(len(rows), bool))
-    erase_node_records([directory], request, dry_run=False)
+    erase_label(directory, "matter", "2")
     assert path.read_bytes().split() == (rows[0] + rows[2]).split()
     router.record_feedback(router.route(EMBEDDINGS[5], matter="4").decision_id, 1, 0.01)
     assert [row["matter"] for row in read_feedback_rows(directory)] == list("134")

@@ -13,7 +13,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.router.audit.explanation import explain_decision
-from fedrouter.router.audit.label_lists import find_label_lists
+from fedrouter.router.audit.label_sets import read_label_table
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
@@ -84,8 +84,8 @@ def test_feedback_directory_is_an_evaluation_log():
 
 
 def test_label_lists_open():
-    label_hashes = find_label_lists(FIXTURE_DIRECTORY / "data-v2", {hash_identifier("client", "Beta")})
-    assert label_hashes == {hash_identifier("client", "Acme; Beta")}
+    label_table = read_label_table(FIXTURE_DIRECTORY / "data-v2")
+    assert hash_identifier("client", "Beta") in label_table[hash_identifier("client", "Acme; Beta")]
 
 
 def test_feedback_index_opens(tmp_path):

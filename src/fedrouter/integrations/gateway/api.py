@@ -17,7 +17,7 @@ from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import APIS
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.serving.api import MAX_FEEDBACK_BODY_SIZE, create_blend_endpoint
+from fedrouter.router.serving.api import MAX_FEEDBACK_BODY_SIZE, create_blend_endpoint, create_erasure_endpoint
 from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.request_decoding import decode_json
 
@@ -38,6 +38,7 @@ class GatewayApi:
         self._endpoints = probes.endpoints | {
             b"/v1/feedback": (b"POST", Endpoint(self._start_feedback, MAX_FEEDBACK_BODY_SIZE)),
             b"/v1/blend": (b"PUT", create_blend_endpoint(router.node.blend_path)),
+            b"/v1/erasures": (b"POST", create_erasure_endpoint(router.node.settings)),
             b"/v1/models": (b"GET", Endpoint(self._list_models)),
             _MODEL_PATH_PREFIX: (b"GET", Endpoint(self._describe_model)),
         }

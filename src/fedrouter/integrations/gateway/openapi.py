@@ -13,7 +13,7 @@ from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving import openapi
 from fedrouter.router.serving.openapi import Schema
 
-_SHARED_PATHS = ("/v1/feedback", "/v1/blend", "/healthz", "/readyz", "/metrics", "/openapi.json")
+_SHARED_PATHS = ("/v1/feedback", "/v1/blend", "/v1/erasures", "/healthz", "/readyz", "/metrics", "/openapi.json")
 _REFERENCE_TEMPLATE = "#/components/schemas/{name}"
 
 

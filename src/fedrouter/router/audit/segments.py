@@ -25,7 +25,7 @@ from fedrouter.router.storage.log_files import append_content, delete_expired_fi
 
 # Version 2 adds each request's context to its record.
 # Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
-# Version 5 adds the limits of quality loss to the parameters.
+# Version 5 adds the limits of quality loss to the parameters, and has typed label values.
 AUDIT_FORMAT_VERSION = 5
 _MAGIC = b"FRAUDIT\0"
 _HEADER = struct.Struct("<8sHHIQQQ64s24x")

@@ -12,15 +12,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.errors import FedRouterError
+from fedrouter.formats.erasure_log import ERASURE_LOG_FILE_NAME
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.label_lists import LABEL_LISTS_FILE_NAME, format_label_list
+from fedrouter.router.audit.label_sets import LABEL_SETS_FILE_NAME, format_label_set
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, SegmentState
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import hold_lock, open_private_file
 from fedrouter.router.storage.log_files import append_content, flush_file
@@ -34,12 +33,12 @@ _DELETION_CHECK_INTERVAL_SECONDS = 0.1
 
 
 class _QueuedRecords(NamedTuple):
-    """The records of one `append_records` call. `label_lists` must be durable before them."""
+    """The records of one `append_records` call. `label_sets` must be durable before them."""
 
     table: RoutingTable
     first_sequence: int
     records: Array
-    label_lists: bytes
+    label_sets: bytes
 
 
 class AuditWriter:
@@ -61,14 +60,14 @@ class AuditWriter:
             os.mkdir(self._directory, 0o700)
             inherit_owner(self._directory)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
-        self._erased_identifiers, self._erased_hashes = ErasedIdentifiers(settings.data_directory), frozenset[int]()
+        self._erasure_log_path = settings.data_directory / ERASURE_LOG_FILE_NAME
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
         self._table: RoutingTable | None = None
         self._size = self._written_sequence = 0  # Of the open segment's records, and the end of those.
         self._retry_time = self._deletion_check_time = 0.0
-        self._pending_label_lists, self._unwritten_label_lists = bytearray(), bytearray()
-        self._written_label_lists: set[bytes] = set()
+        self._pending_label_sets, self._unwritten_label_sets = bytearray(), bytearray()
+        self._written_label_sets: set[bytes] = set()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
         self.log = RecordLog("audit", self._write_group, close_files=self._close_stream, report_stall=report_stall)
         self.close = self.log.close
@@ -83,9 +82,9 @@ class AuditWriter:
         if is_queued := time.monotonic() >= self._retry_time:
             records = np.zeros((row_count, get_record_dtype(table.embedding_space.dimension).itemsize // 4), np.uint32)
             load_record_packing()(records, *rows, 0, row_count)
-            entry = _QueuedRecords(table, self.next_sequence, records, bytes(self._pending_label_lists))
+            entry = _QueuedRecords(table, self.next_sequence, records, bytes(self._pending_label_sets))
             self.log.append_record(entry, self.next_sequence + row_count)
-            self._pending_label_lists.clear()
+            self._pending_label_sets.clear()
         self.next_sequence += row_count
         return is_queued
 
@@ -97,18 +96,16 @@ class AuditWriter:
         self._file = self._table = None
 
     def _write_group(self, group: list[_QueuedRecords]) -> None:
-        end_sequence, earlier_hashes = group[-1].first_sequence + len(group[-1].records), self._erased_hashes
-        with contextlib.suppress(FedRouterError, OSError):
-            self._erased_hashes = self._erased_identifiers.get_hashes()
-        self._unwritten_label_lists += b"".join([entry.label_lists for entry in group])
-        if self._erased_hashes is not earlier_hashes:
-            # The requests of refused decisions have ended, and the erasure could not see their records.
+        end_sequence = group[-1].first_sequence + len(group[-1].records)
+        self._unwritten_label_sets += b"".join([entry.label_sets for entry in group])
+        if self.log.is_refused(group[0].first_sequence) and os.path.exists(self._erasure_log_path):
+            # The requests of refused decisions have ended, and an erasure during the stall could not see their records.
             group = [entry for entry in group if not self.log.is_refused(entry.first_sequence)]
         try:
             self._check_deleted_files()
             parts: list[Array] = []
             size, next_sequence = self._size, self._written_sequence
-            for table, sequence, records, _ in group:
+            for table, sequence, records, *_ in group:
                 if table is not self._table or sequence != next_sequence or size >= self._max_segment_size:
                     self._write_parts(parts, next_sequence)
                     self._open_segment(table, sequence)
@@ -127,20 +124,20 @@ class AuditWriter:
         self.abandon_segment()
 
     def _check_deleted_files(self) -> None:
-        """If the open segment was deleted, start another, and repeat the label lists, which may be deleted too."""
+        """If the open segment was deleted, start another, and repeat the label sets, which may be deleted too."""
         if (now := time.monotonic()) >= self._deletion_check_time:
             self._deletion_check_time = now + _DELETION_CHECK_INTERVAL_SECONDS
             if self._file is not None and not os.fstat(self._file.fileno()).st_nlink:
                 self._table = None
-                self._unwritten_label_lists += b"".join([b"\n" + line for line in self._written_label_lists])
-                self._written_label_lists.clear()
+                self._unwritten_label_sets += b"".join([b"\n" + line for line in self._written_label_sets])
+                self._written_label_sets.clear()
 
     def _write_parts(self, parts: list[Array], end_sequence: int) -> None:
         """Empty `parts` with one system call, because this thread waits for the interpreter lock after each."""
         if parts:
             assert self._file is not None
-            if self._unwritten_label_lists:
-                self._write_label_lists()
+            if self._unwritten_label_sets:
+                self._write_label_sets()
             content = (np.concatenate(parts) if len(parts) > 1 else parts[0]).data.cast("B")
             append_content(self._file, HEADER_SIZE + self._size, content)
             self._size, self._written_sequence = self._size + len(content), end_sequence
@@ -148,14 +145,14 @@ class AuditWriter:
 
     def _note_labels(self, client: str | None, matter: str | None) -> None:
         """Call this, through `note_labels`, before a record with these labels is appended."""
-        self._pending_label_lists += format_label_list("client", client) + format_label_list("matter", matter)
+        self._pending_label_sets += format_label_set("client", client) + format_label_set("matter", matter)
 
-    def _write_label_lists(self) -> None:
-        with open_private_file(f"{self._directory}/{LABEL_LISTS_FILE_NAME}") as file, hold_lock(file):
-            append_content(file, file.seek(0, os.SEEK_END), bytes(self._unwritten_label_lists))
+    def _write_label_sets(self) -> None:
+        with open_private_file(f"{self._directory}/{LABEL_SETS_FILE_NAME}") as file, hold_lock(file):
+            append_content(file, file.seek(0, os.SEEK_END), bytes(self._unwritten_label_sets))
         sync_directory(self._directory)
-        self._written_label_lists.update(bytes(self._unwritten_label_lists).strip().splitlines())
-        self._unwritten_label_lists.clear()
+        self._written_label_sets.update(bytes(self._unwritten_label_sets).strip().splitlines())
+        self._unwritten_label_sets.clear()
 
     def _open_segment(self, table: RoutingTable, sequence: int) -> None:
         dimension = table.embedding_space.dimension

@@ -5,19 +5,22 @@ import os
 import select
 import socket
 import ssl
+import threading
 import time
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable, Mapping
+from concurrent.futures import ThreadPoolExecutor
 from typing import Self, TypeVar, Unpack
 
 from numpy.typing import ArrayLike
 
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import RetryLaterError, check_type
+from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.resolver import resolve_addresses
-from fedrouter.router.messages import FeedbackKeywords, FeedbackReceipt, TableInfo
+from fedrouter.router.messages import ErasureDelivery, FeedbackKeywords, FeedbackReceipt, TableInfo, sign_erasures
 from fedrouter.router.options import BatchKeywords, RouteKeywords
 
 ReplyT = TypeVar("ReplyT")
@@ -161,14 +164,30 @@ class RouterClient(NodePool):
 
     def send_blend(self, content: bytes) -> None:
         """Give every node the bytes of a blend. A node that is down raises RetryLaterError after the others have it."""
-        errors = []
-        for node_index in range(len(self.nodes)):
-            try:
+        check_type("content", content, bytes)
+        upload_mutex = threading.Lock()
+
+        def send_to_node(node_index: int) -> None:
+            # All nodes that are down share one timeout. Uploads take turns, because they would share the uplink.
+            self._send_request(wire.create_health_request(node_index))
+            with upload_mutex:
                 self._send_request(wire.create_blend_request(content, node_index))
-            except RetryLaterError as error:
-                errors.append(str(error))
-        if errors:
-            raise RetryLaterError(f"{len(errors)} of {len(self.nodes)} nodes lack the blend: {'; '.join(errors)}")
+
+        self._send_to_all_nodes(send_to_node, "the blend")
+
+    def send_erasures(self, entries_by_id: Mapping[str, ErasureEntry], public_key: str) -> None:
+        """Give every node the entries of the client's erasure log that it lacks, as `send_blend` does."""
+        signature = sign_erasures(erasure_ids := list(entries_by_id), public_key)
+
+        def send_to_node(node_index: int) -> None:
+            receipt = self._send_request(
+                wire.create_erasure_request(ErasureDelivery(erasure_ids, signature), node_index)
+            )
+            if entries := [entry for key, entry in entries_by_id.items() if key in receipt.missing_ids]:
+                delivery = ErasureDelivery(erasure_ids, signature, entries)
+                self._send_request(wire.create_erasure_request(delivery, node_index))
+
+        self._send_to_all_nodes(send_to_node, "the erasures")
 
     def close(self) -> None:
         for idle_connections in self._connections_by_node.values():
@@ -180,6 +199,17 @@ class RouterClient(NodePool):
 
     def __exit__(self, *exception: object) -> None:
         self.close()
+
+    def _send_to_all_nodes(self, send_to_node: Callable[[int], None], subject: str) -> None:
+        with ThreadPoolExecutor(len(self.nodes)) as executor:
+            futures = [executor.submit(send_to_node, node_index) for node_index in range(len(self.nodes))]
+        errors = [error for future in futures if (error := future.exception())]
+        for error in errors:
+            if not isinstance(error, RetryLaterError):
+                raise error
+        if errors:
+            causes = "; ".join(map(str, errors))
+            raise RetryLaterError(f"{len(errors)} of {len(self.nodes)} nodes lack {subject}: {causes}")
 
     def _send_request(self, request: wire.Request[ReplyT]) -> ReplyT:
         call, poller = Call(self, request, time.monotonic()), select.poll()

@@ -11,10 +11,18 @@ import numpy as np
 import pybase64
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.decision import BatchDecision, Decision, parse_input_tokens
-from fedrouter.router.messages import BlendReceipt, FeedbackKeywords, FeedbackReceipt, TableInfo, create_feedback
+from fedrouter.router.messages import (
+    BlendReceipt,
+    ErasureDelivery,
+    ErasureReceipt,
+    FeedbackKeywords,
+    FeedbackReceipt,
+    TableInfo,
+    create_feedback,
+)
 from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
 
 ReplyT = TypeVar("ReplyT")
@@ -103,9 +111,18 @@ def create_batch_request(
 
 
 def create_blend_request(content: bytes, node_index: int) -> Request[BlendReceipt]:
-    check_type("content", content, bytes)
     decoder = msgspec.json.Decoder(BlendReceipt)
     return Request(b"PUT", b"/v1/blend", b"application/octet-stream", content, decoder, "large", node_index=node_index)
+
+
+def create_erasure_request(delivery: ErasureDelivery, node_index: int) -> Request[ErasureReceipt]:
+    body, decoder = _encode_json(delivery), msgspec.json.Decoder(ErasureReceipt)
+    return Request(b"POST", b"/v1/erasures", b"application/json", body, decoder, "large", node_index=node_index)
+
+
+def create_health_request(node_index: int) -> Request[dict[str, str]]:
+    decoder = msgspec.json.Decoder(dict[str, str])
+    return Request(b"GET", b"/healthz", b"application/json", b"", decoder, node_index=node_index)
 
 
 def create_table_request() -> Request[TableInfo]:

@@ -12,10 +12,11 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory, sync_directory
-from fedrouter.formats.identifiers import hash_label_entries
-from fedrouter.router.context import hash_label
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.formats.identifiers import compute_identifier_digest, parse_labels
+from fedrouter.router.audit.label_sets import get_label_value
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import hold_lock, open_private_file
@@ -50,21 +51,17 @@ def list_feedback_files(data_directory: Path) -> list[Path]:
     return sorted((data_directory / "feedback").glob("*.jsonl"))
 
 
-def hash_row_identifiers(query_id: str, client: str | None, matter: str | None) -> tuple[int, int, int]:
-    return hash_label("query_id", query_id), hash_label("client", client), hash_label("matter", matter)
-
-
-def _is_erased(row: FeedbackRow, erased_hashes: frozenset[int]) -> bool:
-    label_hashes = hash_label_entries("client", row.client) + hash_label_entries("matter", row.matter)
-    return not erased_hashes.isdisjoint((hash_label("query_id", row.query_id), *label_hashes))
+def _is_erased(row: FeedbackRow, erased_set: ErasedSet) -> bool:
+    is_id_erased = compute_identifier_digest("query_id", row.query_id) in erased_set.get_digests("query_id")
+    return is_id_erased or erased_set.has_labels(parse_labels(row.client, row.matter))
 
 
 def _is_repeat(row: FeedbackRow, stored_row: StoredEvaluation | FeedbackRow) -> bool:
     """Return whether `row` adds nothing to `stored_row`. A dropped label would hide the row from an erasure."""
     return (
         (row.quality, row.cost) == (stored_row.quality, stored_row.cost)
-        and hash_label("client", row.client) in (0, hash_label("client", stored_row.client))
-        and hash_label("matter", row.matter) in (0, hash_label("matter", stored_row.matter))
+        and get_label_value("client", row.client) in (0, get_label_value("client", stored_row.client))
+        and get_label_value("matter", row.matter) in (0, get_label_value("matter", stored_row.matter))
         and row.input_tokens in (None, stored_row.input_tokens)
         and row.output_tokens in (None, stored_row.output_tokens)
     )
@@ -84,7 +81,7 @@ class FeedbackFiles:
     def __init__(self, data_directory: Path, retention_days: int | None) -> None:
         self._directory, self._index_directory = data_directory / "feedback", data_directory / "feedback-index"
         self._retention_days = retention_days
-        self._erased_identifiers = ErasedIdentifiers(data_directory)
+        self._erasure_log = open_erasure_log(data_directory)
         # Uploads can name the directory before the first row. A full disk must not stop the node.
         with contextlib.suppress(OSError):
             create_private_directory(self._directory)
@@ -112,12 +109,12 @@ class FeedbackFiles:
             sync_directory(self._directory)
         keys = [row.get_key() for row in rows]
         stored_rows: dict[str, StoredEvaluation | FeedbackRow] = dict(index.find_rows(file, keys))
-        # Read under the file's lock, which an erasure takes after it has added its hashes.
-        erased_hashes = self._erased_identifiers.get_hashes()
+        # Read under the file's lock, which an erasure takes after it has appended its entry.
+        erased_set = self._erasure_log.get_erased_set()
         content, offsets = bytearray(), {}
         errors: dict[int, FedRouterError] = {}
         for row_index, (key, row) in enumerate(zip(keys, rows, strict=True)):
-            if erased_hashes and _is_erased(row, erased_hashes):
+            if erased_set and _is_erased(row, erased_set):
                 errors[row_index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
             elif (stored_row := stored_rows.get(key)) is None:
                 stored_rows[key], offsets[key] = row, size + len(content)

@@ -22,8 +22,8 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.label_sets import get_label_value, parse_label
 from fedrouter.router.audit.reader import find_record, parse_decision_id
-from fedrouter.router.context import hash_label
 from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
 from fedrouter.router.feedback.keys import choose_key, load_keys
@@ -71,7 +71,7 @@ class FeedbackLog:
                 row.embedding = pybase64.b64encode_as_string(embedding)
             try:
                 errors = self._files.append_rows(str(day), list(rows))
-            except (OSError, sqlite3.DatabaseError) as error:
+            except (InvalidInputError, OSError, sqlite3.DatabaseError) as error:
                 failure = RetryLaterError(f"feedback cannot be written: {error}", "feedback_failed")
                 errors = dict.fromkeys(range(len(rows)), failure)
             for row_index, row_error in errors.items():
@@ -119,10 +119,14 @@ class FeedbackLog:
             raise NotFoundError(
                 f"{error}. Pass the whole ID, to a node with the deciding node's token or feedback_secret"
             ) from error
-        # The record holds only hashes, and a row without its labels would escape the firm's exclusions.
+        # The record holds only digests, and a row without its labels would escape the firm's exclusions.
         labels: dict[IdentifierKind, str | None] = {"client": feedback.client, "matter": feedback.matter}
         for kind, label in labels.items():
-            if int(record.context[kind]) not in (0, hash_label(kind, label)):
+            if int(record.context[kind]) not in (
+                0,
+                get_label_value(kind, label),
+                *parse_label(kind, label).untyped_digests,
+            ):
                 raise ConflictError(f"the request named its {kind}; pass the same {kind}, or the whole decision_id")
         header, decision = self._get_header(record.header.table_version), record.decision
         return DecisionRecord(
@@ -169,6 +173,6 @@ def _decode_queries(content: bytes, dimension: int) -> Array:
 
 
 def _merge_labels(kind: IdentifierKind, request_label: str, feedback_label: str | None) -> str | None:
-    if request_label and feedback_label and hash_label(kind, request_label) != hash_label(kind, feedback_label):
+    if request_label and get_label_value(kind, feedback_label) not in (0, get_label_value(kind, request_label)):
         raise ConflictError(f"{kind} differs from the one that the request named")
     return request_label or feedback_label

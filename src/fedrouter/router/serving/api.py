@@ -12,14 +12,16 @@ from fedrouter.http.server.listeners import check_token
 from fedrouter.http.server.messages import RequestHead, encode_error_reply, encode_json_reply
 from fedrouter.policy.table.blend import Blend
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.erasure.delivery import ErasureInbox
 from fedrouter.router.feedback.group_commit import FeedbackQueue
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
-from fedrouter.router.messages import BlendReceipt, Feedback
+from fedrouter.router.messages import BlendReceipt, ErasureDelivery, Feedback
 from fedrouter.router.serving.batch_decoding import is_raw_batch
 from fedrouter.router.serving.batches import MAX_BATCH_BODY_SIZE, BatchRouter
 from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_json
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.counters import RequestCounters
 
 MAX_FEEDBACK_BODY_SIZE = 16 << 10
@@ -43,11 +45,23 @@ def create_blend_endpoint(blend_path: Path) -> Endpoint:
     return Endpoint(replace_blend, MAX_BLEND_SIZE)
 
 
+def create_erasure_endpoint(settings: NodeSettings) -> Endpoint:
+    """Return `POST /v1/erasures`, which a gateway serves too."""
+    inbox, public_key = ErasureInbox(settings.data_directory), settings.credentials.public_key
+
+    def accept_erasures(connection: HttpConnection, head: RequestHead, body: bytes) -> None:
+        connection.reply_from_thread(
+            lambda: encode_json_reply(inbox.accept_delivery(decode_json(body, ErasureDelivery), public_key))
+        )
+
+    return Endpoint(accept_erasures, MAX_BLEND_SIZE)
+
+
 class RouterApi:
     """Implements `http.server.application.Application`."""
 
     def __init__(
-        self, engine: DecisionEngine, feedback_log: FeedbackLog, blend_path: Path, token: bytes,
+        self, engine: DecisionEngine, feedback_log: FeedbackLog, settings: NodeSettings, token: bytes,
         counters: RequestCounters, probes: ProbeEndpoints,
     ) -> None:  # fmt: skip
         self._engine, self._token, self._counters = engine, token, counters
@@ -60,7 +74,8 @@ class RouterApi:
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
             b"/v1/route/batch": (b"POST", Endpoint(route_batch, MAX_BATCH_BODY_SIZE, route_batch)),
             b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE, is_ordered=True)),
-            b"/v1/blend": (b"PUT", create_blend_endpoint(blend_path)),
+            b"/v1/blend": (b"PUT", create_blend_endpoint(settings.get_blend_path())),
+            b"/v1/erasures": (b"POST", create_erasure_endpoint(settings)),
             b"/v1/table": (b"GET", Endpoint(self._describe_table)),
             **probes.endpoints,
         }

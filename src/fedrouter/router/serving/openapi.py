@@ -7,15 +7,31 @@ import msgspec
 
 from fedrouter.formats.messages import ErrorReply
 from fedrouter.policy.decision import BatchDecision, Decision
-from fedrouter.router.messages import BlendReceipt, Feedback, FeedbackReceipt, TableInfo
+from fedrouter.router.messages import (
+    BlendReceipt,
+    ErasureDelivery,
+    ErasureReceipt,
+    Feedback,
+    FeedbackReceipt,
+    TableInfo,
+)
 from fedrouter.router.options import SharedOptions
 from fedrouter.router.serving.batch_decoding import BatchRequest
 from fedrouter.router.serving.request_decoding import RouteRequest
 
 Schema = dict[str, Any]
 
-_REQUEST_TYPES = RouteRequest, BatchRequest, Feedback
-_MESSAGE_TYPES = *_REQUEST_TYPES, Decision, BatchDecision, FeedbackReceipt, BlendReceipt, TableInfo, ErrorReply
+_REQUEST_TYPES = RouteRequest, BatchRequest, Feedback, ErasureDelivery
+_MESSAGE_TYPES = (
+    *_REQUEST_TYPES,
+    Decision,
+    BatchDecision,
+    FeedbackReceipt,
+    BlendReceipt,
+    ErasureReceipt,
+    TableInfo,
+    ErrorReply,
+)
 _BASE64 = {"type": "string", "contentEncoding": "base64", "description": "Little-endian float32 values."}
 _RAW_FORM_SCHEMAS = {"dimension": {"type": "integer"}, "has_input_tokens": {"type": "boolean"}}
 _EMBEDDING = {"anyOf": [{"type": "array", "items": {"type": "number"}}, _BASE64]}
@@ -49,9 +65,14 @@ def create_openapi_document() -> Schema:
             "/v1/route/batch": {"post": batch},
             "/v1/feedback": {"post": _describe_operation("send_feedback", feedback_summary, FeedbackReceipt, Feedback)},
             "/v1/blend": {"put": blend},
+            "/v1/erasures": {
+                "post": _describe_operation(
+                    "send_erasures", "Take the client's erasures.", ErasureReceipt, ErasureDelivery
+                )
+            },
             "/v1/table": {"get": _describe_operation("get_table_info", "Describe the table in force.", TableInfo)},
             "/healthz": {"get": _describe_operation("get_health", "200 while the worker runs.")},
-            "/readyz": {"get": _describe_operation("get_readiness", "200 with a table, and 503 without.")},
+            "/readyz": {"get": _describe_operation("get_readiness", "200 while the node can decide, else 503.")},
             "/metrics": {"get": _describe_operation("get_metrics", "Prometheus metrics of all workers.")},
             "/openapi.json": {"get": _describe_operation("get_openapi", "This document.")},
         },

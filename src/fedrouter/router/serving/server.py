@@ -103,7 +103,7 @@ class RouterServer:
                 functools.partial(render_metrics, self._counters, self._state), create_openapi_document(),
             )  # fmt: skip
             api = RouterApi(
-                engine, FeedbackLog(self._settings, self._loader), self._settings.get_blend_path(), self._token,
+                engine, FeedbackLog(self._settings, self._loader), self._settings, self._token,
                 RequestCounters(self._counters[index]), probes,
             )  # fmt: skip
             await serve_http(ServerState(api, HttpLimits()), listener, self._tls_context)

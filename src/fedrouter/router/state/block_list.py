@@ -6,7 +6,6 @@ no block of a list that it has yet to confirm. A change writes both files on the
 other one.
 """
 
-import os
 import time
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -19,7 +18,7 @@ from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blocks
 from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.identity import load_identity
+from fedrouter.router.state.identity import find_floor_path
 from fedrouter.router.state.locks import is_file_locked
 from fedrouter.router.state.release_lock import check_release
 from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
@@ -100,7 +99,8 @@ def change_blocked_models(
     check_release(data_directory)
     path = data_directory / _FILE_NAME
     with lock_directory(data_directory):
-        paths = path, *_find_copy_paths(data_directory)
+        floor_path = find_floor_path(data_directory)
+        paths = [path, floor_path.with_suffix(".blocked")] if floor_path else [path]
         blocks = merge_blocks(*(file.blocks for file in _read_files(paths) if file))
         if unknown_models := sorted(set(removed_models) - (old_models := _get_blocked_models(blocks))):
             raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
@@ -127,15 +127,6 @@ def change_blocked_models(
             f"can be written: {error}"
         ) from error
     return sorted(models)
-
-
-def _find_copy_paths(data_directory: Path) -> list[Path]:
-    """Return the path of the copy beside the second floor, if the node has named it and its directory exists."""
-    if (identity := load_identity(data_directory)) is None:
-        return []
-    path = Path(os.fsdecode(identity.block_copy_path))
-    # Root may run the command, and must not write where the node's user could not.
-    return [path] if path.parent.is_dir() and path.parent.stat().st_uid == data_directory.stat().st_uid else []
 
 
 def _get_blocked_models(blocks: Blocks) -> frozenset[str]:

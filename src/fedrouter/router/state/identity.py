@@ -33,3 +33,12 @@ def load_identity(data_directory: Path) -> NodeIdentity | None:
         if identity.data_directory == os.fsencode(data_directory.resolve()):
             return identity
     return None
+
+
+def find_floor_path(data_directory: Path) -> Path | None:
+    """Return the path of the second floor, if the node has named it and its directory exists."""
+    if (identity := load_identity(data_directory)) is None:
+        return None
+    path = Path(os.fsdecode(identity.block_copy_path)).with_suffix(".json")
+    # Root may run a command, and must not write where the node's user could not.
+    return path if path.parent.is_dir() and path.parent.stat().st_uid == data_directory.stat().st_uid else None

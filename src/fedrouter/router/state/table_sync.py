@@ -13,6 +13,7 @@ from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterE
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.segments import delete_old_segments
+from fedrouter.router.erasure.follower import ErasureFollower
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import (
@@ -53,6 +54,7 @@ class TableFollower:
         self._settings = settings
         self._state = state
         self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes)
+        self._erasures = ErasureFollower(settings)
         self._lock_files: list[FileIO] = []
         self._threads: dict[str, threading.Thread] = {}
         self._stop_event = threading.Event()
@@ -105,6 +107,9 @@ class TableFollower:
             if self._threads or self._try_locks():
                 self._ensure_thread("poll", self._follow_coordinator)
                 try:
+                    self._erasures.merge_copies()
+                    if self._erasures.needs_finish:
+                        self._ensure_thread("erasures", self._erasures.finish_entries)
                     self._delete_old_files()
                     if not self._synchronizer.block_list.update_copies():
                         self._ensure_thread("blocks", self._back_up_blocks)

@@ -1,0 +1,78 @@
+"""Delivers the client's erasures to the firm's nodes, which lack them after a restore or on a new disk."""
+
+import contextlib
+import functools
+import logging
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from pathlib import Path
+
+from fedrouter.errors import FedRouterError
+from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
+from fedrouter.router.client import RouterClient
+from fedrouter.router.erasure.delivery import ErasureInbox
+from fedrouter.router.state.locks import get_file_signature
+
+_logger = logging.getLogger(__name__)
+
+
+class ErasureSender:
+    """`open_client` reaches the nodes on other machines, if there are any."""
+
+    def __init__(
+        self, state_directory: Path, list_directories: Callable[[], Sequence[Path]],
+        open_client: Callable[[], RouterClient] | None, public_key: str,
+    ) -> None:  # fmt: skip
+        self._log, self._list_directories = ErasureLog(state_directory), list_directories
+        self._open_client, self._public_key = open_client, public_key
+        self._get_inbox = functools.cache(ErasureInbox)
+        self._cache: tuple[str | None, dict[str, ErasureEntry]] = None, {}
+
+    def send_erasures(self) -> None:
+        """Try every node, then raise the first error."""
+        if (signature := get_file_signature(self._log.path)) != self._cache[0]:
+            self._cache = signature, {entry.erasure_id: entry for entry in self._log.read_entries()}
+        senders: list[Callable[[], None]] = [
+            functools.partial(self._send_to_directory, path) for path in self._list_directories()
+        ]
+        errors = []
+        for send in (*senders, self._send_to_urls):
+            try:
+                send()
+            except (FedRouterError, OSError) as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+
+    @contextlib.contextmanager
+    def send_periodically(self, interval_seconds: float) -> Iterator[None]:
+        """A thread does this, so that it depends neither on the coordinator nor on the end of an upload."""
+
+        def send_until_stopped() -> None:
+            has_failed = False
+            while not stop_event.is_set():
+                try:
+                    self.send_erasures()
+                    has_failed = False
+                except (FedRouterError, OSError) as error:
+                    if not has_failed:
+                        _logger.error("erasure_delivery_failed", extra={"reason": str(error)})
+                    has_failed = True
+                stop_event.wait(interval_seconds)
+
+        stop_event = threading.Event()
+        threading.Thread(target=send_until_stopped, name="fedrouter-erasures", daemon=True).start()
+        try:
+            yield
+        finally:
+            stop_event.set()
+
+    def _send_to_directory(self, data_directory: Path) -> None:
+        inbox, entries_by_id = self._get_inbox(data_directory), self._cache[1]
+        if missing_ids := inbox.add_entries(entries_by_id, ()):
+            inbox.add_entries(entries_by_id, [entries_by_id[key] for key in missing_ids])
+
+    def _send_to_urls(self) -> None:
+        if self._open_client is not None:
+            with self._open_client() as client:
+                client.send_erasures(self._cache[1], self._public_key)

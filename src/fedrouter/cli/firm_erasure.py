@@ -1,0 +1,225 @@
+"""One erasure across a firm's ledger, routing nodes, gateways and blends.
+
+The links are resolved read-only first. The ledger then records the erasure, every node's log gets the entry, and only
+after that is any record of a node redacted.
+"""
+
+import collections
+import contextlib
+import functools
+from collections.abc import Callable, Sequence
+from dataclasses import dataclass
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
+from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.errors import NotFoundError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.erasure_log import (
+    ErasableStore,
+    ErasureEntry,
+    ErasureLog,
+    StoreMatches,
+    create_erasure_entry,
+    resolve_links,
+)
+from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
+from fedrouter.formats.identifiers import Identifier, parse_labels
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, erase_usage, find_usage_record
+from fedrouter.numerics.arrays import Array
+from fedrouter.router.audit.attempts import find_other_attempts
+from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
+from fedrouter.router.erasure.follower import apply_erasure
+from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, read_feedback_ids
+from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
+from fedrouter.router.state.release_lock import check_release
+
+# Holds a log of the unattributed decisions that await the user's answer. `client run` may deliver the erasure to the
+# nodes meanwhile, which then no longer have the queries to which those records are equal.
+_UNANSWERED_DIRECTORY_NAME = "unattributed"
+
+
+class CopyReport(msgspec.Struct):
+    """`served_blend_count` counts the blends that nodes had stored for replay.
+
+    The first two counts include the unattributed records only if those are erased.
+    """
+
+    feedback_row_count: int = 0
+    audit_record_count: int = 0
+    unattributed_feedback_row_count: int = 0
+    unattributed_audit_record_count: int = 0
+    unattributed_decision_ids: list[str] = []
+    usage_record_count: int = 0
+    served_blend_count: int = 0
+    blend_row_count: int = 0
+
+
+@dataclass(frozen=True)
+class FirmErasure:
+    """`confirm_unattributed` returns whether to erase those records too. It may raise, and then no node is changed."""
+
+    state_directory: Path | None
+    data_directories: Sequence[Path]
+    confirm_unattributed: Callable[[UnattributedRecords], bool]
+    blend_paths: Sequence[Path] = ()
+    credentials: Credentials | None = None
+    cache_directory: Path | None = None
+    dry_run: bool = False
+
+    def erase_identifiers(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
+        """Raise NotFoundError if no store has, or has had, a record of `identifiers`."""
+        for directory in self.data_directories:
+            if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
+                raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
+            check_release(directory)
+        query_ids = identifiers.get("query_id", ())
+        attempt_ids = [value for path in self.data_directories for value in _list_other_attempts(path, query_ids)]
+        identifiers = {**identifiers, "query_id": [*query_ids, *attempt_ids]}
+        entry = create_erasure_entry(identifiers)
+        # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
+        logs = map(open_erasure_log, self.data_directories)
+        entry = replace(entry, decision_digests=_find_recorded_decisions(entry, list(logs)))
+        entry = resolve_links(entry, self._list_record_stores())
+        report, copies = self._erase_ledger_rows(identifiers, entry), None
+        own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()
+        blend_paths = list({path.resolve(): path for path in (*own_paths, *self.blend_paths)}.values())
+        if self.data_directories or blend_paths:
+            report, copies = self._erase_copies(identifiers, entry, report, blend_paths)
+        if self.state_directory and not self.dry_run:
+            delete_partial_files(self.state_directory, BLEND_FILE_NAME)
+        if not report.query_count and not entry.decision_digests and copies in (None, CopyReport()):
+            raise NotFoundError(
+                "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
+                "the log's query_id, client and matter columns"
+                + (". Later rows with them are withheld" if self.state_directory and not self.dry_run else "")
+            )
+        return report, copies
+
+    def _list_record_stores(self) -> list[AuditStore | FeedbackStore]:
+        return [store for path in self.data_directories for store in (FeedbackStore(path), AuditStore(path))]
+
+    def _erase_ledger_rows(self, identifiers: Identifiers, entry: ErasureEntry) -> ErasureReport:
+        if self.state_directory is None:
+            return ErasureReport()
+        report = erase_rows(
+            self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
+            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
+        )  # fmt: skip
+        if not self.dry_run:
+            ErasureLog(self.state_directory, LedgerStore(self.state_directory).ledger_path).append_entries([entry])
+        return report
+
+    def _erase_copies(
+        self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path]
+    ) -> tuple[ErasureReport, CopyReport]:
+        ledger = Ledger()
+        if self.state_directory:
+            with (ledger_store := LedgerStore(self.state_directory)).hold_lock():
+                ledger = ledger_store.load_ledger()
+        queries = ErasedQueries(ledger, {digest for _, digest in entry.identifiers})
+        has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
+        for embeddings in (rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)):
+            queries.add_embeddings(embeddings)
+            has_match = True
+        unattributed = self._find_unattributed_records(entry, queries)
+        if erase_unattributed := self.confirm_unattributed(unattributed):
+            entry = replace(entry, decision_digests=entry.decision_digests | unattributed.decision_digests)
+            report = self._erase_ledger_rows(identifiers, entry) if unattributed.decision_digests else report
+
+        def select_calibration_rows(chunk: RecordChunk) -> Array:
+            return find_candidates(chunk, entry, queries.match_embeddings) & ~chunk.is_decision
+
+        blend_filter = BlendFilter(queries.match_embeddings, erase_unattributed, has_match)
+        select_more = select_calibration_rows if erase_unattributed else None
+        blend_stores = {path: BlendStore(path, blend_filter) for path in self.data_directories}
+        other_stores: dict[Path, list[ErasableStore]] = {
+            path: [FeedbackStore(path, select_more), AuditStore(path), _UsageStore(path)] for path in blend_stores
+        }
+        matches = [(store.name, store.find_records(entry)) for stores in other_stores.values() for store in stores]
+        counts = collections.Counter[str]()
+        for name, match in matches:
+            counts[name] += match.record_count
+        copies = CopyReport(
+            counts["feedback"],
+            counts["audit"],
+            unattributed.feedback_row_count,
+            unattributed.audit_record_count,
+            unattributed.decision_ids,
+            counts["usage"],
+            sum(len(store.find_copies(entry)) for store in blend_stores.values()),
+            sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths),
+        )
+        if not self.dry_run:
+            # Only the nodes' records link a query that the ledger has not read to its identifiers, so they go last.
+            for path in blend_paths:
+                erase_blend_rows(path, entry, blend_filter, dry_run=False)
+            apply_erasure(entry, {path: [store, *other_stores[path]] for path, store in blend_stores.items()})
+        matched_digests = {digest for _, match in matches for _, digest in match.identifiers}
+        unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_digests))
+        return replace(report, unmatched_identifier_count=unmatched_count), copies
+
+    def _find_unattributed_records(self, entry: ErasureEntry, queries: ErasedQueries) -> UnattributedRecords:
+        if self.state_directory is None:
+            return find_unattributed_records(self.data_directories, entry, queries.match_embeddings)
+        template = LedgerStore(self.state_directory).ledger_path
+        log = ErasureLog(self.state_directory / _UNANSWERED_DIRECTORY_NAME, template)
+        known_digests = _find_recorded_decisions(entry, [log])
+        records = find_unattributed_records(self.data_directories, entry, queries.match_embeddings, known_digests)
+        if records.decision_digests and not self.dry_run:
+            create_private_directory(log.path.parent)
+            log.append_entries([replace(entry, decision_digests=frozenset(records.decision_digests))])
+        return records
+
+
+def _find_recorded_decisions(entry: ErasureEntry, logs: Sequence[ErasureLog]) -> frozenset[int]:
+    """Return the decisions of the entries in `logs` that name one of the identifiers of `entry`."""
+    identifiers = entry.identifiers | {Identifier("untyped", digest) for _, digest in entry.identifiers}
+    entries = (other for log in logs for other in log.read_entries() if other.identifiers & identifiers)
+    return frozenset[int]().union(*(other.decision_digests for other in entries))
+
+
+def _list_other_attempts(data_directory: Path, query_ids: Sequence[str]) -> list[str]:
+    """A gateway's or plug-in's reply names only one decision of its request."""
+    read_graded_ids = functools.cache(read_feedback_ids)
+
+    @functools.cache
+    def has_answer(decision_id: str) -> bool:
+        with contextlib.suppress(NotFoundError):
+            records = (find_usage_record(data_directory, decision_id + suffix) for suffix in ("", "-all"))
+            if any(record and not record.model.endswith(OVERHEAD_SUFFIX) for record in records):
+                return True
+        return decision_id in read_graded_ids(data_directory)
+
+    return find_other_attempts(data_directory, query_ids, has_answer)
+
+
+class _UsageStore:
+    name = "usage"
+
+    def __init__(self, data_directory: Path) -> None:
+        self._data_directory = data_directory
+
+    def find_records(self, entry: ErasureEntry) -> StoreMatches:
+        return self._erase_labels(entry, is_dry_run=True)
+
+    def redact_records(self, entry: ErasureEntry) -> int:
+        return self._erase_labels(entry, is_dry_run=False).record_count
+
+    def _erase_labels(self, entry: ErasureEntry, is_dry_run: bool) -> StoreMatches:
+        identifiers: set[Identifier] = set()
+
+        def is_erased(client: str | None, matter: str | None) -> bool:
+            identifiers.update(matches := entry.identifiers.intersection(parse_labels(client, matter).identifiers))
+            return bool(matches)
+
+        id_digests = {digest for kind, digest in entry.identifiers if kind == "query_id"}
+        return StoreMatches(
+            erase_usage(self._data_directory, is_erased, is_dry_run, id_digests), frozenset(identifiers)
+        )

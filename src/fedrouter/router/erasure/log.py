@@ -1,0 +1,126 @@
+"""The erasure log of a data directory, and the two copies that bring it back after a restore.
+
+One copy is beside the second floor, and lasts until a reboot. The other is the client's, which delivers it.
+"""
+
+import os
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, ErasureLog
+from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.router.migration.erasures import move_earlier_erasures, read_earlier_erasures
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.identity import find_floor_path
+from fedrouter.router.state.locks import get_file_signature
+from fedrouter.router.state.release_lock import STATE_FILE_NAME
+from fedrouter.router.state.version_floor import open_floors
+
+# An empty file. Its time changes whenever the client has delivered all of its erasures.
+DELIVERY_FILE_NAME = "erasures-delivered"
+_COPY_SUFFIX, _CONFIRMATION_SUFFIX = ".erasures", ".erasures-confirmed"
+
+
+class NodeErasureLog(ErasureLog):
+    """Opening it changes no file. It includes what earlier releases stored, and its first change converts that."""
+
+    def __init__(self, data_directory: Path) -> None:
+        # The node may run as another user than the command, so the file takes the owner of one of the node's files.
+        super().__init__(data_directory, data_directory / STATE_FILE_NAME)
+        self._earlier_set: ErasedSet | None = None
+
+    def read_entries(self) -> list[ErasureEntry]:
+        return [*read_earlier_erasures(self.path.parent), *super().read_entries()]
+
+    def get_erased_set(self) -> ErasedSet:
+        if erased_set := super().get_erased_set():
+            return erased_set
+        if self._earlier_set is None:
+            self._earlier_set = ErasedSet(self.read_entries())
+        return self._earlier_set
+
+    def append_entries(self, entries: Iterable[ErasureEntry]) -> list[ErasureEntry]:
+        move_earlier_erasures(ErasureLog(self.path.parent, self.path.with_name(STATE_FILE_NAME)))
+        return super().append_entries(entries)
+
+
+def open_erasure_log(data_directory: Path) -> ErasureLog:
+    return NodeErasureLog(data_directory)
+
+
+def copy_erasures(log: ErasureLog, floor_path: Path) -> None:
+    """Give the copy beside `floor_path` the entries of `log`."""
+    if entries := log.read_entries():
+        directory = create_private_directory(floor_path.with_suffix(_COPY_SUFFIX))
+        ErasureLog(directory).append_entries(entries)
+
+
+def append_erasures(data_directory: Path, entries: Iterable[ErasureEntry]) -> None:
+    """Durably append `entries`. The node's follower repeats a copy that fails, or that this process cannot reach."""
+    log = open_erasure_log(data_directory)
+    if log.append_entries(entries) and (floor_path := find_floor_path(data_directory)):
+        with suppress(OSError):
+            copy_erasures(log, floor_path)
+
+
+def record_delivery(data_directory: Path) -> None:
+    """Tell the node that its log has all of the client's erasures."""
+    path, template = data_directory / DELIVERY_FILE_NAME, data_directory / STATE_FILE_NAME
+    try:
+        os.utime(path)
+    except (FileNotFoundError, PermissionError):
+        write_file_atomically(path, b"", template=template if template.exists() else None)
+
+
+class ErasureCopies:
+    """A running node's view of its log and of the copy beside the second floor."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self.log, self._floor_path = open_erasure_log(settings.data_directory), open_floors(settings)[1].path
+        self._copy = ErasureLog(self._floor_path.with_suffix(_COPY_SUFFIX))
+        self._delivery_path = settings.data_directory / DELIVERY_FILE_NAME
+        self._delivery_signature = get_file_signature(self._delivery_path)
+        self._confirmation_path = self._floor_path.with_suffix(_CONFIRMATION_SUFFIX)
+        self._merged_signatures: object = None
+        self._checked_signatures: object = None
+
+    def merge_copies(self) -> bool:
+        """Give each file the entries of the other. Return whether either has changed since the last successful call."""
+        signatures = self._get_signatures()
+        if has_changed := signatures != self._merged_signatures:
+            self.log.append_entries(self._read_copy())
+            copy_erasures(self.log, self._floor_path)
+            self._merged_signatures = signatures
+        return has_changed
+
+    def confirm_delivery(self) -> None:
+        """Call this after `merge_copies`. The copy is complete if the client has delivered since the node's start."""
+        if (signature := get_file_signature(self._delivery_path)) not in (None, self._delivery_signature):
+            self._confirmation_path.touch(0o600)
+            self._delivery_signature = signature
+
+    def is_log_current(self) -> bool:
+        """Return False while the log may lack an erasure. Check this before a text leaves the firm for grading.
+
+        After a reboot, only the client can tell that. A node to which none has ever delivered trusts its own log.
+        """
+        if (signatures := self._get_signatures()) != self._checked_signatures:
+            if not set(self._read_copy()).issubset(self.log.read_entries()):
+                return False
+            self._checked_signatures = signatures
+        return self._confirmation_path.exists() or not self._delivery_path.exists()
+
+    def _read_copy(self) -> list[ErasureEntry]:
+        """Delete a damaged copy if the log can replace it."""
+        try:
+            return self._copy.read_entries()
+        except InvalidInputError:
+            if not self.log.read_entries():
+                raise
+            self._copy.path.unlink(missing_ok=True)
+            return []
+
+    def _get_signatures(self) -> tuple[str | None, ...]:
+        return tuple(get_file_signature(log.path) for log in (self.log, self._copy))

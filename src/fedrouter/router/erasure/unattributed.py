@@ -1,0 +1,65 @@
+"""Finds the records that hold an erased query, but have no label that says whose they are.
+
+A record is *attributed* to an erasure if its decision ID, client or matter is erased, or those of its feedback row.
+Similar text is no attribution: ten matters can each ask "Make it shorter." See journal/erasure-reach.md.
+"""
+
+from collections.abc import Sequence, Set
+from pathlib import Path
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.erasure_log import ErasureEntry
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore, QueryFilter, RecordChunk, find_other_labels
+
+_MAX_LISTED_ID_COUNT = 20
+
+
+class UnattributedRecords(msgspec.Struct):
+    """`decision_ids` are the first few. `decision_digests` are all, less the calibration rows, which have none."""
+
+    feedback_row_count: int = 0
+    audit_record_count: int = 0
+    decision_ids: list[str] = []
+    decision_digests: set[int] = set()
+
+
+def find_candidates(chunk: RecordChunk, entry: ErasureEntry, match_embeddings: QueryFilter) -> NDArray[np.bool_]:
+    """Return which records are unattributed, as far as their own labels show."""
+    has_other_label = find_other_labels(entry, *(chunk.label_values != 0))
+    return ~chunk.find_erased(entry) & ~has_other_label & match_embeddings(chunk.embeddings)
+
+
+def find_unattributed_records(
+    data_directories: Sequence[Path], entry: ErasureEntry, match_embeddings: QueryFilter,
+    known_digests: Set[int] = frozenset(),
+) -> UnattributedRecords:  # fmt: skip
+    """`entry` has its links. `known_digests` are the decisions that an earlier call has found.
+
+    Pass all nodes of a firm together, because one node can hold the feedback on another's decision.
+    """
+    # Whether some record of a decision has a client, and a matter. A grade can add either.
+    labels_by_digest: dict[int, NDArray[np.bool_]] = {}
+    matches: list[tuple[str, str, int, NDArray[np.bool_]]] = []
+    known_array = np.fromiter(known_digests, np.uint64)
+    for store in (store_type(path) for store_type in (AuditStore, FeedbackStore) for path in data_directories):
+        for chunk in store.read_chunks():
+            is_known = np.isin(chunk.id_digests, known_array) & chunk.is_decision & chunk.embeddings.any(axis=1)
+            for index in np.flatnonzero(~chunk.find_erased(entry) & (is_known | match_embeddings(chunk.embeddings))):
+                has_labels, digest = chunk.label_values[:, index] != 0, int(chunk.id_digests[index])
+                if chunk.is_decision[index]:
+                    has_labels = labels_by_digest.setdefault(digest, has_labels)
+                    has_labels |= chunk.label_values[:, index] != 0
+                matches.append(
+                    (store.name, chunk.decision_ids[index], digest * bool(chunk.is_decision[index]), has_labels)
+                )
+    matches = [match for match in matches if not find_other_labels(entry, *match[3])]
+    names = [name for name, *_ in matches]
+    return UnattributedRecords(
+        names.count(FeedbackStore.name),
+        names.count(AuditStore.name),
+        list(dict.fromkeys(match[1] for match in matches))[:_MAX_LISTED_ID_COUNT],
+        {match[2] for match in matches} - {0},
+    )

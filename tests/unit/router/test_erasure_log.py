@@ -1,0 +1,201 @@
+"""An erasure is durable before it destroys anything, is finished by the node, and survives an old or empty disk."""
+
+import shutil
+from pathlib import Path
+
+import pytest
+
+from fedrouter.cli.client_delivery import ErasureSender
+from fedrouter.errors import NotFoundError, RetryLaterError
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry, resolve_links
+from fedrouter.router.audit.reader import find_record
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.erasure.follower import finish_erasures, list_node_stores
+from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
+from fedrouter.router.feedback.recorder import FeedbackLog
+from fedrouter.router.messages import Feedback
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.table_loader import TableLoader, load_served_table
+from tests.support.cluster import wait_until
+from tests.support.erasure import erase_label
+from tests.support.routing import create_embeddings, fail_writing, read_feedback_rows
+
+EMBEDDINGS = create_embeddings(4)
+ENTRY = create_erasure_entry({"client": ["Acme"]})
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return tmp_path / "data"
+
+
+@pytest.fixture
+def decision_ids(publisher, open_router, directory):
+    """Those of a stopped node, with a backup. A request names Acme, then only a grade does, and then neither."""
+    publisher.publish_table(5)
+    with open_router(feedback_secret=b"shared") as router:
+        labels = ("Acme; Beta", None), (None, "Acme"), ("Beta", None)
+        decision_ids = [
+            router.route(row, client=pair[0]).decision_id for row, pair in zip(EMBEDDINGS, labels, strict=False)
+        ]
+        for decision_id, (_, client) in zip(decision_ids, labels, strict=True):
+            router.record_feedback(decision_id, 1, 0, client=client)
+    shutil.copytree(directory, directory.with_name("backup"))
+    return decision_ids
+
+
+def restore_disk(directory, disk):
+    shutil.rmtree(directory)
+    if disk == "old":
+        shutil.copytree(directory.with_name("backup"), directory)
+
+
+def is_finished(directory):
+    log = open_erasure_log(directory)
+    return log.read_entries() and not any(
+        log.list_incomplete_entries(each.name) for each in list_node_stores(directory)
+    )
+
+
+def check_erasure(router, decision_ids, disk="old"):
+    wait_until(lambda: is_finished(router.data_directory))
+    assert [row["client"] for row in read_feedback_rows(router.data_directory)] == ["Beta"] * (disk == "old")
+    for decision_id in (*decision_ids[:2], router.route(EMBEDDINGS[3], client="ACME").decision_id):
+        with pytest.raises(NotFoundError, match="was erased"):
+            router.record_feedback(decision_id, 1, 0, grader="late")
+    for decision_id in decision_ids[:2]:
+        with pytest.raises(NotFoundError):
+            find_record(router.data_directory, decision_id)
+    router.record_feedback(decision_ids[2], 1, 0, grader="late")
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_node_finishes_an_entry_that_was_only_appended(decision_ids, open_router, directory, is_running):
+    router = open_router(feedback_secret=b"shared") if is_running else None
+    append_erasures(directory, [ENTRY])
+    check_erasure(router or open_router(feedback_secret=b"shared"), decision_ids)
+
+
+def test_nothing_is_destroyed_unless_the_entry_is_durable(decision_ids, directory, monkeypatch):
+    def read_files():
+        return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+
+    contents = read_files()
+    monkeypatch.setattr(ErasureLog, "_write_erasures", fail_writing)
+    with pytest.raises(OSError, match="No space"):
+        erase_label(directory, "client", "Acme")
+    assert read_files() == contents
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_erasure_survives_a_restore_without_a_reboot(decision_ids, open_router, directory, disk):
+    erase_label(directory, "client", "Acme")
+    restore_disk(directory, disk)
+    router = open_router(feedback_secret=b"shared")
+    with pytest.raises(NotFoundError, match="was erased"):
+        router.record_feedback(decision_ids[1], 1, 0, grader="first")
+    check_erasure(router, decision_ids, disk)
+
+
+@pytest.mark.parametrize("disk", ["old", "empty"])
+def test_rebooted_node_takes_its_erasures_from_the_client(decision_ids, publisher, open_router, tmp_path, disk):
+    directory, state_directory = tmp_path / "data", tmp_path / "state"
+    state_directory.mkdir()
+    sender = ErasureSender(state_directory, lambda: [directory], None, publisher.credentials.public_key)
+    ErasureLog(state_directory).append_entries([resolve_links(ENTRY, list_node_stores(directory))])
+    erase_label(directory, "client", "Acme")
+    restore_disk(directory, disk)
+    shutil.rmtree(tmp_path / "floor")
+    router = open_router(feedback_secret=b"shared")
+    sender.send_erasures()
+    check_erasure(router, decision_ids, disk)
+
+
+def test_log_of_a_rebooted_node_with_a_client_is_current_only_after_a_delivery(publisher, open_router, tmp_path):
+    publisher.publish_table(5)
+    sender = ErasureSender(tmp_path, lambda: [tmp_path / "data"], None, publisher.credentials.public_key)
+    with open_router() as router:
+        copies = ErasureCopies(router.settings)
+        assert copies.is_log_current()
+        sender.send_erasures()
+        wait_until(copies.is_log_current)
+    with open_router():
+        assert copies.is_log_current()
+    shutil.rmtree(tmp_path / "floor")
+    with open_router():
+        publisher.wait_for_polls(3)
+        assert not copies.is_log_current()
+        sender.send_erasures()
+        wait_until(copies.is_log_current)
+
+
+def test_log_is_not_current_while_a_full_disk_refuses_the_copys_entries(
+    decision_ids, open_router, directory, monkeypatch
+):
+    erase_label(directory, "client", "Acme")
+    restore_disk(directory, "old")
+    with monkeypatch.context() as patch:
+        patch.setattr(ErasureLog, "_write_erasures", fail_writing)
+        copies = ErasureCopies((router := open_router(feedback_secret=b"shared")).settings)
+        assert router.route(EMBEDDINGS[0]).model and not copies.is_log_current()
+    wait_until(copies.is_log_current)
+    check_erasure(router, decision_ids)
+
+
+def test_damaged_log_refuses_feedback_and_returns_from_its_copy_once_deleted(decision_ids, open_router, directory):
+    erase_label(directory, "client", "Acme")
+    (directory / "erasures.json").write_text("{")
+    router = open_router(feedback_secret=b"shared")
+    with pytest.raises(RetryLaterError, match="is damaged"):
+        router.record_feedback(router.route(EMBEDDINGS[0]).decision_id, 1, 0)
+    (directory / "erasures.json").unlink()
+    check_erasure(router, decision_ids)
+
+
+def test_erased_client_does_not_refuse_a_matter_with_the_same_untyped_digest(publisher, open_router, directory):
+    publisher.publish_table(5)
+    router = open_router()
+    erase_label(directory, "client", "102")
+    router.record_feedback(router.route(EMBEDDINGS[0], matter="103").decision_id, 1, 0)
+    assert [row["matter"] for row in read_feedback_rows(directory)] == ["103"]
+
+
+def test_directory_of_release_0_3_4_keeps_its_erasure_and_its_grades_and_can_be_erased_from(directory):
+    """Its decisions: client 102 (erased), matter 103, `Acme; Beta`, Acme, Acme by a grade, and Gamma."""
+    shutil.copytree(FIXTURE_DIRECTORY / "router/erased-0.3.4", directory)
+    public_key, ids = (
+        (directory / "public_key").read_text().strip(),
+        (directory / "decision-ids.txt").read_text().split(),
+    )
+    credentials = Credentials(role="node", name="node", token="", coordinator_urls=(), public_key=public_key)
+    settings = NodeSettings(credentials=credentials, data_directory=directory)
+
+    def send_grades():
+        group = [Feedback(decision_id, 1, 0.01, grader="late") for decision_id in (ids[0], *ids[2:5])]
+        group.append(Feedback(ids[5].partition(".")[0], 1, 0.01, client="Gamma"))
+        return [
+            getattr(each, "code", None) for each in FeedbackLog(settings, TableLoader(settings)).record_group(group)
+        ]
+
+    assert send_grades() == ["erased", None, None, None, None]
+    rows = read_feedback_rows(directory)
+    finish_erasures(directory)
+    finish_erasures(directory)
+    assert is_finished(directory) and read_feedback_rows(directory) == rows and rows[0]["matter"] == "103"
+    assert not list(directory.glob("*erased-identifiers*")) + list(directory.glob("pending-*"))
+    assert erase_label(directory, "client", "Acme") == {"blends": 0, "feedback": 5, "audit": 3}
+    assert send_grades() == [*["erased"] * 4, None]
+    report = replay_log(directory, lambda *key: load_served_table(directory, credentials, *key))
+    assert (report.is_verified, report.replayed_count) == (True, 2)
+
+
+def test_pending_erasures_of_format_version_1_open(tmp_path):
+    shutil.copy(FIXTURE_DIRECTORY / "pending-erasures-v1.json", tmp_path / "pending-erasures.json")
+    for _ in range(2):
+        entries = open_erasure_log(tmp_path).read_entries()
+        digests = [({digest for _, digest in entry.identifiers}, entry.decision_digests) for entry in entries]
+        assert digests == [({1, 2}, {3, 2**64 - 1}), ({4}, {5})]
+        append_erasures(tmp_path, [])
+    assert [path.name for path in tmp_path.iterdir()] == ["erasures.json"]
