@@ -1,7 +1,9 @@
 """`fedrouter gateway`: run the gateway, report its spend, or run simulated models to try it with."""
 
 import contextlib
+import logging
 import os
+import signal
 import time
 from pathlib import Path
 from typing import Annotated
@@ -15,6 +17,7 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.logging_setup import configure_logging
 
+_logger = logging.getLogger(__name__)
 app = typer.Typer(help="Run the gateway for OpenAI and Anthropic clients, and report its spend.", no_args_is_help=True)
 
 
@@ -39,6 +42,8 @@ def serve_gateway(
     from fedrouter.integrations.gateway.settings import load_gateway_config
 
     configure_logging(has_write_timeout=True)
+    # By default, the signal that reloads other servers would end this one.
+    signal.signal(signal.SIGHUP, lambda *_: _logger.warning("SIGHUP is ignored; restart to apply a new config"))
     tls_context = create_tls_context(host, tls_certificate, tls_key)
     settings = load_gateway_config(config)
     if floor_directory is not None:

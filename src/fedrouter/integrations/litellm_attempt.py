@@ -66,7 +66,7 @@ class PendingAttempt:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:
             self.has_content = True
             self.owner.usage.start_answer(self.attempt.estimate)
-            self.owner.stalls.record_answer(self.attempt.call, time.monotonic())
+            self.owner.stalls.record_answer(self.attempt.call, self.owner.clock.get_time())
         if identifiers := self.answer.identifiers[self._recorded_count :]:
             self.routing.record_turn(self.attempt, identifiers)
             self._recorded_count += len(identifiers)
@@ -93,7 +93,7 @@ class PendingAttempt:
         if usage.cost is None and self.attempt.tariff is None:
             usage.cost = _find_listed_cost(self.litellm_model, answer)
         if not self.has_content:
-            self.owner.stalls.record_answer(self.attempt.call, time.monotonic())
+            self.owner.stalls.record_answer(self.attempt.call, self.owner.clock.get_time())
         self.routing.record_usage(self.attempt, answer)
         self.routing.record_success(self.attempt)
 

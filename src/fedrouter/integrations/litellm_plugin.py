@@ -12,7 +12,7 @@ import time
 import uuid
 import weakref
 from collections.abc import Collection, Iterator, Mapping
-from typing import Any
+from typing import Any, TypeVar
 from urllib.parse import parse_qs, urlsplit
 
 import litellm
@@ -51,6 +51,8 @@ from fedrouter.integrations.rules.restrictions import (
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import FeedbackReceipt
+
+_Settings = TypeVar("_Settings")
 
 _CALL_KEY = "fedrouter_call"
 # With this, the proxy has LiteLLM drop the usage of a text completion stream before the plug-in can read it.
@@ -105,10 +107,10 @@ class RoutingPlugin(CustomLogger):
             "when_budget_spent": when_budget_spent,
         }
         entries = {name: {"context_tokens": limits.get(name), **declarations.get(name, {})} for name in models}
-        try:
-            settings = msgspec.convert(entries, dict[str, ModelSettings]), msgspec.convert(keywords, RoutingSettings)
-        except msgspec.ValidationError as error:
-            raise InvalidInputError(f"invalid keyword: {error}") from None
+        settings = (
+            {name: _convert_keywords(entry, ModelSettings, f" for model={name}") for name, entry in entries.items()},
+            _convert_keywords(keywords, RoutingSettings, ""),
+        )
         self._text_router = TextRouter(router, embedder, *settings)
         self._models, self._model_groups = dict(models), set(model_groups)
         self._text_router.provider_names = {name: model.split("/")[-1] for name, model in models.items()}
@@ -365,6 +367,13 @@ def get_decision(metadata: Mapping[str, Any]) -> DecisionReport | None:
         return msgspec.convert(metadata[SIGNALS_KEY][FIELD_NAME], DecisionReport)
     except (KeyError, TypeError, msgspec.ValidationError):
         return None
+
+
+def _convert_keywords(keywords: Mapping[str, object], settings_type: type[_Settings], subject: str) -> _Settings:
+    try:
+        return msgspec.convert(keywords, settings_type)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid keyword{subject}: {error}") from None
 
 
 def _is_same_model(litellm_model: str, other_model: str) -> bool:

@@ -17,6 +17,7 @@ from fedrouter.errors import (
 )
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
@@ -49,6 +50,8 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
 
 _NO_REASON = DecisionReason(0)
+# The budget reserves this for an answer whose request sets no limit.
+_RESERVED_OUTPUT_TOKENS = 8192
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -152,13 +155,13 @@ class RoutedRequest:
         tariff = owner.tariffs.get(model)
         estimate = self._create_record(report, Answer(self._api), tariff)
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
-        owner.usage.start_call(estimate)
+        owner.usage.start_call(estimate, self._compute_reservation(tariff, model))
         try:
-            await owner.flush_decision(decision)
+            await owner.node.flush_decision_async(decision)
         except BaseException:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise
-        call = owner.stalls.start_call(model, "stream" in self.profile.features, time.monotonic())
+        call = owner.stalls.start_call(model, "stream" in self.profile.features, owner.clock.get_time())
         if self.profile.is_deferred:
             owner.stalls.exempt_call(call)
         call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
@@ -186,8 +189,8 @@ class RoutedRequest:
 
     def record_overdue_call(self, attempt: Attempt) -> None:
         """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""
-        if not attempt.call.has_stalled and attempt.call.is_overdue(now := time.monotonic()):
-            self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, now)
+        if not attempt.call.has_stalled and attempt.call.is_overdue(self._owner.clock.get_time()):
+            self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, time.monotonic())
 
     def record_success(self, attempt: Attempt) -> None:
         circuits, now = self._owner.circuits, time.monotonic()
@@ -219,6 +222,15 @@ class RoutedRequest:
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
+
+    def _compute_reservation(self, tariff: Tariff | None, model: str) -> float:
+        """Return what the call can cost at most, as far as that is known before its answer."""
+        highest_cost, profile = self._owner.usage.highest_costs.get(model, 0.0), self.profile
+        if tariff is None or self._owner.settings.monthly_budget is None:
+            return highest_cost
+        output_tokens = profile.answer_count * (profile.max_output_tokens or _RESERVED_OUTPUT_TOKENS)
+        cost = compute_call_cost(TokenUsage(profile.input_tokens, 0, output_tokens), tariff.prices).amount
+        return cost if profile.max_output_tokens else max(cost, highest_cost)
 
     def _add_stored_tokens(self, profile: RequestProfile, turn: PreviousTurn) -> RequestProfile:
         """What the provider may truncate counts toward the cost as far as it fits, and excludes no model."""

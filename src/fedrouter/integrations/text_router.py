@@ -5,11 +5,9 @@ import contextlib
 import functools
 import logging
 import math
-import os
 import threading
 import time
 from collections.abc import Collection, Iterable, Mapping
-from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
 import msgspec
@@ -37,6 +35,7 @@ from fedrouter.integrations.rules.conversations import (
     Conversations,
     PreviousTurn,
 )
+from fedrouter.integrations.rules.loop_clock import LoopClock
 from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_call import SharedCall
@@ -45,13 +44,12 @@ from fedrouter.integrations.usage.costs import Tariff, create_tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
-from fedrouter.policy.decision import Decision
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
-from fedrouter.router.audit.writer import FLUSH_TIMEOUT_SECONDS
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
+from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS
 
 _EMBEDDER_NAME = "embedder"
 
@@ -83,7 +81,7 @@ class TextRouter:
         self._durable_buffer = FileBuffer(node.data_directory, "conversations")
         self.durable_conversations = Conversations(SharedMap(self._durable_buffer), models)
         self._flush_call, self._flush_start_time = SharedCall(self._flush_files), math.inf
-        self.stalls = StallDetector()
+        self.stalls, self.clock = StallDetector(), LoopClock()
         self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
         self.usage.periodic_callback = functools.partial(_repair_files, self.conversations, self._durable_buffer)
         self.tariffs: dict[str, Tariff] = {}
@@ -143,10 +141,6 @@ class TextRouter:
         if self.settings.when_budget_spent == "refuse" and not await self.usage.wait_for_budget():
             raise BudgetExhaustedError(f"monthly_budget={self.settings.monthly_budget} is spent")
 
-    async def flush_decision(self, decision: Decision) -> None:
-        executor = _get_audit_executor(os.getpid())
-        await asyncio.get_running_loop().run_in_executor(executor, self.node.flush_decision, decision)
-
     async def flush_records(self) -> None:
         """Call this before an answer ends, so that its usage and its IDs survive a power loss.
 
@@ -165,15 +159,14 @@ class TextRouter:
 
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
-        now = time.monotonic()
-        for call in self.stalls.take_stalled_calls(now):
-            self.circuits.record_failure(PROVIDER_SCOPE, call.model, now)
+        for call in self.stalls.take_stalled_calls(self.clock.get_time()):
+            self.circuits.record_failure(PROVIDER_SCOPE, call.model, time.monotonic())
 
     async def record_feedback(self, fields: Mapping[str, Any]) -> FeedbackReceipt:
         """Feedback without a cost gets the cost and the token counts from the usage record."""
         has_cost = fields.get("cost") is not None
         feedback = decode_json(msgspec.json.encode(fields if has_cost else {**fields, "cost": 0}), Feedback)
-        parse_decision_id(feedback.decision_id)
+        parse_decision_id(feedback.decision_id)  # A malformed ID, such as the provider's, has no usage either.
         record = await asyncio.to_thread(self._find_usage, feedback, has_cost)
         if record is not None and record.is_substituted:
             raise ConflictError(f"the provider let another model than model={record.model} write this answer")
@@ -238,9 +231,3 @@ def _repair_files(conversations: Conversations, durable_buffer: FileBuffer) -> N
     # A read restores a deleted file, which a new process needs even while this one gets no request.
     conversations.find_turn(1, 0.0)
     durable_buffer.retry_writes()
-
-
-@functools.cache
-def _get_audit_executor(process_id: int) -> ThreadPoolExecutor:
-    """Slow calls can fill the default executor. A forked child has none of its parent's threads."""
-    return ThreadPoolExecutor(1)

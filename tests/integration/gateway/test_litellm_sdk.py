@@ -652,6 +652,7 @@ def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, r
 
     clock = SimpleNamespace(now=time.monotonic(), time=time.time, monotonic=lambda: clock.now)
     monkeypatch.setattr("fedrouter.integrations.routed_request.time", clock)
+    monkeypatch.setattr("fedrouter.integrations.rules.loop_clock.time", clock)
     router, upstream.handlers[services.models[0]] = create_router()[0], reply_with_events(threading.Event())
     for _ in range(3):
         runner.run(asyncio.wait_for(cancel_call(), 60))

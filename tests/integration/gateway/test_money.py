@@ -23,7 +23,14 @@ from fedrouter.integrations.usage.store import find_usage_record
 from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, run_federation, run_gateway
-from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_error, reply_with_events
+from tests.support.mock_upstream import (
+    create_chat_answer,
+    encode_chunk,
+    reply_with_answer,
+    reply_with_error,
+    reply_with_events,
+    reply_with_json,
+)
 
 
 def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, services, tmp_path):
@@ -104,6 +111,22 @@ def test_burst_waits_for_the_calls_that_spend_the_budget(start_gateway, upstream
         start_gateway({services.models[0]: {"base_url": upstream.url, **prices}}, monthly_budget=1) as gateway,
         ThreadPoolExecutor(20) as executor,
     ):
+        statuses = executor.map(lambda _: gateway.http.post("/v1/chat/completions", json=body).status_code, range(20))
+        assert sorted(statuses) == [200] * 4 + [402] * 16
+
+
+@pytest.mark.parametrize("fields", [{}, {"max_tokens": 8000}])
+def test_long_concurrent_answers_end_within_one_answer_of_the_budget(start_gateway, upstream, services, fields):
+    async def reply_at_length(request, fields):
+        await asyncio.sleep(0.3)
+        reply = create_chat_answer("mock")[0] | {"usage": {"prompt_tokens": 3, "completion_tokens": 8000}}
+        return await reply_with_json(reply)(request, fields)
+
+    # An answer costs 0.8 USD, which is far above the table's estimate.
+    upstreams = {services.models[0]: {"base_url": upstream.url, "input_price": 0, "output_price": 100}}
+    upstream.handlers[services.models[0]] = reply_at_length
+    body = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}], **fields}
+    with start_gateway(upstreams, monthly_budget=3) as gateway, ThreadPoolExecutor(20) as executor:
         statuses = executor.map(lambda _: gateway.http.post("/v1/chat/completions", json=body).status_code, range(20))
         assert sorted(statuses) == [200] * 4 + [402] * 16
 

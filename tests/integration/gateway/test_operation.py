@@ -2,6 +2,7 @@
 
 import fcntl
 import re
+import signal
 import socket
 import ssl
 import sys
@@ -17,7 +18,9 @@ import trustme
 from aiohttp import web
 
 import fedrouter
+from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.api import MAX_BODY_SIZE
+from fedrouter.integrations.gateway.settings import load_gateway_config
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.simulation.world import create_world
@@ -305,3 +308,22 @@ def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, up
             list(late_call.result())
         circuits = Circuits(open_shared_map(gateway.data_directory, "circuits"), (model, "embedder"))
         assert not circuits.get_open_circuits(PROVIDER_SCOPE)
+
+
+def test_sighup_is_logged_and_stops_nothing(gateway, upstream):
+    for process in (parent := psutil.Process(gateway.process.pid), *(workers := parent.children())):
+        process.send_signal(signal.SIGHUP)
+    wait_until(lambda: gateway.log_path.read_text().count("SIGHUP is ignored") == 1 + len(workers))
+    assert create_completion(gateway).choices and parent.children() == workers
+
+
+@pytest.mark.parametrize("identifier", ["chatcmpl-9xAbC", "resp_1", "c"])
+def test_feedback_with_a_providers_id_names_the_right_field(gateway, identifier):
+    response = gateway.http.post("/v1/feedback", json={"decision_id": identifier, "quality": 1})
+    assert response.status_code == 400 and "decision_id" in response.text and "cost" not in response.text
+
+
+def test_config_error_names_its_upstream(tmp_path):
+    (path := tmp_path / "gateway.toml").write_text('upstreams = {a = {base_url = "u"}, b = {base_url = 1}}')
+    with pytest.raises(InvalidInputError, match=r"\$\.upstreams\.b\.base_url"):
+        load_gateway_config(path)

@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import errno
 import math
 from collections.abc import Awaitable, Callable, Iterable
 
@@ -10,6 +11,10 @@ import httptools
 Connect = Callable[[asyncio.Protocol], Awaitable[asyncio.Transport]]
 
 CONNECT_TIMEOUT_SECONDS = 5.0
+# A timeout that is counted in ticks does not expire because this process is paused or busy.
+_CONNECT_TICK_COUNT = 20
+_MAX_TIMER_LAG_SECONDS = 0.1
+_LOCAL_ERROR_NUMBERS = (errno.EMFILE, errno.ENFILE, errno.ENOBUFS, errno.ENOMEM)
 # Below the 5 s after which uvicorn, and so vLLM, closes an idle connection.
 KEEPALIVE_SECONDS = 4.0
 
@@ -26,6 +31,10 @@ class ConnectError(TransferError):
     """No connection could be opened, so the server has received nothing."""
 
 
+class LocalResourceError(ConnectError):
+    """This process has no descriptor or memory for a connection."""
+
+
 class PendingReply:
     """What a connection has received of one reply. Header names are in lower case."""
 
@@ -39,8 +48,8 @@ class PendingReply:
     def note_progress(self) -> None:
         """Called when more of the reply, but not its end, has arrived."""
 
-    def extend_timeout(self) -> None:
-        """Called before the connection's timeout is checked, which this may set again."""
+    def extend_timeout(self, is_late: bool) -> None:
+        """Called before the connection's timeout is checked, which this may set again. `is_late` concerns the check."""
 
     def finish(self, error: TransferError | None) -> None:
         """Called once, when the reply is complete or has failed."""
@@ -74,7 +83,7 @@ class ClientConnection(asyncio.Protocol):
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
-    async def open_transport(self, connect: Connect, timeout_seconds: float) -> None:
+    async def open_transport(self, connect: Connect, timeout_seconds: float | None) -> None:
         async with asyncio.timeout(timeout_seconds):
             self._transport = await connect(self)
         if self._transport.is_closing() or not self._is_keep_alive:
@@ -123,7 +132,8 @@ class ClientConnection(asyncio.Protocol):
             self._transport.abort()
         elif self._connect_task is not None:
             self._connect_task.cancel()
-            error = ConnectError(f"cannot connect: {error or 'the connection closed'}")
+            error_type = type(error) if isinstance(error, ConnectError) else ConnectError
+            error = error_type(f"cannot connect: {error or 'the connection closed'}")
         while self.replies:
             self.replies.popleft().finish(error or TransferError("the connection closed before the end of the reply"))
 
@@ -176,12 +186,26 @@ class ClientConnection(asyncio.Protocol):
         self._new_parts.clear()
 
     async def _connect_and_send(self, connect: Connect, parts: Iterable[bytes]) -> None:
+        timer: asyncio.Handle
+
+        def count_tick(remaining_count: int) -> None:
+            nonlocal timer
+            if remaining_count:
+                interval_seconds = CONNECT_TIMEOUT_SECONDS / _CONNECT_TICK_COUNT
+                timer = self.loop.call_later(interval_seconds, count_tick, remaining_count - 1)
+            else:
+                self.close(TransferError("TimeoutError"))
+
+        timer = self.loop.call_soon(count_tick, _CONNECT_TICK_COUNT)
         try:
-            await self.open_transport(connect, CONNECT_TIMEOUT_SECONDS)
+            await self.open_transport(connect, None)
         except (OSError, ValueError) as error:
-            self.close(TransferError(str(error) or type(error).__name__))
+            error_type = LocalResourceError if getattr(error, "errno", 0) in _LOCAL_ERROR_NUMBERS else ConnectError
+            self.close(error_type(str(error) or type(error).__name__))
         else:
             self.send_requests(parts, ())
+        finally:
+            timer.cancel()
 
     def _start_timer(self, time: float) -> None:
         if self._timer is not None:
@@ -190,7 +214,7 @@ class ClientConnection(asyncio.Protocol):
 
     def _check_deadline(self) -> None:
         if self.replies:
-            self.replies[0].extend_timeout()
+            self.replies[0].extend_timeout(self.loop.time() > self._timer_time + _MAX_TIMER_LAG_SECONDS)
         if self._deadline <= self._timer_time:
             self.close(TransferError("no data within the timeout", is_timeout=True))
         else:

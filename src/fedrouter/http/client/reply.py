@@ -68,9 +68,9 @@ class HttpReply(PendingReply):
             self._connection.set_reading(is_paused=True)
         self._wake_reader()
 
-    def extend_timeout(self) -> None:
-        """The time that a reader spends on earlier data does not count toward the timeout."""
-        if self._connection is not None and self._waiter is not None and self._waiter.done():
+    def extend_timeout(self, is_late: bool) -> None:
+        """Neither the time that a reader spends on earlier data nor this process's lag counts toward the timeout."""
+        if self._connection is not None and self._waiter is not None and (is_late or self._waiter.done()):
             self._connection.set_timeout(self._timeout_seconds)
 
     def finish(self, error: TransferError | None) -> None:

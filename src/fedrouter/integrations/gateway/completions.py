@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-import math
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
+from typing import Protocol
 
 import msgspec
 
@@ -13,11 +13,12 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, convert_exception, encode_reply
+from fedrouter.integrations.gateway.admission import Admission, Ticket
 from fedrouter.integrations.gateway.errors import encode_error, encode_error_event
 from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_data
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
 from fedrouter.integrations.gateway.requests import ModelRequest, decode_request
-from fedrouter.integrations.gateway.settings import AUTO_MODEL
+from fedrouter.integrations.gateway.settings import AUTO_MODEL, GatewayConfig
 from fedrouter.integrations.gateway.stream_writer import StreamWriter
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
@@ -53,6 +54,13 @@ class FinishedExchange(msgspec.Struct, frozen=True):
     decision: DecisionReport
 
 
+class Grader(Protocol):
+    def is_sampled(self, decision: DecisionReport) -> bool:
+        """Called at an answer's first content. Only then does the exchange keep its prompt."""
+
+    def start_grading(self, exchange: FinishedExchange) -> None: ...
+
+
 class _Exchange(msgspec.Struct, frozen=True):
     """A request in progress, and the failures of its calls."""
 
@@ -69,29 +77,43 @@ class _Call(msgspec.Struct, eq=False):
     attempt: Attempt
     upstream: UpstreamCall
     is_waiting: bool = True
+    is_sampled: bool = False
     hedge: "asyncio.Task[_Call | None] | None" = None
 
 
 class CompletionService:
-    """The event loop calls each of `listeners` with every finished exchange. No reply waits for one."""
+    """No reply waits for `grader`."""
+
+    grader: Grader | None = None
 
     def __init__(
-        self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, max_attempts: int
+        self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, config: GatewayConfig
     ) -> None:
-        self._router, self._upstreams, self._metrics, self._max_attempts = router, upstreams, metrics, max_attempts
-        self.listeners: list[Callable[[FinishedExchange], None]] = []
+        self._router, self._upstreams, self._metrics = router, upstreams, metrics
+        self._max_attempts = config.max_attempts
+        self._admission = Admission(config.max_open_requests, config.max_request_mib << 20)
         self._calls: dict[_Call, None] = {}
         self._loop = asyncio.get_running_loop()
-        self._is_interrupting = False
+        self._is_interrupting = self._was_late = False
         self._watch_calls()
 
     def start_completion(
         self, header_lines: bytes, api: Api, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
-        # The official clients number their retries.
-        start_time, is_retry = time.monotonic(), head.headers.get(b"x-stainless-retry-count", b"0") != b"0"
-        request = decode_request(api, header_lines, body, is_retry)
-        connection.reply_from_task(self._answer_request(connection, head, request, start_time))
+        async def serve_request() -> bytes:
+            nonlocal body
+            try:
+                if ticket.turn is not None:
+                    await ticket.turn
+                # The official clients number their retries.
+                is_retry = head.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+                request, body = decode_request(api, header_lines, body, is_retry), b""
+                return await self._answer_request(connection, head, request, ticket)
+            finally:
+                self._admission.end_request(ticket)
+
+        ticket = self._admission.admit_request(len(body))
+        connection.reply_from_task(serve_request())
 
     def interrupt_streams(self) -> None:
         """End each stream with an error event, also one that begins later."""
@@ -100,10 +122,10 @@ class CompletionService:
             call.upstream.interrupt_stream()
 
     async def _answer_request(
-        self, connection: HttpConnection, head: RequestHead, request: ModelRequest, start_time: float
+        self, connection: HttpConnection, head: RequestHead, request: ModelRequest, ticket: Ticket
     ) -> bytes:
         """Write the reply, or return it."""
-        options = request.options
+        options, start_time = request.options, ticket.arrival_time
         if request.model != AUTO_MODEL:
             if request.model not in self._upstreams:
                 names = [AUTO_MODEL, *self._upstreams]
@@ -113,6 +135,7 @@ class CompletionService:
         routing.is_retry = request.is_retry
         exchange = _Exchange(request, routing, StreamWriter(connection, head.is_keep_alive, start_time), [])
         attempt = await routing.start_attempt(request.messages)
+        request.release_decoded_prompt()
         self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
         if not attempt.decision.is_embedded:
             self._metrics.count_embedder_failure()
@@ -124,6 +147,10 @@ class CompletionService:
             raise
         if call is None:
             return _send_failure(exchange)
+        call.is_sampled = self.grader is not None and self.grader.is_sampled(call.attempt.decision)
+        if not call.is_sampled:
+            request.release_body()
+            self._admission.release_body(ticket)
         header_lines = call.upstream.header_lines + encode_headers(call.attempt.decision.create_headers())
         if request.is_stream:
             exchange.stream.header_lines = header_lines
@@ -138,7 +165,8 @@ class CompletionService:
         while attempt is not None:
             try:
                 upstream = self._upstreams[attempt.decision.model]
-                call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, exchange.stream.keep_alive))
+                keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
+                call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time))
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False)
                 raise
@@ -157,7 +185,7 @@ class CompletionService:
                 self._cancel_hedge(call)
                 raise
             else:
-                self._router.stalls.record_answer(attempt.call, time.monotonic())
+                self._router.stalls.record_answer(attempt.call, self._router.clock.get_time())
                 if _get_hedge_answer(call) is None:
                     self._cancel_hedge(call)
                     return call
@@ -179,14 +207,15 @@ class CompletionService:
         except FedRouterError:
             return None
 
-    def _watch_calls(self, due_time: float = math.inf) -> None:
+    def _watch_calls(self) -> None:
         """Enforce the deadlines, and hedge stalled calls, oldest first."""
-        now = time.monotonic()
-        if now > due_time + _WATCH_INTERVAL_SECONDS:
-            # This process was paused or busy, so answers may be waiting in its sockets.
-            self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls)
+        self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls)
+        is_late = self._router.clock.record_tick(_WATCH_INTERVAL_SECONDS) > _WATCH_INTERVAL_SECONDS
+        # After a pause, the answers in the sockets are read first.
+        self._was_late = is_late and not self._was_late
+        if self._was_late:
             return
-        self._loop.call_later(_WATCH_INTERVAL_SECONDS, self._watch_calls, now + _WATCH_INTERVAL_SECONDS)
+        now = self._router.clock.get_time()
         self._router.record_stalls()
         failing_models, stalled_calls = self._router.get_failing_models(), []
         for call in self._calls:
@@ -259,18 +288,16 @@ class CompletionService:
         self._end_call(call, outcome)
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)
-            for listener in self.listeners:
-                exchange = FinishedExchange(
-                    call.exchange.request, routing.profile, answer, usage, call.attempt.decision
-                )
-                self._loop.call_soon(listener, exchange)
+            if call.is_sampled and self.grader is not None:
+                request, decision = call.exchange.request, call.attempt.decision
+                self.grader.start_grading(FinishedExchange(request, routing.profile, answer, usage, decision))
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         self._calls.pop(call, None)
         may_be_billed &= call.upstream.has_connected()
         call.exchange.routing.end_attempt(call.attempt, may_be_billed, call.upstream.answer)
         call.upstream.close()
-        duration_seconds = time.monotonic() - call.attempt.call.start_time
+        duration_seconds = self._router.clock.get_time() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)
 
 

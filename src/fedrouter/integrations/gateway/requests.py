@@ -10,7 +10,7 @@ from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
-from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS
+from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS, SYSTEM_FIELDS
 from fedrouter.integrations.rules.restrictions import (
     CONTAINER_FIELDS,
     FIELD_NAME,
@@ -57,7 +57,18 @@ class ModelRequest(msgspec.Struct, frozen=True):
 
     @property
     def messages(self) -> object:
-        return self.fields.get(self.api.messages_field)
+        messages = self.fields.get(self.api.messages_field)
+        return msgspec.json.decode(messages) if isinstance(messages, msgspec.Raw) else messages
+
+    def release_decoded_prompt(self) -> None:
+        """Keep only the caller's bytes of the prompt, which halves the memory of a waiting request."""
+        for name in self.fields.keys() & {self.api.messages_field, *SYSTEM_FIELDS}:
+            self.fields[name] = self.document[name]
+
+    def release_body(self) -> None:
+        """Each undecoded value keeps the whole body alive."""
+        self.document.clear()
+        self.fields.clear()
 
     def __repr__(self) -> str:
         return f"ModelRequest(api={self.api.name})"

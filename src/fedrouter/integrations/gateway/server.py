@@ -106,11 +106,10 @@ class GatewayServer:
         text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
         text_router.provider_names = {name: upstream.provider_name for name, upstream in self._upstreams.items()}
         text_router.usage.start_syncing()
-        completions = CompletionService(text_router, self._upstreams, self._metrics, self._config.max_attempts)
+        completions = CompletionService(text_router, self._upstreams, self._metrics, self._config)
         if (settings := self._config.judge) is not None and settings.sample_rate > 0:
             upstream, has_budget = self._upstreams[settings.model], self._config.monthly_budget is not None
-            judge = Judge(settings, upstream, text_router, self._settings, self._metrics, has_budget)
-            completions.listeners.append(judge.sample_exchange)
+            completions.grader = Judge(settings, upstream, text_router, self._settings, self._metrics, has_budget)
         api = GatewayApi(text_router, completions, self._metrics, self._token)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS, completions.interrupt_streams)

@@ -67,6 +67,8 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     embedder: EmbedderSettings | None = None
     upstreams: Annotated[dict[ModelName, UpstreamSettings], msgspec.Meta(min_length=1)]
     max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_MAX_ATTEMPTS
+    max_open_requests: Annotated[int, msgspec.Meta(ge=1)] = 8192
+    max_request_mib: Annotated[int, msgspec.Meta(ge=1)] = 1024
     judge: JudgeSettings | None = None
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
 

@@ -11,7 +11,7 @@ from yarl import URL
 
 from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
 from fedrouter.errors import InvalidInputError
-from fedrouter.http.client import ConnectError, HttpClient, HttpReply, TransferError, encode_headers
+from fedrouter.http.client import ConnectError, HttpClient, HttpReply, LocalResourceError, TransferError, encode_headers
 from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data
@@ -96,8 +96,10 @@ class UpstreamCall:
     is_interrupted = _has_content = _has_expired = False
 
     def __init__(
-        self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None
-    ) -> None:
+        self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
+        get_time: Callable[[], float] = time.monotonic,
+    ) -> None:  # fmt: skip
+        self._get_time = get_time
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
         self._choice_count = count if isinstance(count := request.fields.get("n"), int) and count > 1 else 1
         # The Messages API states a substitution in its usage.
@@ -111,7 +113,7 @@ class UpstreamCall:
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
         self._reply = upstream.send_request(request, self._hides_usage)
-        self._deadline = time.monotonic() + upstream.settings.timeout_seconds
+        self._deadline = self._get_time() + upstream.settings.timeout_seconds
 
     async def read_start(self) -> None:
         """Wait for the first content, or raise UpstreamError."""
@@ -123,6 +125,12 @@ class UpstreamCall:
             else:
                 self.body = await self._reply.read_body()
                 self._check_reply(msgspec.json.decode(self.body))
+        except LocalResourceError as error:
+            overload = UpstreamError(
+                str(error), 503, encode_error(503, "overloaded", str(error)), b"retry-after: 1\r\n"
+            )
+            overload.kind = ErrorKind.REQUEST
+            raise overload from None
         except ConnectError as error:
             body = self._encode_error(502, "upstream_unreachable", str(error))
             raise UpstreamError(str(error), 502, body, b"", retry_after_seconds=_RECONNECT_SECONDS) from None
@@ -136,7 +144,7 @@ class UpstreamCall:
     async def read_events(self) -> None:
         """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError."""
         if self._deadline == math.inf:
-            self._deadline = time.monotonic() + self._upstream.settings.timeout_seconds
+            self._deadline = self._get_time() + self._upstream.settings.timeout_seconds
         chunk = await self._reply.read_chunk()
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
         if not chunk and not events and len(self.answer.finished_choices) >= self._choice_count:

@@ -7,6 +7,7 @@ import math
 import random
 import time
 
+import msgspec
 from msgspec.structs import replace
 
 from fedrouter.client.logs.config import Exclusions, load_log_config
@@ -27,6 +28,7 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics, GradeOutcome
 from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
 from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
+from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
@@ -77,14 +79,16 @@ class Judge:
         self._has_reply = False
         self._last_stated_cost: float | None = None
 
-    def sample_exchange(self, exchange: FinishedExchange) -> None:
+    def is_sampled(self, decision: DecisionReport) -> bool:
         """Every exploration is graded, because one without a grade teaches nothing."""
-        if exchange.decision.is_exploration or random.random() < self._settings.sample_rate:
-            if len(self._tasks) < _MAX_TASK_COUNT:
-                self._tasks.add(task := asyncio.create_task(self._run_grading(exchange)))
-                task.add_done_callback(self._tasks.discard)
-            else:
-                self._metrics.count_grade(GradeOutcome.SKIPPED)
+        return decision.is_exploration or random.random() < self._settings.sample_rate
+
+    def start_grading(self, exchange: FinishedExchange) -> None:
+        if len(self._tasks) < _MAX_TASK_COUNT:
+            self._tasks.add(task := asyncio.create_task(self._run_grading(exchange)))
+            task.add_done_callback(self._tasks.discard)
+        else:
+            self._metrics.count_grade(GradeOutcome.SKIPPED)
 
     async def _run_grading(self, exchange: FinishedExchange) -> None:
         outcome = GradeOutcome.SKIPPED
@@ -146,7 +150,7 @@ class Judge:
         # The node would refuse the grade after it has been paid for.
         check_cost(usage.cost, exchange.decision.expected_cost, usage.model, lambda: self._router.node.table)
         names = (*SYSTEM_FIELDS, request.api.messages_field)
-        prompt = {name: request.fields[name] for name in names if name in request.fields}
+        prompt = {name: msgspec.json.decode(request.document[name]) for name in names if name in request.document}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
         tariff = self._router.tariffs.get(model)
         if tariff is None and self._has_budget and self._has_reply and self._last_stated_cost is None:

@@ -61,6 +61,7 @@ class UsageRecorder:
         self._erased_identifiers = ErasedIdentifiers(data_directory)
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
+        self.highest_costs: dict[str, float] = {}
         self.periodic_callback: Callable[[], object] = lambda: None  # Called by the syncing thread.
         self._reset_process_state()
         self._sync_store()
@@ -79,31 +80,34 @@ class UsageRecorder:
                 self._thread.start()
                 atexit.register(self.close)
 
-    def start_call(self, estimate: UsageRecord) -> None:
+    def start_call(self, estimate: UsageRecord, reserved_cost: float = 0.0) -> None:
         """Call this before the request is sent. If this process dies meanwhile, `estimate` counts as overhead."""
         with self._mutex:
             self._added_cost += estimate.cost
-            self._open_call(_convert_to_overhead(estimate))
+            self._reserved_cost += (reserved_cost := max(reserved_cost, estimate.cost))
+            self._open_call(CallStart(_convert_to_overhead(estimate), reserved_cost))
 
     def start_answer(self, estimate: UsageRecord) -> None:
         """Call this before a stream's first content is forwarded. From then on, `estimate` counts as a request."""
         with self._mutex:
-            if estimate.decision_id in self._open_calls:
-                self._open_call(estimate)
+            if (start := self._open_calls.get(estimate.decision_id)) is not None:
+                self._open_call(replace(start, estimate=estimate))
 
     def end_call(self, decision_id: str, may_be_billed: bool, reported: UsageRecord | None = None) -> None:
         """End a call without an answer, unless it has already ended. `reported` replaces its estimate."""
         with self._mutex:
-            if (estimate := self._open_calls.pop(decision_id, None)) is None:
+            if (start := self._open_calls.pop(decision_id, None)) is None:
                 return
-            record = replace(_convert_to_overhead(reported or estimate), time=int(time.time()))
+            record = replace(_convert_to_overhead(reported or start.estimate), time=int(time.time()))
             self._write_entry(record if may_be_billed else CallEnd(decision_id))
 
     def append_record(self, record: UsageRecord) -> None:
         """The record survives the death of this process at once, and a power loss after `flush_records`."""
         with self._mutex:
-            estimate = self._open_calls.pop(record.decision_id, None)
-            self._added_cost += max(record.cost - (estimate.cost if estimate else 0.0), 0.0)
+            start = self._open_calls.pop(record.decision_id, None)
+            self._added_cost += max(record.cost - (start.estimate.cost if start else 0.0), 0.0)
+            self._reserved_cost += max(record.cost - (start.reserved_cost if start else 0.0), 0.0)
+            self.highest_costs[record.model] = max(record.cost, self.highest_costs.get(record.model, 0.0))
             self._write_entry(record)
 
     def flush_records(self) -> None:
@@ -113,19 +117,19 @@ class UsageRecorder:
             spool.flush()
 
     async def wait_for_budget(self) -> bool:
-        """Return whether any budget is left. Wait while the calls in progress are expected to spend it.
+        """Return whether any budget is left. Wait while the calls in progress can spend it.
 
         The caller must call `start_call` before it yields to the event loop.
         """
         deadline = time.monotonic() + _ADMISSION_TIMEOUT_SECONDS
         while (budget := self._monthly_budget) is not None:
-            spend, added_cost = await self._spend_call.get_result()
+            spend, reserved_cost = await self._spend_call.get_result()
             if spend is None:
                 if self._added_cost < self._max_unchecked_cost:
                     break
             elif spend.recorded_cost >= budget:
                 return False
-            elif spend.recorded_cost + spend.open_cost + self._added_cost - added_cost < budget:
+            elif spend.recorded_cost + spend.open_cost + self._reserved_cost - reserved_cost < budget:
                 break
             if time.monotonic() >= deadline:
                 cause = "calls in progress may spend the rest" if spend else "the usage record is locked or unreadable"
@@ -146,9 +150,9 @@ class UsageRecorder:
         # The last of `_spools` is being written. `_rotated_spools` are deleted once the database has their records.
         self._spools: list[SpoolFile] = []
         self._rotated_spools: list[SpoolFile] = []
-        self._open_calls: dict[str, UsageRecord] = {}
-        # The sum of the estimates of this process's calls, and of the costs beyond them.
-        self._added_cost = 0.0
+        self._open_calls: dict[str, CallStart] = {}
+        # The sum of the estimates of this process's calls, and of the costs beyond them. Likewise for reservations.
+        self._added_cost = self._reserved_cost = 0.0
         self._max_unchecked_cost = 0.0  # The limit of `_added_cost` while the spend is unreadable.
         self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
         self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
@@ -157,19 +161,19 @@ class UsageRecorder:
         self._spend_call = SharedCall(self._read_spend)
 
     def _read_spend(self) -> tuple[Spend | None, float]:
-        """Return the month's spend, or None if it is unreadable, and `_added_cost` before the read."""
+        """Return the month's spend, or None if it is unreadable, and `_reserved_cost` before the read."""
         with self._mutex:  # Otherwise it could include a call that is not yet in a spool file.
-            added_cost = self._added_cost
+            added_cost, reserved_cost = self._added_cost, self._reserved_cost
         with contextlib.suppress(FedRouterError):
             spend = read_spend(self._data_directory, time.time())
             remaining_budget = (self._monthly_budget or 0.0) - sum(spend)
             self._max_unchecked_cost = added_cost + _UNCHECKED_BUDGET_SHARE * remaining_budget
-            return spend, added_cost
-        return None, added_cost
+            return spend, reserved_cost
+        return None, reserved_cost
 
-    def _open_call(self, estimate: UsageRecord) -> None:
-        self._open_calls[estimate.decision_id] = estimate
-        self._write_entry(CallStart(estimate))
+    def _open_call(self, start: CallStart) -> None:
+        self._open_calls[start.estimate.decision_id] = start
+        self._write_entry(start)
 
     def _write_entry(self, entry: SpoolEntry) -> None:
         if self._spools and self._append_entry(entry):
@@ -208,8 +212,8 @@ class UsageRecorder:
         with self._mutex:
             if not self._rotated_spools:
                 self._rotated_spools, self._spools = self._spools, []
-                for estimate in self._open_calls.values():
-                    self._write_entry(CallStart(remove_erased_labels(estimate, erased_hashes)))
+                for start in self._open_calls.values():
+                    self._write_entry(replace(start, estimate=remove_erased_labels(start.estimate, erased_hashes)))
 
     def _sync_store(self, timeout_seconds: float = _SYNC_TIMEOUT_SECONDS) -> None:
         with self._mutex:

@@ -48,9 +48,10 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class CallStart(msgspec.Struct, frozen=True, tag="start", gc=False):
-    """A later UsageRecord or CallEnd replaces `estimate`."""
+    """A later UsageRecord or CallEnd replaces `estimate`. Until then, the budget holds `reserved_cost` for it."""
 
     estimate: UsageRecord
+    reserved_cost: float = 0.0
 
 
 class CallEnd(msgspec.Struct, frozen=True, tag="end", gc=False):
@@ -102,7 +103,9 @@ class SpoolFile:
 
 
 class SpoolContent(msgspec.Struct):
-    """`records` ends with the estimates of the calls that dead processes left open. `open_calls` are in progress."""
+    """`records` ends with the estimates of the calls that dead processes left open. `open_calls` are in progress,
+    and have the cost that is reserved for them.
+    """
 
     records: list[UsageRecord]
     open_calls: list[UsageRecord]
@@ -124,7 +127,7 @@ def _open_spools(directories: Sequence[Path]) -> Iterator[tuple[Path, FileIO]]:
 
 def read_spools(directories: Sequence[Path]) -> SpoolContent:
     records, orphaned_paths, ended_ids = [], [], set()
-    estimates: dict[str, tuple[UsageRecord, bool]] = {}
+    estimates: dict[str, tuple[CallStart, bool]] = {}
     with contextlib.ExitStack() as stack:
         files = []
         # All locks are tested first, so that every file of a process that counts as dead is complete when it is read.
@@ -142,14 +145,18 @@ def read_spools(directories: Sequence[Path]) -> SpoolContent:
                     continue
                 if isinstance(entry, CallStart):
                     # The files have no order. A model only ever changes by losing its suffix for overhead.
-                    other, _ = estimates.get(entry.estimate.decision_id, (entry.estimate, False))
-                    if len(entry.estimate.model) <= len(other.model):
-                        estimates[entry.estimate.decision_id] = entry.estimate, is_orphaned
+                    other, _ = estimates.get(entry.estimate.decision_id, (entry, False))
+                    if len(entry.estimate.model) <= len(other.estimate.model):
+                        estimates[entry.estimate.decision_id] = entry, is_orphaned
                 else:
                     ended_ids.add(entry.decision_id)
                     records += [entry] if isinstance(entry, UsageRecord) else []
     open_calls: list[UsageRecord] = []
-    for estimate, is_orphaned in estimates.values():
-        if estimate.decision_id not in ended_ids:
-            (records if is_orphaned else open_calls).append(estimate)
+    for start, is_orphaned in estimates.values():
+        if (estimate := start.estimate).decision_id in ended_ids:
+            continue
+        if is_orphaned:
+            records.append(estimate)
+        else:
+            open_calls.append(msgspec.structs.replace(estimate, cost=max(estimate.cost, start.reserved_cost)))
     return SpoolContent(records, open_calls, orphaned_paths)

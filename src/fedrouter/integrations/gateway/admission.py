@@ -1,0 +1,80 @@
+"""Bounds the work and the memory of one worker's requests. See journal/gateway-overload.md."""
+
+import asyncio
+import math
+import time
+from collections import deque
+
+import msgspec
+
+from fedrouter.errors import RetryLaterError
+
+# One iteration of the event loop starts this many requests, so that those in progress always come first.
+_MAX_START_COUNT = 32
+# Each such part of a body counts as another request.
+_SIZE_PER_START = 64 << 10
+# A burst may queue for this long. From then on the queue is kept short, until no request has been refused for a second.
+_MAX_QUEUE_SECONDS, _OVERLOAD_SECONDS = 0.5, 1.0
+_MAX_OVERLOAD_QUEUE_COUNT = 2 * _MAX_START_COUNT
+
+
+class Ticket(msgspec.Struct, eq=False):
+    """One open request. `size` is that of its body, for as long as the worker holds it."""
+
+    size: int
+    start_count: int
+    arrival_time: float
+    turn: "asyncio.Future[None] | None" = None
+
+
+class Admission:
+    def __init__(self, max_request_count: int, max_size: int) -> None:
+        self._max_request_count, self._max_size = max_request_count, max_size
+        self._request_count = self._size = self._start_count = self._queued_count = 0
+        self._queue: deque[Ticket] = deque()
+        self._overload_end_time = -math.inf
+        self._loop = asyncio.get_running_loop()
+
+    def admit_request(self, size: int) -> Ticket:
+        """Raise RetryLaterError, or return a ticket that needs `end_request`. Await its `turn`, if it has one."""
+        ticket = Ticket(size, 1 + size // _SIZE_PER_START, now := time.monotonic())
+        if self._request_count >= self._max_request_count:
+            raise RetryLaterError(f"the worker has max_open_requests={self._max_request_count}", "overloaded")
+        if self._size and self._size + size > self._max_size:
+            raise RetryLaterError(f"the worker holds max_request_mib={self._max_size >> 20} of bodies", "overloaded")
+        if self._queue and (
+            self._queued_count >= _MAX_OVERLOAD_QUEUE_COUNT
+            if now < self._overload_end_time
+            else now > self._queue[0].arrival_time + _MAX_QUEUE_SECONDS
+        ):
+            self._overload_end_time = now + _OVERLOAD_SECONDS
+            raise RetryLaterError("requests arrive faster than the worker can serve them", "overloaded")
+        self._request_count, self._size = self._request_count + 1, self._size + size
+        if self._queue or self._start_count >= _MAX_START_COUNT:
+            ticket.turn = self._loop.create_future()
+            self._queue.append(ticket)
+            self._queued_count += ticket.start_count
+        else:
+            self._count_start(ticket)
+        return ticket
+
+    def release_body(self, ticket: Ticket) -> None:
+        self._size, ticket.size = self._size - ticket.size, 0
+
+    def end_request(self, ticket: Ticket) -> None:
+        self.release_body(ticket)
+        self._request_count -= 1
+
+    def _count_start(self, ticket: Ticket) -> None:
+        if not self._start_count:
+            self._loop.call_soon(self._start_queued_requests)
+        self._start_count += ticket.start_count
+
+    def _start_queued_requests(self) -> None:
+        self._start_count = 0
+        while self._queue and self._start_count < _MAX_START_COUNT:
+            ticket = self._queue.popleft()
+            self._queued_count -= ticket.start_count
+            if ticket.turn is not None and not ticket.turn.done():  # Otherwise its caller has left.
+                ticket.turn.set_result(None)
+                self._count_start(ticket)

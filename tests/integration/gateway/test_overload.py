@@ -1,0 +1,84 @@
+"""A gateway that has too much to do, or too little time, blames no provider."""
+
+import asyncio
+import contextlib
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import openai
+import psutil
+import pytest
+
+from tests.support.cluster import wait_until
+from tests.support.gateway import create_completion
+from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_events
+
+
+@pytest.fixture
+def upstreams(upstream, services):
+    return {model: {"base_url": upstream.url} for model in services.models}
+
+
+def expect_refusal(gateway, cause, content="Draft a lease"):
+    with pytest.raises(openai.InternalServerError, match=cause) as caught:
+        create_completion(gateway, content)
+    assert (caught.value.status_code, caught.value.code) == (503, "overloaded")
+    assert caught.value.response.headers["retry-after"] == "1"
+    assert gateway.http.get("/readyz").json()["failing_models"] == []
+
+
+def test_request_beyond_the_open_ones_is_refused_until_one_ends(start_gateway, upstreams, upstream, services):
+    upstream.handlers[services.models[0]] = reply_with_events(encode_chunk("mock", "one"), threading.Event())
+    with start_gateway(upstreams, max_open_requests=2) as gateway:
+        with create_completion(gateway, stream=True), create_completion(gateway, stream=True):
+            expect_refusal(gateway, "max_open_requests=2")
+        wait_until(lambda: len(upstream.cancelled_models) == 2)
+        assert create_completion(gateway, model=services.models[1]).choices
+
+
+def test_body_counts_toward_the_memory_limit_until_its_first_content(start_gateway, upstreams, upstream, services):
+    model, gate, text = services.models[2], threading.Event(), "word " * 150_000
+    upstream.handlers[model] = reply_with_events(gate, encode_chunk("mock", "one"), threading.Event())
+    with start_gateway(upstreams, max_request_mib=1) as gateway, ThreadPoolExecutor() as executor:
+        call = executor.submit(create_completion, gateway, text, model=model, stream=True)
+        wait_until(lambda: upstream.requests)
+        expect_refusal(gateway, "max_request_mib=1", text)
+        gate.set()
+        with call.result():
+            assert create_completion(gateway, text, model=services.models[3]).choices
+
+
+def test_open_streams_hold_no_body(start_gateway, upstreams, upstream, services):
+    model, text = services.models[2], "word " * 800_000
+    upstream.handlers[model] = reply_with_events(encode_chunk("mock", "one"), threading.Event())
+    with start_gateway(upstreams) as gateway, contextlib.ExitStack() as stack:
+        (worker,), sizes = psutil.Process(gateway.process.pid).children(), []
+        for _ in range(30):
+            stack.enter_context(create_completion(gateway, text, model=model, stream=True))
+            sizes.append(worker.memory_info().rss)
+    assert sizes[-1] - sizes[4] < 25 * len(text) / 2
+
+
+def test_pauses_of_the_worker_are_no_timeout_of_its_provider(start_gateway, upstreams, upstream, services):
+    async def reply_after_pauses(request, fields):
+        while not gate.is_set():
+            await asyncio.sleep(0.01)
+        return await reply_with_answer()(request, fields)
+
+    model, gate = services.models[0], threading.Event()
+    upstreams[model]["timeout_seconds"] = 3
+    with start_gateway(upstreams) as gateway, ThreadPoolExecutor(4) as executor:
+        (worker,) = psutil.Process(gateway.process.pid).children()
+        create_completion(gateway)
+        upstream.handlers[model] = reply_after_pauses
+        calls = [executor.submit(create_completion, gateway) for _ in range(4)]
+        wait_until(lambda: len(upstream.requests) == 5)
+        for _ in range(4):
+            worker.suspend()
+            time.sleep(1.2)
+            worker.resume()
+            gateway.http.get("/healthz")
+        gate.set()
+        assert [call.result().model for call in calls] == [model] * 4
+        assert len(upstream.requests) == 5
