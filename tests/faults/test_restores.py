@@ -21,6 +21,8 @@ from fedrouter.coordinator.store.schema import participants, rounds, routing_tab
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, NewRound, SettingsChange
+from fedrouter.formats.changes import load_change_log
+from fedrouter.formats.commands import is_revocation
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
 from fedrouter.formats.table import decode_table
@@ -82,7 +84,7 @@ def test_changes_survive_a_restore_of_the_store(federation, tmp_path, holder):
 
     output = run_command("admin", "--credentials", federation.cluster.admin_credentials, "recover", "--json").stdout
     recovery = json.loads(output)
-    assert "model large retired: true" in recovery["adopted"]
+    assert 'retire-model name="large"' in recovery["adopted"]
     assert any("router-0/router-0" in line for line in recovery["unverified"]) == (holder == "operator")
     assert recovery["table_version"] > lost_version
     expected_states = {"firm-0": "revoked", "firm-2": "active"} | ({"later": "revoked"} if holder == "operator" else {})
@@ -156,6 +158,10 @@ def test_restored_node_keeps_only_a_new_block_against_an_unblock_with_a_later_ti
     assert (federation.route_query().model == "large") != is_blocked_again
 
 
+def has_revocation(node_directory):
+    return any(map(is_revocation, load_change_log(node_directory / "changes.json").changes))
+
+
 def download_table(credentials, version, retry_seconds):
     with CoordinatorConnection(credentials, retry_seconds) as connection:
         return connection.send_request("GET", f"/v1/tables/{version}")
@@ -167,7 +173,7 @@ def test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation(federation
     wait_until(admin.list_nodes)
     control.copy_disk("coordinator-0")
     admin.revoke_member(leaked.name)
-    wait_until(lambda: (node_directory / "changes.json").exists())
+    wait_until(lambda: has_revocation(node_directory))
     control.pause("router-0")
     reboot_coordinator_on_old_disk(federation)
     wait_until(lambda: is_ready(federation.cluster.coordinator_urls[0]))
@@ -190,17 +196,14 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
     wait_until(admin.list_nodes)
     control.copy_disk("coordinator-0")
     admin.revoke_member(leaked.name)
-    wait_until(lambda: (node_directory / "changes.json").exists())
+    wait_until(lambda: has_revocation(node_directory))
     control.kill("router-0")
     reboot_coordinator_on_old_disk(federation)
     with pytest.raises((AuthenticationError, RetryLaterError)):
         download_table(leaked, version, retry_seconds=120)
 
 
-_UNKNOWN_TOKEN_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its log is not adopted")
-
-
-@pytest.mark.parametrize("has_admin_copy", [True, pytest.param(False, marks=_UNKNOWN_TOKEN_MARK)])
+@pytest.mark.parametrize("has_admin_copy", [True, False])
 def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(
     create_cluster, tmp_path, monkeypatch, has_admin_copy
 ):
@@ -209,17 +212,18 @@ def test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk(
     federation.control.copy_disk("coordinator-0")
     with Router(federation.admin.add_node("later"), tmp_path / "node"):
         federation.admin.revoke_member(leaked.name)
-        wait_until((tmp_path / "node" / "changes.json").exists)
+        wait_until(lambda: has_revocation(tmp_path / "node"))
         reboot_coordinator_on_old_disk(federation)
 
-        def is_restore_reported():
-            with pytest.raises(RetryLaterError) as error_info:
+        # The revoked token gets no table at any time, and is refused for good before the operator acts.
+        def is_refused():
+            with pytest.raises((AuthenticationError, RetryLaterError)) as error_info:
                 download_table(leaked, version, retry_seconds=0)
-            return error_info.value.code == "restore_detected"
+            return error_info.type is AuthenticationError
 
-        wait_until(is_restore_reported)
+        wait_until(is_refused)
         with pytest.raises(RetryLaterError, match="admin recover"):
-            download_table(leaked, version, retry_seconds=CATCH_UP_SECONDS + 1)
+            download_table(federation.firms[1], version, retry_seconds=CATCH_UP_SECONDS + 1)
         if not has_admin_copy:
             monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "other-account"))
         federation.admin.recover()

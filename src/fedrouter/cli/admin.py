@@ -7,11 +7,11 @@ import msgspec
 import typer
 
 from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
-from fedrouter.cli.admin_context import create_admin_client, format_reply
+from fedrouter.cli.admin_context import create_admin_client, format_reply, print_reply
 from fedrouter.cli.output import JsonOption, print_result
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FINISH_UPGRADE, FederationReport, Request, SettingsChange
+from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FederationReport, SettingsChange
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
 app = typer.Typer(no_args_is_help=True)
@@ -20,6 +20,9 @@ app.add_typer(admin_models.app, name="model")
 app.add_typer(admin_rounds.app, name="round")
 app.add_typer(admin_tables.app, name="table")
 app.add_typer(admin_members.node_app, name="node")
+app.add_typer(admin_members.operator_app, name="operator")
+url_app = typer.Typer(help="Tell all members where the coordinators are.", no_args_is_help=True)
+app.add_typer(url_app, name="url")
 
 
 @app.callback()
@@ -79,12 +82,6 @@ def recover_store(context: typer.Context, as_json: JsonOption = False) -> None:
     print_result(recovery, as_json, "\n".join(lines))
 
 
-@app.command("finish-upgrade")
-def finish_upgrade(context: typer.Context, as_json: JsonOption = False) -> None:
-    """Confirm that every coordinator is upgraded, so that firms may upload the current summary format."""
-    _print_status(create_admin_client(context).call(FINISH_UPGRADE, Request()), as_json)
-
-
 @app.command("set-embedder")
 def change_embedder(
     context: typer.Context,
@@ -100,3 +97,27 @@ def change_embedder(
         raise typer.BadParameter("give either NAME or --embedding-space")
     client = create_admin_client(context)
     _print_status(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension)), as_json)
+
+
+@app.command("history")
+def list_history(context: typer.Context, limit: int = 50, as_json: JsonOption = False) -> None:
+    """List who changed the pool, the settings and the members, latest first."""
+    print_reply(create_admin_client(context).list_history(limit), as_json)
+
+
+@url_app.command("list")
+def list_urls(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the coordinators' URLs."""
+    print_reply({"coordinator_urls": create_admin_client(context).list_urls()}, as_json)
+
+
+@url_app.command("add")
+def add_url(context: typer.Context, url: str, as_json: JsonOption = False) -> None:
+    """Make all members also use a running coordinator at URL."""
+    print_reply({"coordinator_urls": create_admin_client(context).change_url(url)}, as_json)
+
+
+@url_app.command("remove")
+def remove_url(context: typer.Context, url: str, as_json: JsonOption = False) -> None:
+    """Make all members stop using URL."""
+    print_reply({"coordinator_urls": create_admin_client(context).change_url(url, is_removed=True)}, as_json)

@@ -1,4 +1,4 @@
-"""`fedrouter admin firm` and `fedrouter admin node`."""
+"""`fedrouter admin firm`, `node` and `operator`."""
 
 from pathlib import Path
 from typing import Annotated
@@ -14,6 +14,7 @@ from fedrouter.formats.admin_messages import DEFAULT_GRACE_SECONDS, MAX_SAMPLE_W
 
 firm_app = typer.Typer(help="Enrol and manage firms.", no_args_is_help=True)
 node_app = typer.Typer(help="Issue read-only credentials and list routing nodes.", no_args_is_help=True)
+operator_app = typer.Typer(help="Give each operator a credential, which names them in `history`.", no_args_is_help=True)
 
 OutputOption = Annotated[Path, typer.Option("--output", dir_okay=False, help="Credentials file to write.")]
 WeightOption = Annotated[
@@ -133,3 +134,24 @@ def revoke_node(context: typer.Context, name: str, as_json: JsonOption = False) 
 def list_nodes(context: typer.Context, as_json: JsonOption = False) -> None:
     """List the routing nodes that polled in the last 7 days, with the version that each serves."""
     print_reply(create_admin_client(context).list_nodes(), as_json)
+
+
+@operator_app.command("add")
+def add_operator(context: typer.Context, name: str, output: OutputOption, as_json: JsonOption = False) -> None:
+    """Write a credential that can run every admin command."""
+    enrol_members(create_admin_client(context), "admin", {name: (output, None)})
+    print_reply({"name": name, "credentials": output}, as_json)
+
+
+@operator_app.command("list")
+def list_operators(context: typer.Context, as_json: JsonOption = False) -> None:
+    """List the active and revoked operators."""
+    operators = create_admin_client(context).list_operators()
+    print_reply([{"name": operator.name, "state": operator.state} for operator in operators], as_json)
+
+
+@operator_app.command("revoke")
+def revoke_operator(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+    """Invalidate another operator's credential."""
+    operator = create_admin_client(context).revoke_member(name, "admin")
+    print_reply({"name": operator.name, "state": operator.state}, as_json)

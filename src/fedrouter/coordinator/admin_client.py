@@ -14,13 +14,14 @@ from fedrouter.coordinator.embedder_choice import read_embedder_files
 from fedrouter.errors import AuthenticationError, ConflictError, FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
-from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory
-from fedrouter.formats.signatures import compute_digest, count_rotations, get_signer_chain
-from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection
+from fedrouter.formats.messages import PUBLIC_KEY_HEADER_NAME
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection, parse_coordinator_url
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
 FILE_TIMEOUT_SECONDS = 120.0
@@ -29,7 +30,7 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
     api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
-    api.FINISH_UPGRADE,
+    api.CHANGE_URL,
 }  # fmt: skip
 
 logger = logging.getLogger(__name__)
@@ -44,16 +45,17 @@ def compute_token_digest(token: str) -> str:
     return compute_digest(token.encode())
 
 
-def _get_role(credentials: Credentials) -> MemberRole:
-    return "node" if credentials.role == "node" else "firm"
-
-
 class AdminClient:
     """Each call carries a request ID, so its retries, on any coordinator, take effect once."""
 
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
         self.credentials, self._retry_seconds = credentials, retry_seconds
         self._connection = CoordinatorConnection(credentials, retry_seconds)
+        self._connection.update_urls(load_change_log(self._get_change_path()))
+
+    def _get_change_path(self) -> Path:
+        directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
+        return directory / f"changes-{compute_digest(self.credentials.public_key.encode())[:32]}.json"
 
     def call(self, operation: Operation[RequestT, ReplyT], request: RequestT) -> ReplyT:
         path = f"{operation.path}?request_id={secrets.token_hex(16)}"
@@ -76,15 +78,14 @@ class AdminClient:
 
         This also precedes a change, which on the outdated state of a restored store would outrank the lost ones.
         """
-        directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
+        path = self._get_change_path()
         try:
-            name = f"changes-{compute_digest(self.credentials.public_key.encode())[:32]}.json"
-            path = create_private_directory(directory) / name
+            create_private_directory(path.parent)
             self._connection.update_change_file(path, self._retry_seconds)
         except (FedRouterError, OSError) as error:
             if isinstance(error, RetryLaterError | AuthenticationError):
                 raise
-            logger.warning("the copy of the change log in %s was not exchanged: %s", directory, error)
+            logger.warning("the copy of the change log in %s was not exchanged: %s", path.parent, error)
 
     def get_status(self) -> api.FederationReport:
         return self.call(api.GET_STATUS, api.Request())
@@ -118,33 +119,23 @@ class AdminClient:
     def update_key_chain(self) -> None:
         """Make `create_credentials` name the current signing key, although the admin credential predates a rotation."""
         status, own_chain = self.get_status(), self.credentials.key_chain
-        chains = [own_chain, status.key_chain]
-        if max(map(count_rotations, chains)) < status.key_rotation_count:
-            # Up to release 0.3.1, the status has no key_chain. That release logs each rotation under the new key.
-            log = self._connection.exchange_changes(ChangeLog(), self._retry_seconds)
-            chains += [get_signer_chain(change.signature) for change in log.changes]
-        key_chain = max((chain for chain in chains if chain.startswith(own_chain)), key=len)
+        key_chain = status.key_chain if status.key_chain.startswith(own_chain) else own_chain
         if not key_chain.startswith(status.key_chain):
             raise ConflictError(
                 "the admin credential's key_chain names another signing key than the coordinators use, so a new "
                 "credential would refuse their tables; run `coordinator rotate-admin` and use the new admin.json"
             )
-        if count_rotations(key_chain) < status.key_rotation_count:
-            raise ConflictError(
-                f"a new credential would accept a superseded key: the admin credential has rotation_count="
-                f"{count_rotations(own_chain)}, expected {status.key_rotation_count}; upgrade the coordinators, or "
-                "use the admin.json of the directory in which `rotate-key` ran"
-            )
         self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
 
     def create_credentials(self, role: MemberRole, name: str) -> Credentials:
         """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
-        return msgspec.structs.replace(self.credentials, role=role, name=name, token=generate_token())
+        fields = {"role": role, "name": name, "coordinator_urls": tuple(self._connection.list_urls())}
+        return msgspec.structs.replace(self.credentials, **fields, token=generate_token())
 
     def enrol_members(self, weights: Mapping[Credentials, int | None], firm: str | None = None) -> api.Enrolment:
         """Enrol all or none of the credentials. The value is a firm's sample weight, or None for a node of `firm`."""
         members = tuple(
-            api.NewMember(_get_role(entry), entry.name, compute_token_digest(entry.token), weight, firm)
+            api.NewMember(entry.role, entry.name, compute_token_digest(entry.token), weight, firm)
             for entry, weight in weights.items()
         )
         return self.call(api.ADD_MEMBERS, api.NewMembers(members))
@@ -164,6 +155,30 @@ class AdminClient:
         self.enrol_members({credentials: None}, firm)
         return credentials
 
+    def list_operators(self) -> list[api.Member]:
+        return self.call(api.LIST_OPERATORS, api.Request())
+
+    def list_history(self, limit: int = 50) -> list[api.HistoryEntry]:
+        return self.call(api.LIST_HISTORY, api.Page(limit))
+
+    def list_urls(self) -> list[str]:
+        self.return_changes()
+        return self._connection.list_urls()
+
+    def change_url(self, url: str, *, is_removed: bool = False) -> list[str]:
+        """Add or remove a coordinator's URL for all members, and return the URLs. A new one must answer already."""
+        url, urls = parse_coordinator_url(url), self.list_urls()
+        if is_removed and (url not in urls or len(urls) == 1):
+            raise ConflictError(f"url={url} is not in urls={urls}, or is the last one")
+        if not is_removed:
+            probe = msgspec.structs.replace(self.credentials, token="none", coordinator_urls=(url,))
+            with CoordinatorConnection(probe, retry_seconds=0) as connection:
+                public_key = connection.send_request("GET", "/healthz").headers.get(PUBLIC_KEY_HEADER_NAME)
+            if public_key != self.credentials.public_key:
+                raise ConflictError(f"url={url} answers, but is no coordinator of this federation")
+        self.call(api.CHANGE_URL, api.UrlChange(url, is_removed))
+        return self._connection.list_urls()
+
     def list_firms(self) -> list[api.Member]:
         return self.call(api.LIST_FIRMS, api.Request())
 
@@ -173,9 +188,7 @@ class AdminClient:
     def replace_token(self, credentials: Credentials, grace_seconds: float = api.DEFAULT_GRACE_SECONDS) -> api.Member:
         """Activate the result of `create_credentials`. The old token can read tables for `grace_seconds`."""
         digest = compute_token_digest(credentials.token)
-        return self.call(
-            api.REPLACE_TOKEN, api.NewToken(_get_role(credentials), credentials.name, digest, grace_seconds)
-        )
+        return self.call(api.REPLACE_TOKEN, api.NewToken(credentials.role, credentials.name, digest, grace_seconds))
 
     def is_token_valid(self, token: str) -> bool:
         """Return whether the coordinators accept `token`, once they have this account's copy of the change log."""

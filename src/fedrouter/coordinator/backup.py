@@ -27,7 +27,14 @@ from fedrouter.formats.files import create_private_directory, lock_directory, wr
 Rows = list[dict[str, Any]]
 
 UPLOAD_BATCH_SIZE = 32
-_SMALL_TABLES = (schema.members, schema.former_tokens, schema.changes, schema.nodes, schema.node_blocks)
+_SMALL_TABLES = (
+    schema.members,
+    schema.former_tokens,
+    schema.changes,
+    schema.nodes,
+    schema.node_blocks,
+    schema.table_origins,
+)
 
 
 class CopyReport(msgspec.Struct, frozen=True):
@@ -172,7 +179,7 @@ def _select_catalog(transaction: Transaction) -> _Catalog:
     rounds = _select_rows(transaction, schema.rounds, true())
     is_in_latest_round = schema.participants.c.round_id == (rounds[-1]["round_id"] if rounds else 0)
     return _Catalog(
-        federation={**_select_rows(transaction, schema.federation, true())[0], "state": state, "full_state": state},
+        federation={**_select_rows(transaction, schema.federation, true())[0], "state": state},
         rows_by_table={table: _select_rows(transaction, table, true()) for table in _SMALL_TABLES},
         file_digests=transaction.execute(select(schema.embedder_files.c.digest)).scalars().all(),
         rounds=rounds,

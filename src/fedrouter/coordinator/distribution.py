@@ -12,13 +12,15 @@ from typing import Any
 import msgspec
 
 from fedrouter.coordinator.admin_client import compute_token_digest
+from fedrouter.coordinator.commands import decode_commands
 from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store import recovery
+from fedrouter.coordinator.store.change_log import read_admin_change_log
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.embedders import read_embedder_file
 from fedrouter.coordinator.store.federation import Snapshot
-from fedrouter.coordinator.store.members import MEMBER_KEY_PREFIX, Caller
+from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.nodes import NodePoll, record_clients, record_polls, store_blocks
 from fedrouter.coordinator.store.tables import read_table_content
 from fedrouter.errors import (
@@ -30,7 +32,8 @@ from fedrouter.errors import (
     SignatureError,
 )
 from fedrouter.formats.admin_messages import TableRecord
-from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.changes import MEMBER_KEY_PREFIX, Change, ChangeLog
+from fedrouter.formats.commands import RevokeToken, is_revocation
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import (
     HEARTBEAT_SECONDS,
@@ -100,7 +103,7 @@ class TableDistributor:
         self._checked_proofs = _CallCache(follower, CHECKED_PROOF_COUNT)
         self._renewals = _CallCache(follower, capacity=1)
         self._pending_polls: dict[tuple[str, ...], NodePoll] = {}
-        self._refusal_times_ms: dict[tuple[str, str | None], int] = {}
+        self._refusal_times_ms: dict[tuple[str, str], int] = {}
         self._client_versions: dict[str, int] = {}
         self._adoption_lock = asyncio.Lock()
         self._table_request_time = -math.inf
@@ -163,6 +166,26 @@ class TableDistributor:
                     snapshot = await self._follower.wait_for_read()
         return snapshot.change_log
 
+    async def adopt_revocations(self, offered: ChangeLog) -> None:
+        """Take the lost revocations of valid tokens from a sender whose own token may be lost too.
+
+        Only its holder and the change log reveal a token's digest, so a leaked signing key alone revokes nothing.
+        """
+        snapshot = await self._follower.get_recent_snapshot()
+        stored = set(snapshot.change_log.changes)
+        changes = {change for change in offered.changes if is_revocation(change) and change not in stored}
+        with suppress(ValueError, KeyError, TypeError):
+            changes = {
+                change
+                for change, entry in decode_commands(changes)
+                if isinstance(entry.command, RevokeToken)
+                and (caller := snapshot.callers.get(entry.command.token_digest))
+                and (caller.expires_ms is None or change.version <= get_time_ms())
+            }
+            if changes:
+                async with self._adoption_lock:
+                    await self._follower.call(partial(self._adopt_changes, changes))
+
     def check_table_supplier(self, caller: Caller) -> None:
         """Admit one upload per request for a table, which bounds the memory that a member can occupy."""
         if caller not in self._table_suppliers:
@@ -201,7 +224,7 @@ class TableDistributor:
         header = decode_poll_header(headers)
         if digest in snapshot.used_digests:
             if len(self._refusal_times_ms) < MAX_PENDING_POLL_COUNT:
-                self._refusal_times_ms[digest, header.node_id] = get_time_ms()
+                self._refusal_times_ms[digest, header.node_id or ""] = get_time_ms()
         elif (
             statement := header.change or header.table
         ) and time.monotonic() < self._follower.first_read_time + UNKNOWN_TOKEN_PROOF_SECONDS:
@@ -244,11 +267,11 @@ class TableDistributor:
         recovery.check_proof(self._store, proof)
 
     def _exchange_admin_changes(self, offered: ChangeLog) -> ChangeLog:
-        log = self._store.run(recovery.read_admin_change_log)
+        log = self._store.run(read_admin_change_log)
         if unknown_changes := set(offered.changes).difference(log.changes):
             self._adopt_changes(unknown_changes, is_admin=True)
             self._follower.extend_catch_up()
-            return self._store.run(recovery.read_admin_change_log)
+            return self._store.run(read_admin_change_log)
         return log
 
     def _adopt_changes(self, changes: set[Change], is_admin: bool = False) -> None:

@@ -202,7 +202,7 @@ class StoreFollower:
         if self._failure is not None:
             finish_key_rotation(self._directory, store)
         if previous is None:
-            store.run(start_coordinator, is_only_coordinator=is_local and len(self._settings.coordinator_urls) == 1)
+            store.run(start_coordinator)
         snapshot = store.run(read_snapshot, previous)
         if previous is None:
             snapshot = self._catch_up.start(snapshot)

@@ -1,24 +1,15 @@
 """How a new price enters a model's price history, free of I/O."""
 
 import math
-from collections.abc import Sequence
-from typing import Any
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import NewPrice
-from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec, PriceChange
 from fedrouter.policy.derivation import has_replaced_free_price
 
 _MIN_FACTOR, _MAX_FACTOR = 1e-6, 1e6
-
-
-class _PriceEntry(msgspec.Struct, frozen=True):
-    """`command` is None in an entry that merges two histories, and unset in one from release 0.3.1 or earlier."""
-
-    command: NewPrice | msgspec.UnsetType | None = msgspec.UNSET
 
 
 def change_price(model: ModelSpec, request: NewPrice, now_ms: int) -> ModelSpec:
@@ -97,57 +88,6 @@ def list_price_corrections(
         )
         if time_ms < end_time_ms and old_price and new_price and not math.isclose(old_price, new_price)
     ]
-
-
-def describe_price_command(name: str, request: NewPrice | None, now_ms: int) -> dict[str, dict[str, Any]]:
-    """Return the change log's key for the prices of model `name`, with the field from which `request` is replayed."""
-    if request is not None and request.effective_time_ms is None:
-        request = msgspec.structs.replace(request, effective_time_ms=now_ms)
-    return {f"model {name} price": msgspec.structs.asdict(_PriceEntry(request))}
-
-
-def decode_price_entry(key: str, value: str) -> ModelSpec:
-    """Return the model with the prices of the change log's entry `model NAME price`."""
-    return msgspec.convert({"name": key.split()[1]} | msgspec.json.decode(value), ModelSpec)
-
-
-def get_initial_prices(model: ModelSpec, entry_value: str) -> ModelSpec:
-    """Return `model` before `entry_value`, its first entry in the change log.
-
-    The log holds neither the prices of `coordinator init` nor the changes of release 0.2, which precede the command's.
-    """
-    command = msgspec.json.decode(entry_value, type=_PriceEntry).command
-    end_ms = (command.effective_time_ms or 0) if isinstance(command, NewPrice) else 0
-    history = tuple(change for change in model.price_changes if 0 < change.effective_time_ms < end_ms)
-    return ModelSpec(
-        model.name, None, history, *model.get_list_prices(_find_change(model, 0)), model.cached_input_price
-    )
-
-
-def replay_price_entries(lost_entry: Change, entries: Sequence[Change]) -> ModelSpec:
-    """Return the prices of `lost_entry`, followed by the commands that wrote the later of the store's `entries`."""
-    model = decode_price_entry(lost_entry.key, lost_entry.value)
-    previous = ModelSpec(model.name)
-    for entry in entries:
-        current = decode_price_entry(entry.key, entry.value)
-        command = msgspec.json.decode(entry.value, type=_PriceEntry).command
-        request = _infer_request(previous, current, entry.version) if command is msgspec.UNSET else command
-        if entry.version > lost_entry.version and request is not None:
-            model = change_price(model, request, request.effective_time_ms or 0)
-        previous = current
-    return model
-
-
-def _infer_request(old: ModelSpec, new: ModelSpec, entry_time_ms: int) -> NewPrice | None:
-    """Return the request that changed `old` to `new`, or None if both end with the same change."""
-    if not new.price_changes or new.price_changes == old.price_changes:
-        prices = new.current_input_price, new.current_output_price
-        return None if new == old or prices == (None, None) else NewPrice(new.name, None, entry_time_ms, *prices)
-    change = new.price_changes[-1]
-    if old.price_changes[-1:] == (change,):
-        return None
-    prices = change.input_price, change.output_price
-    return NewPrice(new.name, change.factor if prices == (None, None) else None, change.effective_time_ms, *prices)
 
 
 def _find_change(model: ModelSpec, time_ms: int) -> PriceChange | None:

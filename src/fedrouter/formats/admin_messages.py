@@ -31,7 +31,7 @@ SampleWeight = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_WEIGHT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
 RoundState = Literal["open", "sealed", "published", "refused"]
-MemberRole = Literal["firm", "node"]
+MemberRole = Literal["firm", "node", "admin"]
 MemberState = Literal["active", "revoked", "removed"]
 NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused", "outdated"]
 
@@ -144,6 +144,13 @@ class SettingsChange(Request, frozen=True):
     min_cell_size: Annotated[int, msgspec.Meta(ge=MIN_CELL_SIZE, le=10**6)] | None = None
     retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
     rubric: Annotated[str, msgspec.Meta(min_length=1, max_length=8000)] | None = None
+
+
+class UrlChange(Request, frozen=True):
+    """Adds a coordinator's URL for all members, or removes one."""
+
+    url: Annotated[str, msgspec.Meta(max_length=500)]
+    is_removed: bool = False
 
 
 class Member(msgspec.Struct, frozen=True):
@@ -321,7 +328,15 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     embedder: EmbedderSpec | None = None
     key_rotation_count: int = 0
     key_chain: bytes = b""
-    is_upgrade_pending: bool = False
+
+
+class HistoryEntry(msgspec.Struct, frozen=True):
+    """One command of the change log. `operator` is empty if the entry predates operators' names."""
+
+    version: int
+    time_ms: int
+    operator: str
+    command: str
 
 
 class Recovery(msgspec.Struct, frozen=True):
@@ -355,13 +370,15 @@ FILES_PATH = "/v1/admin/files"
 GET_STATUS = Operation("status", Request, FederationReport)
 CHANGE_SETTINGS = Operation("settings/change", SettingsChange, FederationReport)
 RECOVER = Operation("recover", Request, Recovery)
-FINISH_UPGRADE = Operation("finish-upgrade", Request, FederationReport)
+LIST_HISTORY = Operation("history", Page, list[HistoryEntry])
+CHANGE_URL = Operation("urls/change", UrlChange, FederationReport)
 CHANGE_EMBEDDER = Operation("embedder/change", NewEmbeddingSpace, FederationReport)
 ADD_MEMBERS = Operation("members/add", NewMembers, Enrolment)
 REPLACE_TOKEN = Operation("members/replace-token", NewToken, Member)
 REVOKE_MEMBER = Operation("members/revoke", MemberName, Member)
 REMOVE_MEMBER = Operation("members/remove", MemberName, Member)
 LIST_FIRMS = Operation("firms/list", Request, list[Member])
+LIST_OPERATORS = Operation("operators/list", Request, list[Member])
 SET_WEIGHT = Operation("firms/set-weight", WeightChange, Member)
 ADD_MODEL = Operation("models/add", NewModel, PoolChange)
 RETIRE_MODEL = Operation("models/retire", ModelSelector, PoolChange)

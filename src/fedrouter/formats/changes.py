@@ -1,7 +1,7 @@
-"""The change log: the operator's changes of the pool, the settings and the tokens, each signed by the coordinator.
+"""The change log as members hold it: the operators' commands, each signed by the coordinator.
 
-Members keep copies without interpreting them, so that a restored store can adopt what it lost. Only the admin's
-copy names firms. See journal/restore-recovery.md.
+Members keep copies, so that a restored store can adopt what it lost. Only an operator's copy names firms.
+`fedrouter.formats.commands` defines the values. See journal/restore-recovery.md.
 """
 
 import itertools
@@ -15,9 +15,13 @@ from fedrouter.formats.federation import NonNegativeInteger
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.signatures import compute_digest, sign_message, verify_signature
 
+# These changes name firms and make tokens valid, so only an operator may read or return them.
+MEMBER_KEY_PREFIX = "member "
+COMMAND_KEY_PREFIXES = "command ", f"{MEMBER_KEY_PREFIX}command "
+
 
 class Change(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
-    """Sets `key` to the JSON text `value`. For each key, the change with the highest `version` is in force."""
+    """One signed entry. `version` and `key` identify it, and `value` is JSON text."""
 
     version: NonNegativeInteger
     key: str
@@ -31,7 +35,9 @@ class Change(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True
         verify_signature(public_key, self._encode_statement(), self.signature, f"change version={self.version}")
 
     def _encode_statement(self) -> bytes:
-        return msgspec.json.encode(("fedrouter change 1", self.version, self.key, self.value))
+        # A coordinator that predates commands, on its own backup, must not verify and then misread one.
+        statement = "fedrouter command 1" if self.key.startswith(COMMAND_KEY_PREFIXES) else "fedrouter change 1"
+        return msgspec.json.encode((statement, self.version, self.key, self.value))
 
 
 class ChangeLog(msgspec.Struct, frozen=True):

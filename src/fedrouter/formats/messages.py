@@ -23,6 +23,8 @@ from fedrouter.formats.proofs import Receipt, TableOrigin, TableProof
 PROTOCOL_HEADER_NAME = "fedrouter-protocol"
 PROTOCOL_VERSION = 2
 PROTOCOL_HEADERS = {PROTOCOL_HEADER_NAME: str(PROTOCOL_VERSION)}
+# In the reply to `GET /healthz`, so that a URL can be checked before it receives a token.
+PUBLIC_KEY_HEADER_NAME = "fedrouter-public-key"
 MAX_BLOCK_COUNT = 256
 HEARTBEAT_SECONDS = 1.0
 # A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.

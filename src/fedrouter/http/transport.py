@@ -15,7 +15,7 @@ import threading
 import time
 import urllib.request
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from types import TracebackType
 from typing import Self, TypeVar
@@ -25,6 +25,7 @@ import msgspec
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
 from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.commands import MAX_RETURNED_REVOCATION_COUNT, is_revocation, resolve_coordinator_urls
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import inherit_owner, lock_directory
 from fedrouter.formats.messages import HEARTBEAT_SECONDS, PROTOCOL_HEADERS, ErrorReply, TablePoll
@@ -43,6 +44,10 @@ SILENCE_TIMEOUT_SECONDS = HEARTBEAT_SECONDS + 0.8
 SILENCE_BACKOFF_SECONDS = 60.0
 # After one to two times this, a connection tries its first URL again, so that a restarted coordinator gets its share.
 FAILBACK_SECONDS = 120.0
+RETURN_INTERVAL_SECONDS = 60.0
+
+# By public key and the URLs of a credential: those URLs after the latest change log that this process has seen.
+_current_urls: dict[tuple[str, tuple[str, ...]], list[str]] = {}
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
@@ -79,6 +84,7 @@ def create_client_tls_context(is_used: bool, ca_certificate: Path | str | None) 
 _get_shared_tls_context = functools.cache(create_client_tls_context)
 
 
+@functools.lru_cache(maxsize=256)
 def parse_coordinator_url(text: str) -> str:
     """Return the URL without a trailing slash. Tokens travel in plain HTTP on loopback only."""
     try:
@@ -218,15 +224,31 @@ class CoordinatorConnection:
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
         self.credentials = credentials
         self._retry_seconds = retry_seconds
-        self._urls = list(dict.fromkeys(map(parse_coordinator_url, credentials.coordinator_urls)))
-        # With one order for all, the members of a failed coordinator would all move to the same other one.
-        random.shuffle(self._urls)
-        self._current_url, self._failback_time = self._urls[0], 0.0
-        self._silence_seconds = self._backoff_end_time = 0.0
-        is_tls = any(url.startswith("https") for url in self._urls)
-        context = _get_shared_tls_context(is_tls, credentials.ca_certificate)
-        self._clients = {url: httpx.Client(transport=_create_transport(url, context)) for url in self._urls}
+        self._clients: dict[str, httpx.Client] = {}
+        self._urls: list[str] = []
+        self._current_url, self._failback_time = self._refresh_urls()[0], 0.0
+        self._silence_seconds = self._backoff_end_time = self._next_return_time = 0.0
         self._mutex, self._request_count, self._is_closed = threading.Lock(), 0, False
+
+    def list_urls(self) -> list[str]:
+        """Return the credential's URLs, with those that the operators have added and without those removed."""
+        key = self.credentials.public_key, self.credentials.coordinator_urls
+        return list(dict.fromkeys(map(parse_coordinator_url, _current_urls.get(key, key[1]))))
+
+    def update_urls(self, log: ChangeLog) -> None:
+        """Apply the URL commands of `log` to all of this process's connections with such a credential."""
+        key = self.credentials.public_key, self.credentials.coordinator_urls
+        _current_urls[key] = resolve_coordinator_urls(self.credentials, log.changes)
+
+    def _refresh_urls(self) -> list[str]:
+        if set(urls := self.list_urls()) != set(self._urls):
+            for url in set(urls) - self._clients.keys():
+                context = _get_shared_tls_context(url.startswith("https"), self.credentials.ca_certificate)
+                self._clients = {**self._clients, url: httpx.Client(transport=_create_transport(url, context))}
+            # With one order for all, the members of a failed coordinator would all move to the same other one.
+            random.shuffle(urls)
+            self._urls = urls
+        return self._urls
 
     def send_request(
         self,
@@ -272,15 +294,16 @@ class CoordinatorConnection:
             refusal = decode_error_reply(response.status_code, response.content)
             return RetryLaterError(f"{url}: {refusal}") if is_proxy_outage(response.status_code, refusal) else refusal
 
+        urls = self._refresh_urls()
         is_ready = self._record_silence if is_poll else self._is_ready
-        attempts = _Attempts(send_attempt, is_ready if len(self._urls) > 1 else None)
+        attempts = _Attempts(send_attempt, is_ready if len(urls) > 1 else None)
         deadline = time.monotonic() + (self._retry_seconds if retry_seconds is None else retry_seconds)
         backoff_seconds = 0.05
         if time.monotonic() >= self._failback_time:
-            self._current_url = self._urls[0]
+            self._current_url = urls[0]
         while True:
-            start_index = self._urls.index(self._current_url)
-            for url in self._urls[start_index:] + self._urls[:start_index]:
+            start_index = urls.index(self._current_url) if self._current_url in urls else 0
+            for url in urls[start_index:] + urls[:start_index]:
                 interval_seconds = self._get_silence_timeout() if is_poll else PROBE_INTERVAL_SECONDS
                 if (reply := attempts.try_url(url, interval_seconds)) is not None:
                     break
@@ -327,7 +350,18 @@ class CoordinatorConnection:
 
     def exchange_changes(self, log: ChangeLog, retry_seconds: float = 0) -> ChangeLog:
         """Give the coordinator a copy of the change log, and return the current log."""
-        return decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
+        self.update_urls(log)
+        log = decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
+        self.update_urls(log)
+        return log
+
+    def return_revocations(self, log: ChangeLog) -> None:
+        """Offer the latest revocations to a coordinator that refuses the token, which a restore may have lost."""
+        revocations = ChangeLog(tuple(filter(is_revocation, log.changes))[-MAX_RETURNED_REVOCATION_COUNT:])
+        if revocations.changes and time.monotonic() >= self._next_return_time:
+            with suppress(FedRouterError):
+                self.send_request("POST", "/v1/revocations", revocations, retry_seconds=0)
+                self._next_return_time = time.monotonic() + RETURN_INTERVAL_SECONDS
 
     def update_change_file(self, path: Path, retry_seconds: float = 0) -> None:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""

@@ -13,13 +13,12 @@ import pytest
 
 from fedrouter.cli.main import main
 from fedrouter.coordinator import backup, settings
-from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS
 from fedrouter.coordinator.enrolment import enrol_members
 from fedrouter.coordinator.store.recovery import recover_store
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import Request
-from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import compute_digest, generate_successor_key, get_key_chain
 from fedrouter.formats.table import decode_table
@@ -104,7 +103,7 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     run_admin("model retire b")
     run_admin("model set-context c --context-tokens 4096")
     models = [tuple(model.values()) for model in run_admin("model list --json")]
-    assert models == [("a", None, 1000, None, None), ("c", 4096, 1, None, None), ("d", 8192, 1, None, None)]
+    assert models == [(*model, None, None, None) for model in (("a", None, 1000), ("c", 4096, 1), ("d", 8192, 1))]
     run_admin("round open")
     new_version = run_admin(f"table republish {version} --json")["table_version"]
     assert run_admin(f"table diff {version} {new_version} --json")["removed_models"] == ["b"]
@@ -276,25 +275,6 @@ def test_backup_during_a_key_rotation_holds_the_key_of_its_store(coordinator, tm
     assert open_driver(tmp_path / "backup").run(recover_store, Request()).cleared_alarm
 
 
-@pytest.mark.parametrize("is_rotation_logged", [True, False], ids=["0.3.1", "0.3.0"])
-def test_earlier_coordinator_issues_no_credential_for_a_superseded_key(
-    run_admin, coordinator, monkeypatch, tmp_path, is_rotation_logged
-):
-    run_command("coordinator", "rotate-key", "--directory", coordinator.directory)
-    expected, get_status = load_credentials(coordinator.credentials_path).key_chain, AdminClient.get_status
-    coordinator.admin.credentials.save(coordinator.credentials_path)
-    monkeypatch.setattr(
-        AdminClient, "get_status", lambda self: msgspec.structs.replace(get_status(self), key_chain=b"")
-    )
-    if is_rotation_logged:
-        run_admin("node add edge --output edge.json")
-        assert load_credentials(tmp_path / "edge.json").key_chain == expected != b""
-    else:
-        monkeypatch.setattr(CoordinatorConnection, "exchange_changes", Mock(return_value=ChangeLog()))
-        assert "superseded key" in run_admin("node add edge --output edge.json", 1)
-        assert not (tmp_path / "edge.json").exists()
-
-
 @pytest.mark.parametrize("is_restarted", [True, False])
 def test_change_succeeds_only_once_the_copy_of_the_change_log_has_it(
     run_admin, coordinator, monkeypatch, tmp_path, is_restarted
@@ -317,7 +297,7 @@ def test_change_succeeds_only_once_the_copy_of_the_change_log_has_it(
         if is_restarted:
             run_admin(command)
             [path] = (tmp_path / "fedrouter").glob("changes-*.json")
-            assert "member firm x" in [change.key for change in load_change_log(path).changes]
+            assert '"name":"x"' in str(load_change_log(path))
         else:
             assert "took effect" in run_admin(f"--retry-seconds 1 {command}", 75)
         assert load_credentials(tmp_path / "x.json").name == "x"

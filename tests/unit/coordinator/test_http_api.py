@@ -15,6 +15,7 @@ from fedrouter.coordinator.store import members
 from fedrouter.errors import AuthenticationError, InvalidInputError, SignatureError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.commands import EnrolMember, sign_commands
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, NodeState, PollReply, TablePoll
 from fedrouter.formats.proofs import TableProof
@@ -248,13 +249,13 @@ def test_unsigned_change_is_not_adopted(coordinator):
 
 def test_only_the_admin_reads_and_returns_enrolments(coordinator):
     (firm,) = add_firms(coordinator, 1)
-    value = json.dumps({"role": "firm", "name": "returned", "token_digest": "1" * 64, "sample_weight": 1})
-    change = Change(0, "member firm returned", value).sign((coordinator.directory / "signing.key").read_text())
+    private_key = (coordinator.directory / "signing.key").read_text()
+    (change,) = sign_commands([EnrolMember("firm", "returned", "1" * 64, 1)], 0, "admin", 1, private_key)
     for credentials in (firm, coordinator.admin.credentials):
         with CoordinatorConnection(credentials) as connection:
-            keys = {entry.key for entry in connection.exchange_changes(ChangeLog((change,))).changes}
+            text = str(connection.exchange_changes(ChangeLog((change,))))
         is_enrolled = "returned" in {member.name for member in coordinator.admin.list_firms()}
-        assert (f"member firm {firm.name}" in keys) == is_enrolled == (credentials.role == "admin")
+        assert (firm.name in text) == is_enrolled == (credentials.role == "admin")
 
 
 def test_forged_proof_raises_no_alarm(coordinator):

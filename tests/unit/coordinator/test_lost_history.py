@@ -1,6 +1,7 @@
 """A restored store takes back what it lost, in whichever order the copies and the operator's changes arrive."""
 
 import itertools
+import json
 import os
 import shutil
 import time
@@ -9,18 +10,16 @@ from dataclasses import replace
 from unittest import mock
 
 import msgspec
-import numpy as np
 import pytest
 import sqlalchemy
 
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.prices import change_price
 from fedrouter.coordinator.settings import NEW_KEY_FILE_NAME, finish_key_rotation, rotate_signing_key
-from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, schema, tables
+from fedrouter.coordinator.store import builds, embedders, federation, members, nodes, tables
+from fedrouter.coordinator.store.change_log import read_admin_change_log
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
     adopt_table,
-    read_admin_change_log,
     recover_store,
     run_adoption,
 )
@@ -31,8 +30,9 @@ from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.signatures import generate_successor_key
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import TableData
 from tests.support.cluster import wait_until
 from tests.support.coordinator import get_caller, run_coordinator
 from tests.support.samples import change_table, create_table_data
@@ -233,78 +233,6 @@ def test_grace_period_on_the_restored_store_does_not_undo_a_lost_revocation(driv
     assert get_caller("x").token_digest not in read_snapshot(restored).callers
 
 
-def test_members_from_a_pending_upgrade_are_logged_when_it_finishes(driver, restore_store):
-    driver.run(procedure("exclusive")(lambda transaction: transaction.update_state(is_upgrade_pending=True)))
-    driver.add_firms(z=300)
-    driver.run(members.replace_token, api.NewToken("firm", "x", NEW_DIGEST, 0))
-    driver.run(federation.finish_upgrade, api.Request())
-    restored = restore_store()
-    return_copy(driver, restored, "admin")
-    assert read_snapshot(restored).callers == read_snapshot(driver).callers
-
-
-def test_unlogged_retirement_from_a_pending_upgrade_is_logged_when_it_finishes(driver, restore_store):
-    @procedure("exclusive")
-    def retire_as_release_0_2(transaction):
-        *models, retired = transaction.state.models
-        fields = {"models": tuple(models), "retired_models": (retired,), "is_upgrade_pending": True}
-        transaction.write_state(msgspec.structs.replace(transaction.state, **fields))
-
-    driver.run(tables.add_model, api.NewModel("d"))
-    driver.run(retire_as_release_0_2)
-    driver.run(federation.finish_upgrade, api.Request())
-    restored = restore_store()
-    return_copy(driver, restored, "node")
-    assert [model.name for model in read_snapshot(restored).state.models] == ["a", "b", "c"]
-
-
-@pytest.mark.parametrize("has_earlier_table", [False, True])
-@pytest.mark.parametrize("command", ["finish-upgrade", "set-price"])
-def test_first_price_entry_during_a_round_does_not_restate_a_price_of_release_0_2(driver, has_earlier_table, command):
-    @procedure("exclusive")
-    def set_price_as_release_0_2(transaction):
-        model, *others = transaction.state.models
-        models = change_price(model, api.NewPrice("a", 0.5), transaction.now_ms), *others
-        transaction.write_state(msgspec.structs.replace(transaction.state, models=models, is_upgrade_pending=True))
-
-    def publish_costs(round_id, costs):
-        data = change_table(create_table_data(), models=read_snapshot(driver).state.models, costs=costs)
-        version = driver.run(builds.publish_round, round_id, data, {}).version
-        driver.now_ms += 3_600_000
-        return data.arrays, driver.read_table(version)[0].arrays
-
-    driver.add_firms(x=100)
-    if has_earlier_table:
-        publish_costs(driver.seal_full_round(), [0.01, 0.01, 0.01])
-    driver.run(set_price_as_release_0_2)
-    driver.now_ms += 3_600_000
-    round_id = driver.seal_full_round()
-    if command == "set-price":
-        driver.run(tables.set_price, api.NewPrice("a", 0.25))
-    else:
-        driver.run(federation.finish_upgrade, api.Request())
-    built, published = publish_costs(round_id, [0.006, 0.01, 0.01])
-    np.testing.assert_array_equal(published.sample_counts, built.sample_counts)
-    np.testing.assert_array_equal(published.costs, built.costs)
-
-
-def test_removal_from_before_the_upgrade_bars_only_the_tables_that_precede_it(driver):
-    @procedure("exclusive")
-    def remove_firm_as_release_0_2(transaction, round_id):
-        transaction.execute(sqlalchemy.update(schema.members).filter_by(name="y").values(state="removed"))
-        transaction.update_state(removal_round_id=round_id, is_upgrade_pending=True)
-
-    driver.add_firms(x=100, y=100)
-    earlier = driver.publish_round()
-    driver.run(remove_firm_as_release_0_2, earlier.round_id)
-    later = driver.publish_round()
-    driver.run(federation.finish_upgrade, api.Request())
-    driver.publish_round()
-    assert driver.run(tables.republish_table, api.TableSelector(later.version)).round_id == later.round_id
-    with pytest.raises(ConflictError, match="removed firm='y'"):
-        driver.run(tables.republish_table, api.TableSelector(earlier.version))
-
-
 def test_price_on_the_restored_store_keeps_a_lost_price_change_that_returns_later(driver, restore_store):
     driver.run(tables.set_price, api.NewPrice("a", 2))
     restored = restore_store()
@@ -365,13 +293,12 @@ def test_output_price_on_the_restored_store_keeps_input_prices_that_return_one_b
     assert list_price_history(restored) == [(1, 4), (2, 4), (3, 4), (3, 8)]
 
 
-def test_price_entry_of_release_0_3_1_is_replayed_on_a_lost_one(driver, restore_store, monkeypatch):
-    driver.run(tables.set_price, api.NewPrice("a", 2))
+def test_price_on_the_restored_store_follows_a_lost_entry_of_release_0_3_1(driver, restore_store):
+    value = json.dumps({"price_changes": [{"effective_time_ms": driver.now_ms, "factor": 2}]})
+    lost = Change(driver.now_ms + 10, "model a price", value).sign(driver.store.private_key)
     restored = restore_store()
-    monkeypatch.setattr(tables, "describe_price_command", lambda *_: {})
     restored.run(tables.set_price, api.NewPrice("a", 3))
-    assert "command" not in read_snapshot(restored).change_log.changes[-1].value
-    return_copy(driver, restored, "node")
+    restored.run(adopt_changes, [lost])
     assert [change.factor for change in read_snapshot(restored).state.models[0].price_changes] == [2, 3]
 
 
@@ -392,9 +319,9 @@ def test_command_that_repeats_the_restored_value_outranks_a_lost_change(
     return_copy(driver, restored, "node")
     driver.run(target, lost_request)
     restored.run(target, later_request)
-    expected = read_snapshot(restored).state.get_logged_values()
+    expected = read_snapshot(restored).state.get_baseline_fields()
     assert return_copy(driver, restored, "node") == 1
-    assert read_snapshot(restored).state.get_logged_values() == expected
+    assert read_snapshot(restored).state.get_baseline_fields() == expected
 
 
 def test_backdated_price_on_the_restored_store_replaces_later_lost_changes(driver, restore_store):
@@ -558,17 +485,14 @@ def test_table_of_a_lost_recovery_returns_without_its_source(driver, restore_sto
     assert header.manifest_digest == NEW_DIGEST
 
 
-@pytest.mark.parametrize("max_round_count", [1, 2])
-def test_adoption_reads_only_the_manifests_of_the_latest_rounds(driver, monkeypatch, max_round_count):
-    monkeypatch.setattr(f"{run_adoption.__module__}._MAX_COMPARED_ROUND_COUNT", max_round_count)
-    driver.add_firms(x=100)
-    round_ids = [driver.publish_round().round_id for _ in range(2)]
-    digest, version = driver.run(get_manifest, api.RoundSelector(round_ids[0])).manifest_digest, driver.now_ms + 1000
-    content = change_table(create_table_data(), version=version, manifest_digest=digest).to_bytes(
-        driver.store.private_key
-    )
-    driver.run(adopt_table, *decode_table(content), content)
-    assert driver.list_tables()[0].round_id == round_ids[-max_round_count]
+def test_adopted_table_has_its_own_round_although_that_is_lost(driver, restore_store):
+    record = driver.publish_round(seed=1)
+    version = driver.run(tables.set_context_size, api.NewContextSize("a", 1000)).table_version
+    restored = restore_store()
+    return_table(driver, restored, version)
+    assert restored.list_tables()[0].round_id == record.round_id
+    origin = restored.read_table(restored.run(recover_store, api.Request()).table_version)[0].header.origin
+    assert origin == TableOrigin(record.round_id, driver.get_round().sealed_ms, record.version, record.version)
 
 
 @pytest.mark.parametrize(("min_cell_size", "expected_state"), [(5, "open"), (6, "refused")])
@@ -589,7 +513,7 @@ def test_lost_recovery_that_returns_late_refuses_no_round(restore_store):
     second.now_ms += 60_000
     second.run(recover_store, api.Request())
     second.open_round()
-    assert return_copy(first, second, "node") == 1
+    return_copy(first, second, "node")
     snapshot = read_snapshot(second)
     assert (snapshot.progress.state, snapshot.state.restore_alarm) == ("open", None)
 
@@ -640,13 +564,7 @@ def test_returned_table_of_a_round_before_the_removal_stays_barred(driver, resto
             restored.run(tables.republish_table, api.TableSelector(barred_version))
 
 
-@pytest.mark.parametrize(
-    "is_derived",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=ConflictError, reason="its round is undated")),
-    ],
-)
+@pytest.mark.parametrize("is_derived", [False, True])
 def test_returned_table_from_after_a_removal_can_be_republished(driver, restore_store, is_derived):
     driver.run(members.remove_member, api.MemberName("firm", "y"))
     version = publish_other_manifest(driver)
@@ -700,7 +618,7 @@ def test_alarm_of_a_long_adoption_is_committed_before_it(driver, restore_store):
     restored = restore_store()
     restored.run(procedure("exclusive")(lambda transaction: transaction.update_state(restore_alarm=None)))
     with (
-        mock.patch(f"{run_adoption.__module__}.invalidate_callers", side_effect=RuntimeError),
+        mock.patch(f"{run_adoption.__module__}.replay_change_log", side_effect=RuntimeError),
         pytest.raises(RuntimeError),
     ):
         run_adoption(restored.store, read_snapshot(driver).change_log.changes)

@@ -435,9 +435,8 @@ def restore_with_latest_table(driver, open_driver, tmp_path):
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 @pytest.mark.parametrize("is_detected", [True, False])
-def test_price_that_followed_a_lost_round_applies_in_full_or_is_refused(driver, open_driver, tmp_path, is_detected):
+def test_price_that_followed_a_lost_round_applies_in_full(driver, open_driver, tmp_path, is_detected):
     new_price = publish_tables_after_backup(driver, tmp_path, -0.1, is_detected)
     restored = restore_with_latest_table(driver, open_driver, tmp_path)
-    with pytest.raises(ConflictError, match="retire the model"):
-        restored.run(tables.set_price, new_price)
-    assert read_cost(restored) == pytest.approx(0.009, rel=1e-3)
+    restored.run(tables.set_price, new_price)
+    assert read_cost(restored) == pytest.approx(0.0045, rel=1e-3)

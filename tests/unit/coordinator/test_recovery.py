@@ -10,11 +10,11 @@ import pytest
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import Settings, initialize_coordinator, rotate_admin_token, rotate_signing_key
 from fedrouter.coordinator.store import builds, federation, members, rounds, tables, uploads
+from fedrouter.coordinator.store.change_log import read_admin_change_log
 from fedrouter.coordinator.store.recovery import (
     adopt_changes,
     adopt_table,
     check_proof,
-    read_admin_change_log,
     recover_store,
 )
 from fedrouter.coordinator.store.state import RestoreDetectedError

@@ -23,8 +23,9 @@ from fedrouter.coordinator.distribution import UNKNOWN_TOKEN_PROOF_SECONDS, Tabl
 from fedrouter.coordinator.rounds.rules import BUILD_LEASE_MS
 from fedrouter.coordinator.rounds.scheduler import RoundScheduler
 from fedrouter.coordinator.settings import initialize_coordinator, rotate_admin_token, rotate_signing_key
+from fedrouter.coordinator.store.change_log import read_admin_change_log
 from fedrouter.coordinator.store.members import list_firms
-from fedrouter.coordinator.store.recovery import UNKNOWN_TOKEN_EVIDENCE, read_admin_change_log
+from fedrouter.coordinator.store.recovery import UNKNOWN_TOKEN_EVIDENCE
 from fedrouter.errors import AuthenticationError, InvalidInputError, RetryLaterError
 from fedrouter.formats.admin_messages import RECOVER, RETIRE_MODEL, Request
 from fedrouter.formats.changes import Change, ChangeLog, load_change_log

@@ -247,9 +247,8 @@ def test_node_with_a_revoked_token_is_refused_until_it_stops_polling(driver):
     assert list_states() == ["silent", "silent"]
     driver.run(nodes.record_polls, [], {(digest, "running"): driver.now_ms})
     assert list_states() == ["refused", "silent"]
-    driver.run(nodes.record_polls, [], {(digest, None): driver.now_ms})
-    # Either node may have sent that poll.
-    assert list_states() == ["refused", "refused"]
+    driver.run(nodes.record_polls, [], {(digest, ""): driver.now_ms})
+    assert list_states() == ["refused", "silent"]
 
 
 def test_polls_from_a_clock_that_was_ahead_do_not_freeze_the_node_list(driver):

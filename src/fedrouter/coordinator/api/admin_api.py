@@ -12,7 +12,7 @@ from fastapi import Request, Response
 from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import create_json_response, decode_message, read_body
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.store import embedders, federation, members, nodes, recovery, rounds, tables
+from fedrouter.coordinator.store import change_log, embedders, federation, members, nodes, recovery, rounds, tables
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import InvalidInputError, RetryLaterError
@@ -25,13 +25,15 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.GET_STATUS: federation.get_status,
     api.CHANGE_SETTINGS: federation.change_settings,
     api.RECOVER: recovery.recover_store,
-    api.FINISH_UPGRADE: federation.finish_upgrade,
+    api.LIST_HISTORY: change_log.list_history,
+    api.CHANGE_URL: federation.change_url,
     api.CHANGE_EMBEDDER: embedders.change_embedder,
     api.ADD_MEMBERS: members.add_members,
     api.REPLACE_TOKEN: members.replace_token,
     api.REVOKE_MEMBER: members.revoke_member,
     api.REMOVE_MEMBER: members.remove_member,
     api.LIST_FIRMS: members.list_firms,
+    api.LIST_OPERATORS: members.list_operators,
     api.SET_WEIGHT: members.set_weight,
     api.ADD_MODEL: tables.add_model,
     api.RETIRE_MODEL: tables.retire_model,
@@ -82,9 +84,14 @@ def _create_endpoint(
         # A change of a restored store's outdated state would outrank the lost changes that nodes are about to return.
         if operation is api.RECOVER or snapshot.state.restore_alarm is not None:
             await follower.wait_for_catch_up()
-        reply = await follower.call(lambda: follower.store.run_once(f"{operation.name} {request_id}", target, message))
+        reply = await follower.call(
+            lambda: follower.store.run_once(f"{operation.name} {request_id}", target, message, caller.name)
+        )
         fields = {"member_count": len(message.members)} if isinstance(message, api.NewMembers) else {"request": message}
-        logger.info("admin_operation", extra={"operation": operation.name, "request_id": request_id, **fields})
+        logger.info(
+            "admin_operation",
+            extra={"operation": operation.name, "operator": caller.name, "request_id": request_id, **fields},
+        )
         # After the reply, this coordinator already refuses a revoked token and serves a new table.
         with suppress(RetryLaterError):
             await follower.wait_for_read()

@@ -14,16 +14,27 @@ from fedrouter.coordinator.api.admin_api import create_admin_endpoints
 from fedrouter.coordinator.api.console_routes import add_console_routes
 from fedrouter.coordinator.api.endpoints import Endpoint, create_openapi_document
 from fedrouter.coordinator.api.member_api import MemberApi
-from fedrouter.coordinator.api.requests import authenticate_token, create_json_response, get_bearer_token
+from fedrouter.coordinator.api.requests import (
+    authenticate_token,
+    create_json_response,
+    decode_message,
+    get_bearer_token,
+    read_body,
+)
 from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.metrics import CoordinatorMetrics
 from fedrouter.coordinator.rounds.group_commit import UploadCommitter
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, RetryLaterError
-from fedrouter.formats.messages import ErrorDetail, ErrorReply
+from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.messages import PUBLIC_KEY_HEADER_NAME, ErrorDetail, ErrorReply
+from fedrouter.formats.signatures import derive_public_key
 
 Handler = Callable[[Request], Awaitable[Response]]
+
+# A revocation takes about 450 bytes, and 130 more for each key rotation.
+MAX_REVOCATIONS_SIZE = 2 << 20
 
 logger = logging.getLogger(__name__)
 
@@ -41,10 +52,19 @@ def create_application(
     metrics = CoordinatorMetrics(follower, distributor, worker_index)
     member_api = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds)
     endpoints = member_api.endpoints + create_admin_endpoints(follower, body_timeout_seconds)
+    public_key = derive_public_key(follower.store.private_key)
     get_document = cache(lambda: create_openapi_document(endpoints))
 
     async def get_health(request: Request) -> Response:
-        return create_json_response({"status": "ok"})
+        return create_json_response({"status": "ok"}, headers={PUBLIC_KEY_HEADER_NAME: public_key})
+
+    async def return_revocations(request: Request) -> Response:
+        try:
+            body = await read_body(request, MAX_REVOCATIONS_SIZE, body_timeout_seconds)
+            await distributor.adopt_revocations(decode_message(body, ChangeLog))
+        except Exception as error:
+            return _create_error_response(_convert_error(error))
+        return Response(status_code=204)
 
     async def get_readiness(request: Request) -> Response:
         if follower.is_current:
@@ -61,6 +81,7 @@ def create_application(
         application.add_route(
             endpoint.path, _create_handler(endpoint, follower, member_api, metrics), [endpoint.method]
         )
+    application.add_route("/v1/revocations", return_revocations, ["POST"])
     application.add_route("/healthz", get_health)
     application.add_route("/readyz", get_readiness)
     application.add_route("/metrics", get_metrics)

@@ -22,7 +22,7 @@ _HEADERS = {
     "x-content-type-options": "nosniff",
 }
 _CHALLENGE = {"www-authenticate": 'Basic realm="fedrouter console", charset="UTF-8"'}
-_LOGIN_MESSAGE = "Sign in with any user name, and the token in the admin credentials file as the password."
+_LOGIN_MESSAGE = "Sign in with any user name, and the token in an operator's credentials file as the password."
 
 
 async def report_missing_page(request: Request) -> Response:

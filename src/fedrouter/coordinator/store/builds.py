@@ -113,7 +113,7 @@ def publish_round(
         changes = [{"firm": entry.firm_id, "reused_round_id": entry.round_id} for entry in reused_uploads]
         transaction.execute(update(participants).where(condition), changes)
     data = TableData(msgspec.structs.replace(data.header, embedder=transaction.state.embedder), data.arrays)
-    record = publish_table(transaction, data, round_id, "round")
+    record = publish_table(transaction, data, "round", round_row=row)
     change_state(transaction, row, "published", table_version=record.version, flagged_firms=encode_json(flagged_firms))
     return record
 

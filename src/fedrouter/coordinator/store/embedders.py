@@ -3,12 +3,14 @@
 from sqlalchemy import insert, select
 
 from fedrouter.coordinator.rounds.rules import is_unfinished
+from fedrouter.coordinator.store.change_log import log_commands
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.rounds import find_round
 from fedrouter.coordinator.store.schema import embedder_files
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InputTooLargeError, NotFoundError
 from fedrouter.formats.admin_messages import FederationReport, NewEmbeddingSpace, Request
+from fedrouter.formats.commands import SetEmbedder
 from fedrouter.formats.signatures import compute_digest
 
 # SQLite and PostgreSQL limit a value to 1 GB, and PostgreSQL's text format doubles it.
@@ -36,7 +38,6 @@ def read_embedder_file(transaction: Transaction, digest: str) -> bytes:
 @procedure("exclusive")
 def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> FederationReport:
     """Collect the next rounds in another embedding space. The current table stays in force until one publishes."""
-    transaction.state.check_upgrade_finished()
     latest = find_round(transaction)
     if latest is not None and is_unfinished(latest.state):
         raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; close it first", "round_unfinished")
@@ -45,9 +46,7 @@ def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> Fed
         for file in request.embedder.files:
             if not _has_file(transaction, file.digest):
                 raise NotFoundError(f"the embedder's file={file.name!r} has not been uploaded")
-    transaction.update_state(
-        {"setting embedder": {}}, embedding_space=request.embedding_space, embedder=request.embedder
-    )
+    log_commands(transaction, [SetEmbedder(request)])
     return get_status(transaction, Request())
 
 

@@ -1,21 +1,29 @@
 """The federation as a whole: its creation, its settings, and the snapshot that each coordinator follows."""
 
 from dataclasses import dataclass
+from typing import get_args
 
 import msgspec
 from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
-from fedrouter.coordinator.store.members import Caller, list_callers, list_used_digests, log_enrolments, set_admin_token
+from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_baseline, log_commands, read_changes
+from fedrouter.coordinator.store.members import (
+    ADMIN_NAME,
+    Caller,
+    list_callers,
+    list_used_digests,
+)
+from fedrouter.coordinator.store.migrations.earlier_stores import migrate_store
 from fedrouter.coordinator.store.nodes import list_accepted_polls, match_polls_since, read_blocks
-from fedrouter.coordinator.store.recovery import read_change_log
 from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
-from fedrouter.coordinator.store.schema import admin_requests, federation
+from fedrouter.coordinator.store.schema import changes, federation
 from fedrouter.coordinator.store.state import FederationState
-from fedrouter.coordinator.store.tables import MISSED_PRICE_FIELD, find_table_record, republish_latest_table
+from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
     FederationReport,
     Page,
@@ -23,11 +31,12 @@ from fedrouter.formats.admin_messages import (
     ScheduleChange,
     SettingsChange,
     TableRecord,
+    UrlChange,
 )
 from fedrouter.formats.changes import ChangeLog
-from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
 from fedrouter.formats.messages import Blocks
 from fedrouter.formats.signatures import count_rotations, derive_public_key, get_key_chain
+from fedrouter.http.transport import parse_coordinator_url
 
 
 @dataclass(frozen=True)
@@ -53,7 +62,9 @@ def create_federation(transaction: Transaction, state: FederationState, admin_to
         public_key = derive_public_key(transaction.private_key)
         state = msgspec.structs.replace(state, created_ms=transaction.now_ms)
         transaction.execute(insert(federation).values(public_key=public_key, state=encode_json(state)))
-        set_admin_token(transaction, admin_token_digest)
+        admin = commands.MemberRecord("admin", ADMIN_NAME, "active", admin_token_digest)
+        baseline = commands.SetBaseline(state.get_baseline_fields()), commands.SetMemberBaseline((admin,))
+        log_baseline(transaction, baseline, transaction.now_ms)
     open_federation(transaction)
 
 
@@ -66,30 +77,15 @@ def open_federation(transaction: Transaction) -> None:
     stored_key = transaction.execute(select(federation.c.public_key)).scalar()
     if stored_key != derive_public_key(transaction.private_key):
         raise InvalidInputError(f"the database belongs to another federation, with public_key={stored_key}")
+    if transaction.execute(select(changes.c.key).filter_by(version=commands.BASELINE_VERSION)).first() is None:
+        migrate_store(transaction)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def start_coordinator(transaction: Transaction, is_only_coordinator: bool) -> None:
+def start_coordinator(transaction: Transaction) -> None:
     _check_encoding(transaction)
     open_federation(transaction)
     transaction.update_state(started_ms=transaction.now_ms)
-    if not (is_only_coordinator and transaction.state.is_upgrade_pending):
-        return
-    if transaction.state.restore_alarm is not None:
-        # Entries from a backup that the operator only tests would raise the alarm in production.
-        transaction.update_state(is_upgrade_pending=False)
-        return
-    # The store may be on an old disk. Dated by its last admin request, its entries outrank no change that it has lost.
-    request_ms = transaction.execute(select(func.max(admin_requests.c.created_ms))).scalar()
-    time_ms = min(request_ms or transaction.now_ms, transaction.now_ms)
-    backdated = Transaction(transaction.connection, transaction.private_key, time_ms)
-    # Default values are logged too, and outrank those of an earlier upgrade. The pool returns with a node's table.
-    # A floor at its minimum may never have been set, so it must not outrank a floor that was raised.
-    minimum_floors = {"min_centroid_size": MIN_CENTROID_SIZE}, {"min_cell_size": MIN_CELL_SIZE}
-    values = backdated.state.get_logged_values().items()
-    keys = [key for key, value in values if key.startswith("setting ") and value not in minimum_floors]
-    backdated.update_state({key: {} for key in keys if key != "setting embedder"}, is_upgrade_pending=False)
-    log_enrolments(backdated)
 
 
 def _check_encoding(transaction: Transaction) -> None:
@@ -104,36 +100,9 @@ def _check_encoding(transaction: Transaction) -> None:
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def finish_upgrade(transaction: Transaction, request: Request) -> FederationReport:
-    """Confirm that no coordinator of release 0.2 runs any more, so that firms may upload the current summary format."""
-    if transaction.state.is_upgrade_pending:
-        transaction.update_state(is_upgrade_pending=False)
-        _log_missed_changes(transaction)
-        log_enrolments(transaction)
-    return get_status(transaction, request)
-
-
-def _log_missed_changes(transaction: Transaction) -> None:
-    """Log what a coordinator of release 0.2 has changed: the values that differ from the log, or else the default."""
-    state = transaction.state
-    models = tuple(ModelSpec(model.name) for model in (*state.models, *state.retired_models))
-    logged_state = FederationState(embedding_space=state.embedding_space, embedder=state.embedder, models=models)
-    logged_values = {key: encode_json(value) for key, value in logged_state.get_logged_values().items()}
-    logged_values |= {change.key: change.value for change in read_change_log(transaction).changes}
-    transaction.log_changes(
-        {
-            key: (value | {MISSED_PRICE_FIELD: True}) if key.endswith(" price") else value
-            for key, value in state.get_logged_values().items()
-            if encode_json(value) != logged_values[key]
-        }
-    )
-
-
-@procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None:
     """Only the latest key may name a successor, because nodes follow one key chain."""
     open_federation(transaction)
-    transaction.state.check_upgrade_finished()
     # After the rotation, the store would ignore the lost changes and tables that the present key has signed.
     transaction.state.check_alarm()
     transaction.check_signing_key()
@@ -152,9 +121,7 @@ def check_key_rotation(transaction: Transaction, ignore_old_nodes: bool) -> None
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def activate_signing_key(transaction: Transaction) -> int | None:
     """Supersede all keys before the transaction's. Return the version of the table that tells the nodes."""
-    key_chain = get_key_chain(transaction.private_key)
-    transaction.log_changes({"setting signing_key": {"trusted_key_chain": key_chain}})
-    transaction.update_state(trusted_key_chain=key_chain)
+    log_commands(transaction, [commands.RotateKey(get_key_chain(transaction.private_key))])
     return None if transaction.state.restore_alarm else republish_latest_table(transaction, "rotate-key")
 
 
@@ -174,7 +141,11 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
     else:
         callers, digests = list_callers(transaction), list_used_digests(transaction)
     is_unchanged = previous is not None and previous.state.change_revision == state.change_revision
-    log = previous.change_log if previous is not None and is_unchanged else read_change_log(transaction)
+    log = (
+        previous.change_log
+        if previous is not None and is_unchanged
+        else ChangeLog(read_changes(transaction, IS_PUBLIC))
+    )
     # A change of a member leaves this log equal, and must not wake the polls.
     if previous is not None and (is_unchanged or log == previous.change_log):
         log, change_counts = previous.change_log, previous.change_counts
@@ -209,7 +180,7 @@ def get_status(transaction: Transaction, request: Request) -> FederationReport:
 @procedure("exclusive")
 def set_schedule(transaction: Transaction, request: ScheduleChange) -> FederationReport:
     """Open rounds on a schedule, or stop doing so."""
-    transaction.update_state({"setting schedule": {}}, schedule=request.schedule)
+    log_commands(transaction, [commands.SetSchedule(request.schedule)])
     return get_status(transaction, Request())
 
 
@@ -219,6 +190,18 @@ def change_settings(transaction: Transaction, request: SettingsChange) -> Federa
     latest = find_round(transaction)
     if (request.min_centroid_size or request.min_cell_size) and latest is not None and latest.state == "open":
         raise ConflictError(f"floors cannot change while round_id={latest.round_id} is open", "round_unfinished")
-    changes = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
-    transaction.update_state({f"setting {name}": {} for name in changes}, **changes)
+    fields = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
+    floors = [
+        commands.SetFloor(name, fields.pop(name), getattr(transaction.state, name))
+        for name in get_args(commands.FloorName)
+        if name in fields
+    ]
+    log_commands(transaction, [*floors, commands.SetValues(fields)] if fields else floors)
+    return get_status(transaction, Request())
+
+
+@procedure("exclusive")
+def change_url(transaction: Transaction, request: UrlChange) -> FederationReport:
+    """Add a coordinator's URL for all members, or remove one."""
+    log_commands(transaction, [commands.SetUrl(parse_coordinator_url(request.url), request.is_removed)])
     return get_status(transaction, Request())

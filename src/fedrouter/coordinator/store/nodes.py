@@ -26,7 +26,7 @@ SILENCE_MS = 180_000
 MAX_BLOCKING_NODE_COUNT = 10_000
 
 # The time of the latest refused poll, by token digest and node ID.
-RefusalTimes = Mapping[tuple[str, str | None], int]
+RefusalTimes = Mapping[tuple[str, str], int]
 
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(

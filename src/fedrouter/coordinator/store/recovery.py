@@ -1,43 +1,38 @@
 """Detecting a restored store from what members hold, adopting that, and recovering."""
 
 import logging
-from collections import defaultdict
 from collections.abc import Collection, Sequence
 from dataclasses import replace
 
 import msgspec
-from sqlalchemy import ColumnElement, func, select, update
+from sqlalchemy import func, select, update
 
-from fedrouter.coordinator.prices import describe_price_command, replay_price_entries
-from fedrouter.coordinator.store.members import (
-    MEMBER_KEY_PREFIX,
-    TOKEN_KEY_PREFIX,
-    adopt_enrolment,
-    adopt_revocation,
-    get_enrolled_digest,
-    invalidate_callers,
-    list_token_holders,
+from fedrouter.coordinator.commands import decode_commands, list_effective_commands, replay_commands
+from fedrouter.coordinator.store.change_log import (
+    IS_PUBLIC,
+    describe_commands,
+    insert_changes,
+    insert_commands,
+    read_changes,
+    replay_change_log,
 )
+from fedrouter.coordinator.store.migrations.earlier_stores import estimate_origin
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
-from fedrouter.coordinator.store.rounds import find_manifest_round, find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.origins import find_latest_estimates
+from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
     embedder_files,
     members,
     participants,
-    rounds,
     routing_tables,
 )
-from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.coordinator.store.state import ROUND_FIELDS, FederationState, RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
-    RECOVERY_KEY,
-    find_latest_origin,
     find_table_record,
     insert_table,
-    log_recovery_source,
     publish_table,
     read_table_data,
-    replace_model,
     republish_latest_table,
 )
 from fedrouter.coordinator.store.transactions import (
@@ -45,12 +40,12 @@ from fedrouter.coordinator.store.transactions import (
     MAX_CLOCK_SKEW_MS,
     Store,
     Transaction,
-    encode_json,
     procedure,
 )
 from fedrouter.errors import ConflictError
+from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import Recovery, Request
-from fedrouter.formats.changes import Change, ChangeLog
+from fedrouter.formats.changes import Change
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.proofs import Receipt, TableProof
 from fedrouter.formats.signatures import get_key_chain, get_signer_chain
@@ -61,9 +56,7 @@ UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest
 _MAX_SHORT_ADOPTION_SIZE = 50
 LONG_ADOPTION_EVIDENCE = f"it has lost over {_MAX_SHORT_ADOPTION_SIZE} changes"
 _MAX_LISTED_NODE_COUNT = 20
-# The manifest of 400 firms takes 1.5 ms. A node gets no table until its own is adopted, so that must never time out.
-_MAX_COMPARED_ROUND_COUNT = 400
-# A change takes about 5 round trips to the database.
+# A removal takes about 10 round trips to the database.
 _TIMEOUT_SECONDS_PER_CHANGE = 0.25
 _LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
 
@@ -157,78 +150,44 @@ def _set_alarm_for_statement(transaction: Transaction, statement: TableProof | C
     return transaction.state.restore_alarm
 
 
-def read_change_log(transaction: Transaction) -> ChangeLog:
-    """Return the changes that every member may read."""
-    return ChangeLog(_read_changes(transaction, ~changes.c.key.startswith(MEMBER_KEY_PREFIX)))
-
-
-@procedure("read", LONG_TIMEOUT_SECONDS)
-def read_admin_change_log(transaction: Transaction) -> ChangeLog:
-    """Return all changes, but of a member only the latest for each of its tokens, so that weights do not add up."""
-    latest_changes = {
-        (
-            change.key,
-            get_enrolled_digest(change) if change.key.startswith(MEMBER_KEY_PREFIX) else change.version,
-        ): change
-        # The recovery of a backup that the operator only tests must not raise the alarm in production.
-        for change in _read_changes(transaction, changes.c.key != RECOVERY_KEY)
-    }
-    return ChangeLog(tuple(sorted(latest_changes.values())))
-
-
-def _read_changes(transaction: Transaction, *conditions: ColumnElement[bool]) -> tuple[Change, ...]:
-    rows = transaction.execute(select(*(changes.c[name] for name in Change.__struct_fields__)).where(*conditions))
-    return tuple(sorted(Change(*row) for row in rows))
-
-
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool = False) -> int:
     """Repeat those of the verified `offered_changes` that the store has lost. Return their number.
 
     The admin may make any change, so its copy counts whichever key has signed it.
     """
-    log = _read_changes(transaction)
-    lost = _find_lost_changes(transaction, log, offered_changes, is_admin)
+    lost = _find_lost_changes(transaction, offered_changes, is_admin)
     if not lost:
         return 0
-    version, old_models = max(lost).version, transaction.state.models
+    version, old_state = max(lost).version, transaction.state
     _record_loss(transaction, version, f"it does not know change version={version}")
-    transaction.insert_changes(lost, adopted_ms=transaction.now_ms)
-    histories = defaultdict(list)
-    for change in sorted([*log, *lost]):
-        histories[change.key].append(change)
-    member_keys = {change.key for change in lost if change.key.startswith(MEMBER_KEY_PREFIX)}
-    for change in sorted(lost):
-        if change.key.startswith(TOKEN_KEY_PREFIX):
-            adopt_revocation(transaction, change)
-        elif change.key not in member_keys and change.key != RECOVERY_KEY and change == histories[change.key][-1]:
-            old_state = transaction.state
-            transaction.write_state(old_state.apply_change(change))
-            if change.key.startswith("setting ") and old_state.restore_alarm is None and transaction.state != old_state:
-                refuse_unfinished_round(transaction, f"a member proved a change of the {change.key} after it opened")
-    for key, change in {change.key: change for change in sorted(lost)}.items():
-        if key.startswith("model ") and key.endswith(" price") and change != histories[key][-1]:
-            _merge_prices(transaction, change, [entry for entry in histories[key] if entry not in lost])
-    # Firms sort before nodes, which need their firm.
-    for key in sorted(member_keys):
-        adopt_enrolment(transaction, histories[key], lost)
-    invalidate_callers(transaction)
+    insert_changes(transaction, lost, transaction.now_ms)
+    replay_change_log(transaction, lost)
     _check_lost_rotation(transaction, transaction.state.get_trusted_key_chain())
-    if transaction.state.restore_alarm is None and transaction.state.models != old_models:
-        republish_latest_table(transaction, "recover")
+    state = transaction.state
+    if state.restore_alarm is None:
+        for name in ROUND_FIELDS:
+            if getattr(state, name) != getattr(old_state, name):
+                refuse_unfinished_round(transaction, f"a member proved a change of the setting {name} after it opened")
+        if state.models != old_state.models:
+            republish_latest_table(transaction, "recover")
+    if _list_model_names(old_state) - _list_model_names(state):
+        refuse_unfinished_round(transaction, "a member proved another model pool after it opened")
     return len(lost)
 
 
-def _find_lost_changes(
-    transaction: Transaction, log: Sequence[Change], offered_changes: Sequence[Change], is_admin: bool
-) -> set[Change]:
-    stored_keys = {(change.version, change.key) for change in log}
-    offered = {(change.version, change.key): change for change in offered_changes}
-    return {
-        change
-        for key, change in offered.items()
-        if key not in stored_keys and (is_admin or _has_trusted_signer(transaction, change))
-    }
+def _list_model_names(state: FederationState) -> set[str]:
+    return {model.name for model in (*state.models, *state.retired_models)}
+
+
+def _find_lost_changes(transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool) -> set[Change]:
+    """Only an operator returns a URL, because a leaked signing key could otherwise redirect every member's token."""
+    stored_keys = set(map(tuple, transaction.execute(select(changes.c.version, changes.c.key))))
+    unknown = {key: change for change in offered_changes if (key := (change.version, change.key)) not in stored_keys}
+    lost = {change for change in unknown.values() if is_admin or _has_trusted_signer(transaction, change)}
+    # An entry that is no command would fail every later replay, so decoding it here refuses the whole request.
+    urls = {change for change, entry in decode_commands(lost) if isinstance(entry.command, commands.SetUrl)}
+    return lost if is_admin else lost - urls
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -236,10 +195,7 @@ def _set_alarm_before_long_adoption(
     transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool
 ) -> None:
     """The wait for the nodes could end before the adoption commits its own alarm."""
-    state, lost = (
-        transaction.state,
-        _find_lost_changes(transaction, _read_changes(transaction), offered_changes, is_admin),
-    )
+    state, lost = transaction.state, _find_lost_changes(transaction, offered_changes, is_admin)
     if len(lost) > _MAX_SHORT_ADOPTION_SIZE and max(lost).version > state.recovered_identifier:
         transaction.update_state(restore_alarm=state.restore_alarm or LONG_ADOPTION_EVIDENCE)
 
@@ -252,14 +208,6 @@ def run_adoption(store: Store, offered_changes: Sequence[Change], is_admin: bool
     return store.run(replace(adopt_changes, timeout_seconds=timeout_seconds), offered_changes, is_admin)
 
 
-def _merge_prices(transaction: Transaction, lost_entry: Change, entries: Sequence[Change]) -> None:
-    """Keep both a lost price history and the prices that the operator has set on the restored store since."""
-    merged = replay_price_entries(lost_entry, entries)
-    models = {model.name: model for model in (*transaction.state.models, *transaction.state.retired_models)}
-    model = msgspec.structs.replace(merged, context_tokens=models[merged.name].context_tokens)
-    replace_model(transaction, model, describe_price_command(model.name, None, transaction.now_ms))
-
-
 @procedure("read")
 def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
     return find_table_record(transaction, proof.version) is None and _has_trusted_signer(transaction, proof)
@@ -267,30 +215,46 @@ def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, content: bytes) -> None:
-    """Store a verified table that the store has lost. It counts for its own round, or else the latest before it."""
+    """Store a verified table that the store has lost."""
     if can_adopt_table(transaction, proof):
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
-        earlier_round_id = select(func.max(rounds.c.round_id)).where(rounds.c.round_id < proof.version)
-        round_id = find_manifest_round(transaction, data.header.manifest_digest, _MAX_COMPARED_ROUND_COUNT)
-        round_id = round_id or transaction.execute(earlier_round_id).scalar() or 0
-        insert_table(transaction, data, content, round_id, "adopted")
+        origin = data.header.origin or estimate_origin(transaction, proof.version, data.header)
+        insert_table(transaction, data, content, origin, "adopted")
         _check_lost_rotation(transaction, data.header.key_chain)
-        if _find_latest_estimates(transaction) == proof.version:
-            _adopt_unlogged_pool(transaction, data)
+        if find_latest_estimates(transaction) == proof.version:
+            _adopt_pool(transaction, data)
             if transaction.state.restore_alarm is None:
                 _republish_latest_estimates(transaction)
 
 
-def _adopt_unlogged_pool(transaction: Transaction, data: TableData) -> None:
-    """Take from a table's pool whatever the change log has no entry for, such as a change made by release 0.2."""
-    state, names = transaction.state, {model.name for model in data.header.models}
-    retired_models = tuple(model for model in (*state.models, *state.retired_models) if model.name not in names)
-    proven_state = msgspec.structs.replace(state, models=data.header.models, retired_models=retired_models)
-    logged_keys = {change.key for change in read_change_log(transaction).changes}
-    for key, value in proven_state.get_logged_values().items():
-        if key not in logged_keys:
-            state = state.apply_change(Change(data.header.version, key, encode_json(value)))
-    transaction.write_state(state)
+def _adopt_pool(transaction: Transaction, data: TableData) -> None:
+    """Log the changes of the pool that only the table proves, because its holder has lost its change log too.
+
+    A model is left alone if a returned command explains the difference.
+    """
+    version = data.header.version
+    own_tables = select(func.max(routing_tables.c.version)).where(routing_tables.c.cause != "adopted")
+    start_version = transaction.execute(own_tables.where(routing_tables.c.version < version)).scalar() or 0
+    log = list_effective_commands(read_changes(transaction, IS_PUBLIC, changes.c.version <= version))
+    if any(isinstance(entry.command, commands.SetBaseline) and entry.time_ms > version for _, entry in log):
+        return
+    pool = {model.name: model for model in replay_commands(transaction.state, log).state.models}
+    proven: list[commands.Command] = []
+    for model in data.header.models:
+        if model != pool.pop(model.name, None):
+            proven += [
+                commands.SetModelFields(model.name, msgspec.structs.asdict(model)),
+                commands.AddModel(model.name),
+            ]
+    explained_names = {
+        entry.command.name
+        for change, entry in log
+        if isinstance(entry.command, commands.ModelCommand) and change.version > start_version
+    }
+    proven += map(commands.RetireModel, pool)
+    if proven := [command for command in proven if getattr(command, "name", None) not in explained_names]:
+        insert_commands(transaction, proven, version, transaction.now_ms)
+        replay_change_log(transaction, ())
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -354,27 +318,15 @@ def _has_trusted_signer(transaction: Transaction, statement: Proof | Change) -> 
     return get_signer_chain(statement.signature).startswith(transaction.state.get_trusted_key_chain())
 
 
-def _find_latest_estimates(transaction: Transaction) -> int | None:
-    """Return the latest version that is not derived from its parent, which may have been out of date."""
-    cause = routing_tables.c.cause
-    return find_latest_origin(transaction, cause.in_(["round", "adopted"]) | cause.startswith("republish "))[0]
-
-
 def _republish_latest_estimates(transaction: Transaction) -> int | None:
-    source = find_table_record(transaction, _find_latest_estimates(transaction))
-    if source is None:
-        return None
-    log_recovery_source(transaction, source.version)
-    return publish_table(transaction, read_table_data(transaction, source.version), source.round_id, "recover").version
+    version = find_latest_estimates(transaction)
+    return version and publish_table(transaction, read_table_data(transaction, version), "recover").version
 
 
 def _list_adopted(transaction: Transaction) -> tuple[str, ...]:
-    recovered_ms, lines = transaction.state.recovered_ms, []
-    query = select(changes).where(changes.c.adopted_ms > recovered_ms).order_by(changes.c.version, changes.c.key)
-    holders = list_token_holders(transaction)
-    for row in transaction.execute(query):
-        holder = holders.get(row.key.removeprefix(TOKEN_KEY_PREFIX))
-        lines.append(f"{row.key if holder is None else f'token of {holder[0]} {holder[1]}'}: {row.value}")
+    recovered_ms = transaction.state.recovered_ms
+    log = decode_commands(read_changes(transaction, changes.c.adopted_ms > recovered_ms))
+    lines = [entry.command for entry in describe_commands(transaction, log)]
     is_adopted = (routing_tables.c.cause == "adopted") & (routing_tables.c.published_ms > recovered_ms)
     versions = transaction.execute(select(routing_tables.c.version).where(is_adopted)).scalars()
     return (*lines, *(f"table {version}" for version in sorted(versions)))
@@ -398,10 +350,6 @@ def _list_unverified(transaction: Transaction) -> tuple[str, ...]:
             "No copy of the change log has returned the rotation of the signing key, so members may still return "
             "changes that the earlier key has signed. If that key has leaked, run `coordinator rotate-key` once the "
             "nodes have reported."
-        )
-    if transaction.state.is_upgrade_pending:
-        lines.append(
-            "Enrolments, new tokens and weights from before `finish-upgrade` are in no copy of the change log."
         )
     if len(names) == len(records):
         lines.append(

@@ -206,17 +206,6 @@ def get_manifest(transaction: Transaction, request: RoundSelector) -> Manifest:
     return Manifest(round_id, round_logic.compute_manifest_digest(round_id, uploads, reused), uploads, reused)
 
 
-def find_manifest_round(
-    transaction: Transaction, manifest_digest: str, max_round_count: int | None = None
-) -> int | None:
-    """Return the ID of the round that has `manifest_digest`, among the latest `max_round_count` published ones."""
-    query = select(rounds.c.round_id).filter_by(state="published").order_by(rounds.c.round_id.desc())
-    for round_id in transaction.execute(query.limit(max_round_count)).scalars().all():
-        if get_manifest(transaction, RoundSelector(round_id)).manifest_digest == manifest_digest:
-            return int(round_id)
-    return None
-
-
 @procedure("read")
 def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
     """Report a round's state, coverage, missing and flagged firms, and changed and provisional models."""

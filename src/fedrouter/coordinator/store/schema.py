@@ -8,13 +8,11 @@ BARRIER_SLOT_COUNT = 256
 metadata = MetaData()
 
 # One row. `state` is the JSON of a FederationState, which changes only under the exclusive lock.
-# A coordinator of an earlier release drops the fields that it does not know from it, so `full_state` has a copy.
 federation = Table(
     "federation",
     metadata,
     Column("public_key", Text, primary_key=True),
     Column("state", Text, nullable=False),
-    Column("full_state", Text),
 )
 
 # A removed firm keeps its row, so that enrolling the name again cannot reset its ledger sequence number.
@@ -114,6 +112,17 @@ routing_tables = Table(
     Column("region_count", Integer, nullable=False),
     Column("size_bytes", BigInteger, nullable=False),
     Column("content", LargeBinary, nullable=False),
+)
+
+# The TableOrigin of each table. A table from before format version 6 has it only here.
+table_origins = Table(
+    "table_origins",
+    metadata,
+    Column("version", BigInteger, primary_key=True, autoincrement=False),
+    Column("round_id", BigInteger, nullable=False),
+    Column("sealed_ms", BigInteger, nullable=False),
+    Column("built_version", BigInteger, nullable=False),
+    Column("estimates_version", BigInteger, nullable=False),
 )
 
 # An outdated node may have an empty `node_id`.

@@ -1,25 +1,18 @@
-"""The federation's settings and flags, and their form as keys of the change log. Free of I/O."""
+"""The federation's settings and flags. Free of I/O."""
 
 from typing import Any
 
 import msgspec
 
 from fedrouter.coordinator.rounds.rules import RoundClock
-from fedrouter.errors import ConflictError, RetryLaterError
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import Schedule
-from fedrouter.formats.changes import Change
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_RUBRIC, MIN_CELL_SIZE, MIN_CENTROID_SIZE, EmbeddingSpace, ModelSpec
 
-# The fields under each key change together.
-_SETTING_FIELDS = {
-    "embedder": ("embedding_space", "embedder"),
-    **{name: (name,) for name in ("min_centroid_size", "min_cell_size", "retained_round_count", "rubric", "schedule")},
-}
-_MODEL_FIELDS = {
-    "context": ("context_tokens",),
-    "price": ("price_changes", "input_price", "output_price", "cached_input_price"),
-}
+# A round's uploads depend on these, so one that returns late refuses the unfinished round.
+ROUND_FIELDS = ("embedding_space", "embedder", "min_centroid_size", "min_cell_size", "rubric")
+_BASELINE_FIELDS = (*ROUND_FIELDS, "models", "retired_models", "retained_round_count", "schedule")
 
 
 class RestoreDetectedError(RetryLaterError):
@@ -62,7 +55,6 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     # Of the earliest key whose signature proves a loss; None stands for `key_chain`. It lags behind `key_chain` on a
     # store that was restored to a time before a rotation, until a copy of the change log returns that rotation.
     trusted_key_chain: bytes | None = None
-    is_upgrade_pending: bool = False  # Whether a coordinator of release 0.2 may still be running.
 
     def check_alarm(self) -> None:
         if self.restore_alarm is not None:
@@ -71,36 +63,6 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     def get_trusted_key_chain(self) -> bytes:
         return self.key_chain if self.trusted_key_chain is None else self.trusted_key_chain
 
-    def check_upgrade_finished(self) -> None:
-        if self.is_upgrade_pending:
-            raise ConflictError("upgrade every coordinator and run `fedrouter admin finish-upgrade` first")
-
-    def get_logged_values(self) -> dict[str, Any]:
-        """Return the part of the state that a restore must not undo, by its key in the change log."""
-        values: dict[str, Any] = {f"setting {key}": _get_fields(self, names) for key, names in _SETTING_FIELDS.items()}
-        for model in (*self.models, *self.retired_models):
-            values[f"model {model.name} retired"] = model in self.retired_models
-            values |= {f"model {model.name} {key}": _get_fields(model, names) for key, names in _MODEL_FIELDS.items()}
-        return values
-
-    def apply_change(self, change: Change) -> "FederationState":
-        """Return the state in which `get_logged_values` has the value of `change`."""
-        (kind, name, *_), value = change.key.split(), msgspec.json.decode(change.value)
-        if kind == "setting":
-            return msgspec.convert(msgspec.to_builtins(self) | value, FederationState)
-        specs = {model.name: model for model in (*self.models, *self.retired_models)}
-        is_retired = {model.name: True for model in self.retired_models}
-        model = specs.setdefault(name, ModelSpec(name))
-        if isinstance(value, bool):
-            is_retired[name] = value
-        else:
-            specs[name] = msgspec.convert(msgspec.to_builtins(model) | value, ModelSpec)
-        return msgspec.structs.replace(
-            self,
-            models=tuple(model for model in specs.values() if not is_retired.get(model.name)),
-            retired_models=tuple(model for model in specs.values() if is_retired.get(model.name)),
-        )
-
-
-def _get_fields(source: object, names: tuple[str, ...]) -> dict[str, Any]:
-    return {name: getattr(source, name) for name in names}
+    def get_baseline_fields(self) -> dict[str, Any]:
+        """Return the part of the state that only commands change."""
+        return {name: getattr(self, name) for name in _BASELINE_FIELDS}

@@ -2,31 +2,30 @@
 
 import math
 from contextlib import suppress
-from itertools import compress, starmap
+from itertools import compress
 
 import msgspec
-from sqlalchemy import ColumnElement, func, insert, select
+from sqlalchemy import func, insert, select
 
+from fedrouter.coordinator.commands import Federation, apply_command, list_effective_commands
 from fedrouter.coordinator.prices import (
     change_price,
-    decode_price_entry,
-    describe_price_command,
-    get_initial_prices,
     list_price_corrections,
 )
 from fedrouter.coordinator.rounds.rules import is_unfinished
+from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
+from fedrouter.coordinator.store.origins import find_first_version, insert_origin, list_builds, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
-    find_manifest_round,
     find_round,
     get_model_names,
     refuse_unfinished_round,
-    require_round,
 )
-from fedrouter.coordinator.store.schema import changes, participants, routing_tables
-from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, RequestedKeys, Transaction, procedure
+from fedrouter.coordinator.store.schema import changes, participants, routing_tables, table_origins
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
+from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
     ModelSelector,
     NewContextSize,
@@ -37,7 +36,10 @@ from fedrouter.formats.admin_messages import (
     TableRecord,
     TableSelector,
 )
+from fedrouter.formats.commands import Command
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
+from fedrouter.formats.migrations.change_entries import list_earlier_price_changes
+from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.policy.derivation import (
@@ -50,10 +52,6 @@ from fedrouter.policy.derivation import (
 )
 from fedrouter.policy.table.pricing import renew_assumed_split
 
-# Earlier releases ignore the unknown fields of a setting.
-RECOVERY_KEY = "setting recovery"
-# Marks a price entry from the end of an upgrade. Its version is not the time at which that price was entered.
-MISSED_PRICE_FIELD = "is_missed"
 # A change that clients have restated stays in the table, with a size near 0.
 _MIN_FOLLOWED_SIZE = 0.1
 _SELECT_RECORDS = select(*(routing_tables.c[name] for name in TableRecord.__struct_fields__))
@@ -86,57 +84,29 @@ def read_table_data(transaction: Transaction, version: int) -> TableData:
     return decode_table(read_table_content(transaction, version), derive_public_key(transaction.private_key))[0]
 
 
-def find_latest_origin(transaction: Transaction, condition: ColumnElement[bool]) -> tuple[int | None, int]:
-    """Return the version of the table that meets `condition` and has the latest origin, and that origin's version."""
-    query = select(routing_tables.c.version).where(condition).order_by(routing_tables.c.version.desc())
-    latest_version, latest_origin = None, -1
-    for candidate in transaction.execute(query).scalars().all():
-        if candidate > latest_origin and (origin := _find_origin_version(transaction, candidate)) > latest_origin:
-            latest_version, latest_origin = candidate, origin
-    return latest_version, latest_origin
-
-
-def _find_origin_version(transaction: Transaction, version: int) -> int:
-    """Return the earliest stored ancestor with the estimates of `version`, whose cause an adoption may have lost."""
-    # A damaged ancestor, or a lost recovery's source that is lost too, must not prevent an adoption or a recovery.
-    with suppress(InvalidTableError, SignatureError, NotFoundError):
-        while (record := find_table_record(transaction, version)) and not record.cause.startswith(
-            ("round", "republish ")
-        ):
-            header = read_table_data(transaction, version).header
-            query = select(routing_tables.c.version).filter_by(digest=header.parent_digest)
-            parent_version = transaction.execute(query).scalar() or _find_lost_recovery_source(transaction, version)
-            if (
-                parent_version is None
-                or read_table_data(transaction, parent_version).header.manifest_digest != header.manifest_digest
-            ):
-                break
-            version = parent_version
-    return version
-
-
-def log_recovery_source(transaction: Transaction, source_version: int | None) -> None:
-    """Log the table whose estimates a recovery republishes, or None once the operator has chosen a table."""
-    transaction.log_changes({RECOVERY_KEY: {"source_version": source_version}})
-
-
-def _find_lost_recovery_source(transaction: Transaction, version: int) -> int | None:
-    """Return the `source_version` of the last recovery before `version`, if another restore has lost that recovery."""
-    query = select(changes).filter_by(key=RECOVERY_KEY).where(changes.c.version < version)
-    row = transaction.execute(query.order_by(changes.c.version.desc()).limit(1)).first()
-    return None if row is None or row.adopted_ms is None else msgspec.json.decode(row.value)["source_version"]
-
-
-def publish_table(transaction: Transaction, source: TableData, round_id: int, cause: str) -> TableRecord:
+def publish_table(
+    transaction: Transaction,
+    source: TableData,
+    cause: str,
+    *,
+    round_row: RoundRow | None = None,
+    is_chosen: bool = False,
+) -> TableRecord:
     """Publish `source` under the next version and the current model pool. Requires the exclusive lock.
 
+    `source` is the build of `round_row`, or else a stored table, which `is_chosen` if the operator has selected it.
     Every table is published here, so none can bring back a model or a price that changed while it was built.
     """
     transaction.state.check_alarm()
     parent = find_table_record(transaction)
     version = transaction.allocate_identifier(0 if parent is None else parent.version)
     parent_digest = "" if parent is None else parent.digest
-    source = _restate_backdated_costs(transaction, source, round_id, cause, {})
+    if round_row is not None:
+        origin = TableOrigin(round_row.round_id, round_row.sealed_ms, version, version)
+    else:
+        origin = read_origin(transaction, source.header.version)
+        origin = msgspec.structs.replace(origin, estimates_version=version) if is_chosen else origin
+    source = _restate_backdated_costs(transaction, source, origin, cause, {})
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
     # A build does not know its table's version, and gives 0 to the changes that it detects.
     model_changes = tuple(
@@ -145,16 +115,17 @@ def publish_table(transaction: Transaction, source: TableData, round_id: int, ca
     )
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
     spaces = tuple(space for space in _list_published_spaces(transaction, version) if space != header.embedding_space)
-    data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces), data.arrays)
-    return insert_table(transaction, data, data.to_bytes(transaction.private_key), round_id, cause)
+    data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces, origin=origin), data.arrays)
+    return insert_table(transaction, data, data.to_bytes(transaction.private_key), origin, cause)
 
 
 def _list_published_spaces(transaction: Transaction, next_version: int) -> list[EmbeddingSpace]:
     """Return the embedding spaces of the published tables, or nothing if the embedder has never changed.
 
-    Tables of release 0.3.0 name no earlier space, so the last table before each change is read too.
+    A table's header may be damaged or name no earlier space, so the last table before each change is read too.
     """
-    change_versions = transaction.execute(select(changes.c.version).filter_by(key="setting embedder")).scalars().all()
+    is_change = changes.c.value.contains(commands.SetEmbedder.__name__) | (changes.c.key == "setting embedder")
+    change_versions = transaction.execute(select(changes.c.version).where(is_change)).scalars().all()
     query, spaces = select(func.max(routing_tables.c.version)), set[EmbeddingSpace]()
     end_versions = (*change_versions, next_version) if change_versions else ()
     versions = {transaction.execute(query.where(routing_tables.c.version < end)).scalar() for end in end_versions}
@@ -166,29 +137,24 @@ def _list_published_spaces(transaction: Transaction, next_version: int) -> list[
 
 
 def _restate_backdated_costs(
-    transaction: Transaction, source: TableData, round_id: int, cause: str, cache: dict[int, TableData]
+    transaction: Transaction, source: TableData, origin: TableOrigin, cause: str, cache: dict[int, TableData]
 ) -> TableData:
-    """Keep a price from applying twice if the uploads of `round_id` show it, but did not know of the change.
+    """Keep a price from applying twice if the uploads of `origin` show it, but did not know of the change.
 
     Each such price restates the round's own table, so the order of the entries and any corrected entry have no effect.
     If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
     be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by version.
     """
-    row = find_round(transaction, round_id)
-    if cause != "round" and (adopted := find_lost_round_table(transaction, source, round_id)):
-        built_version, sealed_ms, replaced_prices = adopted.version, _get_latest_seal_ms(adopted), []
-    elif row is not None:
-        built_version, sealed_ms = row.table_version, row.sealed_ms or row.opened_ms
-        replaced_prices = _read_replaced_prices(transaction, row)
-    else:
-        return source
+    sealed_ms = origin.sealed_ms
+    built_version = origin.built_version if cause == "round" else find_first_version(transaction, origin)
+    replaced_prices = _read_replaced_prices(transaction, origin) if built_version == origin.built_version else []
     round_corrections = _list_corrections(transaction, source, sealed_ms, replaced_prices)
     original = built = source
     if cause == "round":
         built = raise_free_costs(source, [model for model, _ in replaced_prices])
         corrections, new_names, applied_corrections = round_corrections, set(round_corrections), {}
     elif new_names := set(_list_corrections(transaction, source, sealed_ms)):
-        if built_version not in (None, source.header.version):
+        if built_version != source.header.version:
             original = read_table_data(transaction, built_version)
             built = _drop_evidence(original, _list_evaluated_models(original) - _list_evaluated_models(source))
         corrections, applied_corrections = _list_corrections(transaction, built, sealed_ms), round_corrections
@@ -219,25 +185,6 @@ def _restate_backdated_costs(
     restated = derive_table_data(restated, pool, version=version, parent_digest="")
     # The models whose uploads measured the lengths may have left the pool.
     return renew_assumed_split(restated) if corrections and not original.arrays.has_measured_lengths() else restated
-
-
-def find_lost_round_table(transaction: Transaction, source: TableData, round_id: int) -> TableRecord | None:
-    """Return the first adopted table of the round that built `source`, if a restore has lost that round.
-
-    Such a table and its descendants have the `round_id` of the last known round before it.
-    """
-    query = _SELECT_RECORDS.filter_by(round_id=round_id).where(routing_tables.c.cause.in_(["round", "adopted"]))
-    records = transaction.execute(query.order_by(routing_tables.c.version)).all()
-    for record in records if any(record.cause == "adopted" for record in records) else ():
-        with suppress(InvalidTableError, SignatureError):
-            if read_table_data(transaction, record.version).header.manifest_digest == source.header.manifest_digest:
-                return TableRecord(*record) if record.cause == "adopted" else None
-    return None
-
-
-def _get_latest_seal_ms(adopted: TableRecord) -> int:
-    """Return an upper bound on the time at which the lost round of the table `adopted` was sealed."""
-    return min(adopted.version, adopted.published_ms)
 
 
 def _list_corrections(
@@ -287,65 +234,58 @@ def _read_table_before(
 
     Also return whether a restore may have lost a later round that was sealed by then.
     """
-    query = _SELECT_RECORDS.where(routing_tables.c.cause.in_(["round", "adopted"]))
     has_lost_successor = False
-    for record in starmap(TableRecord, transaction.execute(query.order_by(routing_tables.c.version.desc())).all()):
-        if record.cause == "round":
-            if require_round(transaction, record.round_id).sealed_ms > time_ms:
-                has_lost_successor = False
-                continue
-        elif record.version not in cache:
-            data = read_table_data(transaction, record.version)
-            if find_lost_round_table(transaction, data, record.round_id) != record:
-                continue
-            if _get_latest_seal_ms(record) > time_ms:
-                # A table with a stored parent is the lost round's own. Any other hides the times of all lost rounds.
-                parent = _SELECT_RECORDS.filter_by(digest=data.header.parent_digest)
+    for version, sealed_ms in list_builds(transaction):
+        if sealed_ms > time_ms:
+            # Only the parent of an adopted table shows that no round before it is lost.
+            has_lost_successor = (
+                record := find_table_record(transaction, version)
+            ) is not None and record.cause == "adopted"
+            if has_lost_successor:
+                parent = _SELECT_RECORDS.filter_by(digest=read_table_data(transaction, version).header.parent_digest)
                 has_lost_successor = transaction.execute(parent).first() is None
-                continue
-        if record.version not in cache:
-            data = read_table_data(transaction, record.version)
-            cache[record.version] = _restate_backdated_costs(transaction, data, record.round_id, "", cache)
-        return cache[record.version], has_lost_successor
+            continue
+        if version not in cache:
+            data, origin = read_table_data(transaction, version), read_origin(transaction, version)
+            cache[version] = _restate_backdated_costs(transaction, data, origin, "", cache)
+        return cache[version], has_lost_successor
     return None, has_lost_successor
 
 
-def _read_replaced_prices(transaction: Transaction, round_row: RoundRow) -> list[tuple[ModelSpec, int]]:
-    """Return each price history that was replaced while the round was unfinished, with the time of its replacement.
-
-    That is the time of the table that the change published. Without one, `_check_unfinished_round` has refused any
-    change that is backdated, so the round's `opened_ms` serves as well.
-    """
-    next_table = select(routing_tables.c.published_ms).where(routing_tables.c.version > changes.c.version)
-    if round_row.table_version is not None:
-        next_table = next_table.where(routing_tables.c.version < round_row.table_version)
-    published_ms = next_table.order_by(routing_tables.c.version).limit(1).scalar_subquery()
-    query = select(changes, published_ms.label("published_ms")).where(changes.c.key.like("model % price"))
-    models: dict[str, ModelSpec] = {}
-    replaced_prices = []
-    for row in transaction.execute(query.order_by(changes.c.version)):
-        model = decode_price_entry(row.key, row.value)
-        is_missed = MISSED_PRICE_FIELD in msgspec.json.decode(row.value)
-        if not is_missed and round_row.round_id < row.version < (round_row.table_version or math.inf):
-            old_model = models.get(model.name) or get_initial_prices(model, row.value)
-            replaced_prices.append((old_model, row.published_ms or round_row.opened_ms))
-        models[model.name] = model
+def _read_replaced_prices(transaction: Transaction, origin: TableOrigin) -> list[tuple[ModelSpec, int]]:
+    """Return each price history that was replaced while the round was unfinished, with the time of its replacement."""
+    log = read_changes(transaction, IS_PUBLIC, changes.c.version < origin.built_version)
+    replaced_prices, federation = [], Federation(transaction.state)
+    for version, model in list_earlier_price_changes(log):
+        if version > origin.round_id:
+            published = select(func.min(routing_tables.c.published_ms))
+            published = published.where(routing_tables.c.version.between(version, origin.built_version - 1))
+            replaced_prices.append((model, transaction.execute(published).scalar() or 0))
+    for change, entry in list_effective_commands(log) if log[-1].version > origin.round_id else ():
+        command, state = entry.command, federation.state
+        if isinstance(command, commands.SetPrice | commands.SetModelFields) and change.version > origin.round_id:
+            models = (model for model in (*state.models, *state.retired_models) if model.name == command.name)
+            replaced_prices += [(model, entry.time_ms) for model in models if entry.time_ms]
+        apply_command(federation, command)
     return replaced_prices
 
 
-def insert_table(transaction: Transaction, data: TableData, content: bytes, round_id: int, cause: str) -> TableRecord:
+def insert_table(
+    transaction: Transaction, data: TableData, content: bytes, origin: TableOrigin, cause: str
+) -> TableRecord:
     """Store `content`, the signed bytes of `data`."""
     record = TableRecord(
         version=data.header.version,
         published_ms=transaction.now_ms,
         cause=cause,
-        round_id=round_id,
+        round_id=origin.round_id,
         model_count=len(data.header.models),
         region_count=len(data.arrays.region_vectors),
         size_bytes=len(content),
         digest=compute_digest(memoryview(content)[:-SIGNATURE_SIZE]),
     )
     transaction.execute(insert(routing_tables).values(**msgspec.structs.asdict(record), content=content))
+    insert_origin(transaction, record.version, origin)
     return record
 
 
@@ -354,7 +294,7 @@ def republish_latest_table(transaction: Transaction, cause: str) -> int | None:
     latest = find_table_record(transaction)
     if latest is None:
         return None
-    return publish_table(transaction, read_table_data(transaction, latest.version), latest.round_id, cause).version
+    return publish_table(transaction, read_table_data(transaction, latest.version), cause).version
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -363,44 +303,26 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     source = find_table_record(transaction, request.version)
     if source is None:
         raise NotFoundError(f"table version={request.version} does not exist")
-    _check_removed_firms(transaction, source)
+    _check_removed_firms(transaction, source.version)
     refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
     data = read_table_data(transaction, source.version)
-    if transaction.state.recovered_identifier:
-        log_recovery_source(transaction, None)
-    return publish_table(transaction, data, source.round_id, f"republish {source.version}")
+    return publish_table(transaction, data, f"republish {source.version}", is_chosen=True)
 
 
-def _has_new_manifest(transaction: Transaction, version: int) -> bool:
-    """Return False if the table `version` repeats the estimates of a stored round or of an earlier adopted table."""
-    digest = read_table_data(transaction, version).header.manifest_digest
-    query = select(routing_tables.c.version).filter_by(cause="adopted").where(routing_tables.c.version < version)
-    return find_manifest_round(transaction, digest) is None and all(
-        read_table_data(transaction, earlier_version).header.manifest_digest != digest
-        for earlier_version in transaction.execute(query).scalars().all()
-    )
-
-
-def _check_removed_firms(transaction: Transaction, source: TableRecord) -> None:
+def _check_removed_firms(transaction: Transaction, version: int) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
-    row = find_round(transaction, source.round_id)
-    built_version = (row and row.table_version) or source.round_id
-    if adopted := find_lost_round_table(transaction, read_table_data(transaction, source.version), source.round_id):
-        # If its parent was never lost, it is the lost round's own table. Any other may repeat an earlier lost table.
-        parent_digest = read_table_data(transaction, adopted.version).header.parent_digest
-        parent = transaction.execute(_SELECT_RECORDS.filter_by(digest=parent_digest)).first()
-        if parent is not None and parent.cause != "adopted" and _has_new_manifest(transaction, adopted.version):
-            built_version = adopted.version
-    elif source.round_id > transaction.state.removal_round_id:
-        return  # The change log dates a removal under release 0.2 by the end of the upgrade, which is too late.
-    # The round of an adopted table may be lost.
-    is_built = routing_tables.c.cause.in_(["round", "adopted"])
-    _, latest_built_version = find_latest_origin(transaction, is_built)
-    has_uploaded = (participants.c.round_id <= source.round_id) & participants.c.upload_digest.is_not(None)
-    uploaders = set(transaction.execute(select(participants.c.firm_id).where(has_uploaded).distinct()).scalars())
-    if names := uploaders & list_removed_firms(transaction, built_version, latest_built_version):
+    origin = read_origin(transaction, version)
+    if origin.round_id > transaction.state.removal_round_id:
+        return
+    latest_built_version = transaction.execute(select(func.max(table_origins.c.built_version))).scalar_one()
+    names = list_removed_firms(transaction, origin.built_version, latest_built_version)
+    # If a restore has lost the round, any firm may have uploaded to it.
+    if (row := find_round(transaction, origin.round_id)) and row.table_version == origin.built_version:
+        has_uploaded = (participants.c.round_id <= row.round_id) & participants.c.upload_digest.is_not(None)
+        names &= set(transaction.execute(select(participants.c.firm_id).where(has_uploaded).distinct()).scalars())
+    if names:
         raise ConflictError(
-            f"table version={source.version} may hold evidence of the removed firm={min(names)!r}; republish a table "
+            f"table version={version} may hold evidence of the removed firm={min(names)!r}; republish a table "
             "that was built after the removal, or run another round",
             "firm_removed",
         )
@@ -412,28 +334,25 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     state = transaction.state
     if any(model.name == request.name for model in state.models):
         raise ConflictError(f"model={request.name!r} is already in the pool")
-    retired = {model.name: model for model in state.retired_models}
-    model = retired.pop(request.name, ModelSpec(request.name))
-    model = msgspec.structs.replace(model, context_tokens=request.context_tokens or model.context_tokens)
-    requested: RequestedKeys = {f"model {model.name} context": {}} if request.context_tokens else {}
+    model = next((model for model in state.retired_models if model.name == request.name), ModelSpec(request.name))
+    parse_model_pool((*state.models, model))
+    new_commands: list[Command] = [commands.AddModel(model.name)]
+    if request.context_tokens:
+        new_commands.append(commands.SetModelFields(model.name, {"context_tokens": request.context_tokens}))
     if (prices := (request.input_price, request.output_price, request.cached_input_price)) != (None, None, None):
-        price = NewPrice(model.name, None, None, *prices)
-        model = _change_price(transaction, model, price)
-        requested = {**requested, **describe_price_command(model.name, price, transaction.now_ms)}
-    transaction.update_state(
-        requested, models=parse_model_pool((*state.models, model)), retired_models=tuple(retired.values())
-    )
+        _change_price(transaction, model, price := NewPrice(model.name, None, None, *prices))
+        new_commands.append(_create_price_command(transaction, price))
+    log_commands(transaction, new_commands)
     return _publish_pool_change(transaction, f"add {request.name}")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange:
     """Remove a model from the pool and publish."""
-    state, retired = transaction.state, _require_model(transaction, request.name)
-    if len(state.models) == 1:
+    _require_model(transaction, request.name)
+    if len(transaction.state.models) == 1:
         raise ConflictError(f"model={request.name!r} is the last one in the pool; add another first")
-    models = tuple(model for model in state.models if model is not retired)
-    transaction.update_state(models=models, retired_models=(*state.retired_models, retired))
+    log_commands(transaction, [commands.RetireModel(request.name)])
     return _publish_pool_change(transaction, f"retire {request.name}")
 
 
@@ -445,29 +364,37 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     model = _change_price(transaction, old_model, request)
     if request.effective_time_ms is None:
         _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
-    replace_model(transaction, model, describe_price_command(model.name, request, transaction.now_ms))
+    log_commands(transaction, [_create_price_command(transaction, request)])
     cause, record = f"set-price {request.name} {model.price_factor:g}", find_table_record(transaction)
     if record and record.cause == "adopted" and transaction.state.restore_alarm is not None:
         # The recovery publishes this price and cannot be refused, so an ambiguous one must fail here.
-        _restate_backdated_costs(transaction, read_table_data(transaction, record.version), record.round_id, cause, {})
+        _restate_backdated_costs(
+            transaction,
+            read_table_data(transaction, record.version),
+            read_origin(transaction, record.version),
+            cause,
+            {},
+        )
     return _publish_pool_change(transaction, cause)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolChange:
     """Set the size of a model's context window and publish."""
-    model = msgspec.structs.replace(_require_model(transaction, request.name), context_tokens=request.context_tokens)
-    replace_model(transaction, model, {f"model {model.name} context": {}})
+    _require_model(transaction, request.name)
+    log_commands(transaction, [commands.SetModelFields(request.name, {"context_tokens": request.context_tokens})])
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
 
 
 def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:
-    if (request.input_price, request.output_price) != (None, None):
-        # A coordinator of release 0.2 drops all list prices when it writes the federation's state.
-        transaction.state.check_upgrade_finished()
-    new_model = change_price(model, request, transaction.now_ms)
+    (new_model,) = parse_model_pool([change_price(model, request, transaction.now_ms)])
     _check_unfinished_round(transaction, model, new_model)
     return new_model
+
+
+def _create_price_command(transaction: Transaction, request: NewPrice) -> Command:
+    time_ms = transaction.now_ms if request.effective_time_ms is None else request.effective_time_ms
+    return commands.SetPrice(request.name, msgspec.structs.replace(request, effective_time_ms=time_ms))
 
 
 def _check_followed_change(transaction: Transaction, name: str, price_ratio: float) -> None:
@@ -497,14 +424,6 @@ def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, mode
         raise _create_ambiguity_error(
             model.name, f"the uploads of round_id={row.round_id}", "run `round cancel` and repeat this command"
         )
-
-
-def replace_model(transaction: Transaction, new_model: ModelSpec, requested: RequestedKeys) -> None:
-    models, retired_models = (
-        tuple(new_model if model.name == new_model.name else model for model in pool)
-        for pool in (transaction.state.models, transaction.state.retired_models)
-    )
-    transaction.update_state(requested, models=models, retired_models=retired_models)
 
 
 def _require_model(transaction: Transaction, name: str) -> ModelSpec:

@@ -1,7 +1,7 @@
 """Runs the store's procedures, each in one transaction under the lock that it declares."""
 
 import secrets
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable
 from contextlib import ExitStack, nullcontext, suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -15,14 +15,11 @@ from fedrouter.coordinator.store import schema
 from fedrouter.coordinator.store.database import Database, LockMode, StoreUnavailableError
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
-from fedrouter.formats.changes import Change
 from fedrouter.formats.federation import compute_next_identifier, get_time_ms
 from fedrouter.formats.signatures import derive_public_key, get_key_chain
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
-# The keys of the change log that a command sets, each with additional fields for its entry.
-RequestedKeys = Mapping[str, dict[str, Any]]
 
 SHORT_TIMEOUT_SECONDS = 3.0
 # For transactions that move a table, or a row for every firm.
@@ -31,27 +28,30 @@ REQUEST_RETENTION_MS = 86_400_000
 # Kept whatever their age, because a clock that steps forward makes all requests look old.
 MIN_RETAINED_REQUEST_COUNT = 100
 
+# The coordinator itself, or a command that runs in its directory.
+LOCAL_OPERATOR = "(coordinator)"
 # Between the clocks of two coordinators.
 MAX_CLOCK_SKEW_MS = 1000
 
-_SELECT_STATE = select(schema.federation.c.full_state, schema.federation.c.state)
+_SELECT_STATE = select(schema.federation.c.state)
 
 
 class Transaction:
-    """What a procedure works with: a connection, the signing key, the time and the federation's state."""
+    """What a procedure works with: a connection, the signing key, the time and the federation's state.
+
+    `operator` names the credential of an admin request, or else is LOCAL_OPERATOR.
+    """
 
     def __init__(self, connection: Connection, private_key: str, now_ms: int) -> None:
         self.connection = connection
         self.execute = connection.execute
         self.private_key = private_key
         self.now_ms = now_ms
+        self.operator = LOCAL_OPERATOR
 
     @cached_property
     def state(self) -> FederationState:
-        full_state, state = self.execute(_SELECT_STATE).one()
-        if full_state not in (None, state):
-            state = encode_json(msgspec.json.decode(full_state) | msgspec.json.decode(state))
-        return msgspec.json.decode(state, type=FederationState)
+        return msgspec.json.decode(self.execute(_SELECT_STATE).scalar_one(), type=FederationState)
 
     @property
     def is_key_superseded(self) -> bool:
@@ -68,30 +68,13 @@ class Transaction:
                 "`rotate-key` in its directory"
             )
 
-    def update_state(self, requested: RequestedKeys | None = None, /, **fields: Any) -> None:
-        """Set `fields`, and log what a restore must not undo. This and the methods below require the exclusive lock.
-
-        The keys in `requested` are logged even if unchanged, so that they outrank a lost change that returns later.
-        """
-        old_values = self.state.get_logged_values()
+    def update_state(self, **fields: Any) -> None:
+        """Set `fields` that no command changes. This and the methods below require the exclusive lock."""
         self.write_state(msgspec.structs.replace(self.state, **fields))
-        values = self.state.get_logged_values()
-        changed = {key: value for key, value in values.items() if value != old_values.get(key)}
-        self.log_changes(changed | {key: values[key] | extra for key, extra in (requested or {}).items()})
 
     def write_state(self, state: FederationState) -> None:
-        self.state, content = state, encode_json(state)
-        self.execute(update(schema.federation).values(state=content, full_state=content))
-
-    def log_changes(self, values: Mapping[str, object]) -> None:
-        if values:
-            version = self.allocate_identifier()
-            self.insert_changes(Change(version, key, encode_json(values[key])).sign(self.private_key) for key in values)
-
-    def insert_changes(self, changes: Iterable[Change], adopted_ms: int | None = None) -> None:
-        rows = [{**msgspec.structs.asdict(change), "adopted_ms": adopted_ms} for change in changes]
-        self.execute(insert(schema.changes), rows)
-        self.update_state(change_revision=generate_revision())
+        self.state = state
+        self.execute(update(schema.federation).values(state=encode_json(state)))
 
     def allocate_identifier(self, previous: int = 0) -> int:
         """Return a new round ID or version, above `previous`, for something that this transaction's key will sign."""
@@ -176,7 +159,9 @@ class Store:
                 stack.enter_context(suppress(ProgrammingError))
         raise rejection
 
-    def run_once(self, request_id: str, target: Procedure[[Any], Any], request: object) -> bytes:
+    def run_once(
+        self, request_id: str, target: Procedure[[Any], Any], request: object, operator: str = LOCAL_OPERATOR
+    ) -> bytes:
         """Return the JSON reply of an exclusive procedure, which runs only if `request_id` is new.
 
         A rejection is recorded too. Otherwise a copy of the request on a paused coordinator could succeed later.
@@ -184,6 +169,7 @@ class Store:
         requests = schema.admin_requests
 
         def run_or_replay(transaction: Transaction) -> str:
+            transaction.operator = operator
             reply = transaction.execute(select(requests.c.reply).where(requests.c.request_id == request_id)).scalar()
             if reply is None:
                 try:

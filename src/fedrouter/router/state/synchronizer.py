@@ -110,7 +110,11 @@ class Synchronizer:
     def poll_coordinator(self, wait_seconds: float) -> None:
         """Send one poll and act on its reply."""
         self._update_coordinator_time(None)
-        self.connection.credentials = self._settings.reload_credentials(self.connection.credentials)
+        if (
+            credentials := self._settings.reload_credentials(self.connection.credentials)
+        ) != self.connection.credentials:
+            self.connection.credentials = credentials
+            self.connection.update_urls(self._change_log)
         if self._table is not None and self._trusted.is_confirmed:
             with self._lock_changes():
                 # Restores files that were deleted or damaged, which a restarted worker would need.
@@ -169,9 +173,14 @@ class Synchronizer:
         poll = TablePoll(self._settings.name, proof, wait_seconds, node)
         timeout_seconds = wait_seconds + _POLL_TIMEOUT_MARGIN_SECONDS
         headers = encode_poll_header(self._node_id, proof, self._change_log)
-        return self.connection.send_request(
-            "POST", "/v1/tables/poll", poll, extra_headers=headers, timeout_seconds=timeout_seconds
-        )
+        try:
+            return self.connection.send_request(
+                "POST", "/v1/tables/poll", poll, extra_headers=headers, timeout_seconds=timeout_seconds
+            )
+        except FedRouterError as error:
+            if error.code in ("unauthorized", "restore_detected"):
+                self.connection.return_revocations(self._change_log)
+            raise
 
     def _apply_reply(self, reply: PollReply) -> None:
         if reply.needs_changes:
@@ -258,6 +267,7 @@ class Synchronizer:
 
     def _set_change_log(self, log: ChangeLog) -> None:
         self._change_log, self._change_digest = log, log.compute_prefix_digests()[-1]
+        self.connection.update_urls(log)
 
 
 def _parse_time_ms(response: httpx.Response) -> int:

@@ -1,0 +1,174 @@
+"""The change log: writing commands to it, and keeping the state and the members equal to its replay."""
+
+from collections.abc import Collection, Sequence
+from typing import Any
+
+import msgspec
+from sqlalchemy import ColumnElement, Table, bindparam, delete, insert, select, update
+
+from fedrouter.coordinator.commands import (
+    Federation,
+    LoggedCommand,
+    apply_command,
+    decode_commands,
+    list_effective_commands,
+    replay_commands,
+)
+from fedrouter.coordinator.rounds.rules import is_unfinished
+from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.schema import (
+    changes,
+    former_tokens,
+    members,
+    nodes,
+    participants,
+    rounds,
+    upload_contents,
+)
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
+from fedrouter.formats import commands
+from fedrouter.formats.admin_messages import HistoryEntry, Page
+from fedrouter.formats.changes import MEMBER_KEY_PREFIX, Change, ChangeLog
+from fedrouter.formats.commands import BASELINE_VERSION, Command, FormerToken, MemberRecord
+from fedrouter.formats.messages import PROTOCOL_VERSION
+
+IS_PUBLIC = ~changes.c.key.startswith(MEMBER_KEY_PREFIX)
+
+
+def read_changes(transaction: Transaction, *conditions: ColumnElement[bool]) -> tuple[Change, ...]:
+    return tuple(sorted(_read_records(transaction, changes, Change, *conditions)))
+
+
+def read_federation(transaction: Transaction) -> Federation:
+    tokens = _read_records(transaction, former_tokens, FormerToken)
+    return Federation(transaction.state, _read_records(transaction, members, MemberRecord), tokens)
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def read_admin_change_log(transaction: Transaction) -> ChangeLog:
+    """Return the changes that are in effect, but only each firm's latest weight, so that imports do not add up."""
+    log = {
+        entry.command.name if isinstance(entry.command, commands.SetWeight) else change: change
+        for change, entry in list_effective_commands(read_changes(transaction))
+    }
+    return ChangeLog(tuple(sorted({*log.values(), *read_changes(transaction, IS_PUBLIC)})))
+
+
+def log_commands(transaction: Transaction, new_commands: Sequence[Command]) -> None:
+    """Log and apply commands of the transaction's operator. Requires the exclusive lock."""
+    if new_commands:
+        insert_commands(transaction, new_commands, transaction.allocate_identifier(), transaction.now_ms)
+        has_members = any(isinstance(entry, commands.MemberCommand | commands.RevokeToken) for entry in new_commands)
+        old = read_federation(transaction) if has_members else Federation(transaction.state)
+        new = Federation(old.state, old.members.values(), old.former_tokens.values())
+        for command in new_commands:
+            apply_command(new, command)
+        _write_federation(transaction, old, new, new_commands, is_restored=False)
+
+
+def log_baseline(transaction: Transaction, baseline: Sequence[Command], time_ms: int) -> None:
+    """Log the state that precedes all commands. Of two stores' baselines, that with the later `time_ms` counts."""
+    insert_commands(transaction, baseline, BASELINE_VERSION, time_ms)
+    replay_change_log(transaction, (), is_restored=False)
+
+
+def insert_commands(transaction: Transaction, new_commands: Sequence[Command], version: int, time_ms: int) -> None:
+    signed = commands.sign_commands(new_commands, version, transaction.operator, time_ms, transaction.private_key)
+    insert_changes(transaction, signed, None)
+
+
+def insert_changes(transaction: Transaction, new_changes: Collection[Change], adopted_ms: int | None) -> None:
+    rows = [{**msgspec.structs.asdict(change), "adopted_ms": adopted_ms} for change in new_changes]
+    transaction.execute(insert(changes), rows)
+    transaction.update_state(change_revision=generate_revision())
+
+
+def replay_change_log(transaction: Transaction, new_changes: Collection[Change], *, is_restored: bool = True) -> None:
+    """Compute the state and the members from the whole log, to which `new_changes` were added out of order."""
+    log = list_effective_commands(read_changes(transaction))
+    new_commands = [entry.command for change, entry in log if change in new_changes]
+    new = replay_commands(transaction.state, log)
+    _write_federation(transaction, read_federation(transaction), new, new_commands, is_restored=is_restored)
+
+
+def _write_federation(
+    transaction: Transaction, old: Federation, new: Federation, new_commands: Sequence[Command], *, is_restored: bool
+) -> None:
+    transaction.write_state(new.state)
+    if (old.members, old.former_tokens) != (new.members, new.former_tokens):
+        defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
+        _write_records(transaction, members, old.members, new.members, defaults | {"is_ledger_restored": is_restored})
+        _write_records(transaction, former_tokens, old.former_tokens, new.former_tokens, {})
+        transaction.update_state(member_revision=generate_revision())
+    for (role, name), member in new.members.items():
+        if member.state == "removed" and member != old.members.get((role, name)):
+            transaction.execute(delete(nodes).where(nodes.c.member_name == name))
+            if role == "firm":
+                _delete_uploads(transaction, name, None)
+    for command in new_commands:
+        if isinstance(command, commands.RevokeToken) and command.removal_version is not None:
+            # An unknown holder may be a firm that contributed to a lost table.
+            holder = new.holders.get(command.token_digest)
+            if holder is None or holder[0] == "firm":
+                _delete_uploads(transaction, holder[1] if holder else "", command.removal_version)
+
+
+def _delete_uploads(transaction: Transaction, firm: str, end_version: int | None) -> None:
+    """Delete a removed firm's uploads to the rounds that had finished by `end_version`, or else to all.
+
+    Also mark the tables that exist now, or that a restore may have lost, as holding that firm's evidence.
+    """
+    is_deleted, state = upload_contents.c.firm_id == firm, transaction.state
+    query = select(participants.c.round_id).filter_by(firm_id=firm).where(participants.c.upload_digest.is_not(None))
+    round_ids, latest = transaction.execute(query).scalars().all(), find_round(transaction)
+    if end_version is not None:
+        finished_ids = select(rounds.c.round_id).where(rounds.c.finished_ms > 0, rounds.c.round_id < end_version)
+        is_deleted &= upload_contents.c.round_id.in_(finished_ids)
+    elif latest is not None and latest.round_id in round_ids:
+        refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
+    transaction.execute(delete(upload_contents).where(is_deleted))
+    if round_ids or state.restore_alarm or state.recovered_identifier:
+        is_building = latest is not None and is_unfinished(latest.state) and state.restore_alarm is None
+        transaction.update_state(
+            removal_round_id=latest.round_id - 1 if latest and is_building else state.identifier_floor
+        )
+
+
+def _read_records(
+    transaction: Transaction, table: Table, record_type: Any, *conditions: ColumnElement[bool]
+) -> list[Any]:
+    query = select(*(table.c[name] for name in record_type.__struct_fields__)).where(*conditions)
+    return [record_type(*row) for row in transaction.execute(query)]
+
+
+def _write_records(
+    transaction: Transaction, table: Table, old: dict[Any, Any], new: dict[Any, Any], defaults: dict[str, Any]
+) -> None:
+    """Write the records of `new` that differ from `old`. No command deletes a record."""
+    rows = {key: msgspec.structs.asdict(record) for key, record in new.items() if record != old.get(key)}
+    if changed := [
+        row | {f"old_{name}": value for name, value in row.items()} for key, row in rows.items() if key in old
+    ]:
+        conditions = (column == bindparam(f"old_{column.name}") for column in table.primary_key)
+        transaction.execute(update(table).where(*conditions), changed)
+    if added := [defaults | row for key, row in rows.items() if key not in old]:
+        transaction.execute(insert(table), added)
+
+
+@procedure("read", LONG_TIMEOUT_SECONDS)
+def list_history(transaction: Transaction, request: Page) -> list[HistoryEntry]:
+    """List the commands of the change log with their operators, latest first."""
+    return describe_commands(transaction, decode_commands(read_changes(transaction))[::-1][: request.limit])
+
+
+def describe_commands(transaction: Transaction, log: Sequence[LoggedCommand]) -> list[HistoryEntry]:
+    holders = read_federation(transaction).holders
+    return [
+        HistoryEntry(
+            change.version,
+            entry.time_ms or change.version,
+            entry.operator,
+            commands.describe_command(entry.command, holders),
+        )
+        for change, entry in log
+    ]

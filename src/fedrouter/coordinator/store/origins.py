@@ -1,0 +1,44 @@
+"""The stored origin of each table, and the questions that it answers. See journal/table-origin.md."""
+
+from collections.abc import Iterator
+
+import msgspec
+from sqlalchemy import func, insert, select
+
+from fedrouter.coordinator.store.schema import routing_tables, table_origins
+from fedrouter.coordinator.store.transactions import Transaction
+from fedrouter.formats.proofs import TableOrigin
+
+_origins, _tables = table_origins.c, routing_tables.c
+_ORIGIN_COLUMNS = [_origins[name] for name in TableOrigin.__struct_fields__]
+
+
+def insert_origin(transaction: Transaction, version: int, origin: TableOrigin) -> None:
+    transaction.execute(insert(table_origins).values(version=version, **msgspec.structs.asdict(origin)))
+
+
+def read_origin(transaction: Transaction, version: int) -> TableOrigin:
+    return TableOrigin(*transaction.execute(select(*_ORIGIN_COLUMNS).where(_origins.version == version)).one())
+
+
+def find_first_version(transaction: Transaction, origin: TableOrigin) -> int:
+    """Return the earliest stored table of the build of `origin`: the round's own, unless a restore has lost that."""
+    query = select(func.min(_origins.version)).filter_by(round_id=origin.round_id, built_version=origin.built_version)
+    return int(transaction.execute(query).scalar_one())
+
+
+def list_builds(transaction: Transaction) -> Iterator[tuple[int, int]]:
+    """Yield the result of `find_first_version` and the `sealed_ms` of each build, latest first."""
+    query = select(func.min(_origins.version), func.min(_origins.sealed_ms))
+    query = query.group_by(_origins.round_id, _origins.built_version)
+    yield from transaction.execute(query.order_by(_origins.round_id.desc(), _origins.built_version)).all()
+
+
+def find_latest_estimates(transaction: Transaction) -> int | None:
+    """Return the table with the estimates that a round or the operator put in force last.
+
+    A table that this store has derived from another does not count, because its pool may have been out of date.
+    """
+    query = select(_origins.version).join(routing_tables, _tables.version == _origins.version)
+    query = query.where((_origins.estimates_version == _origins.version) | (_tables.cause == "adopted"))
+    return transaction.execute(query.order_by(_origins.estimates_version.desc(), _origins.version.desc())).scalar()

@@ -1,0 +1,117 @@
+"""Operators' own credentials, the history with their names, and a coordinator that moves to another URL."""
+
+import json
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import msgspec
+import pytest
+
+from fedrouter import Router
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.coordinator.backup import back_up_coordinator
+from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.commands import RevokeToken, sign_commands
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.signatures import compute_digest, generate_private_key
+from tests.support.cluster import run_command, wait_until
+from tests.support.coordinator import find_free_port, run_coordinator
+
+
+@pytest.fixture
+def coordinator(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        yield coordinator
+
+
+def run_admin(credentials_path, command, expected_status=0):
+    arguments = "--credentials", credentials_path, "--retry-seconds", 10, *command.split(), "--json"
+    result = run_command("admin", *arguments, expected_status=expected_status)
+    return result.stdout + result.stderr if expected_status else json.loads(result.stdout)
+
+
+def test_history_names_each_operator_also_after_a_restore(coordinator, tmp_path):
+    root, ada = coordinator.credentials_path, tmp_path / "ada.json"
+    back_up_coordinator(coordinator.directory, tmp_path / "backup")
+    run_admin(root, f"operator add ada --output {ada}")
+    run_admin(ada, "model retire b")
+    assert coordinator.http.get("/console", auth=("", load_credentials(ada).token)).status_code == 200
+    assert "cannot revoke itself" in run_admin(ada, "operator revoke ada", 1)
+    run_admin(root, "operator revoke ada")
+    assert "revoked" in run_admin(ada, "status", 1)
+    expected = [
+        ("admin", 'revoke-member role="admin" name="ada"'),
+        ("admin", 'revoke-token role="admin" name="ada"'),
+        ("ada", 'retire-model name="b"'),
+        ("admin", 'enrol-member role="admin" name="ada"'),
+    ]
+    assert [(entry["operator"], entry["command"]) for entry in run_admin(root, "history --limit 4")] == expected
+    coordinator.process.kill()
+    coordinator.process.wait()
+    with run_coordinator(tmp_path / "backup") as restored:
+        restored.admin.recover()
+        assert [(entry.operator, entry.command) for entry in restored.admin.list_history(4)] == expected
+        assert run_admin(root, "operator list") == [
+            {"name": "ada", "state": "revoked"},
+            {"name": "admin", "state": "active"},
+        ]
+
+
+@contextmanager
+def run_second_coordinator(directory, port):
+    command = [*FEDROUTER_COMMAND, "coordinator", "serve", f"--directory={directory}", f"--port={port}"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as process:
+        try:
+            assert process.stdout.readline()
+            yield
+        finally:
+            process.kill()
+
+
+def test_members_follow_the_coordinator_to_a_new_url(coordinator, tmp_path):
+    root, port = coordinator.credentials_path, find_free_port()
+    url, firm = f"http://127.0.0.1:{port}", coordinator.admin.add_firm("x", 100)
+    firm.save(tmp_path / "x.json")
+    coordinator.run_round([firm])
+    assert "ConnectError" in run_admin(root, f"url add {url}", 75)
+    with run_coordinator(tmp_path / "foreign") as foreign:
+        assert "no coordinator of this federation" in run_admin(root, f"url add {foreign.url}", 1)
+    assert "the last one" in run_admin(root, f"url remove {coordinator.url}", 1)
+    with run_second_coordinator(coordinator.directory, port), Router(firm, tmp_path / "node") as router:
+        assert run_admin(root, f"url add {url}")["coordinator_urls"] == [coordinator.url, url]
+        wait_until(lambda: url in str(load_change_log(tmp_path / "node" / "changes.json")))
+        coordinator.process.kill()
+        version = run_admin(root, "model retire b")["table_version"]
+        wait_until(lambda: router.table.version == version)
+        router.close()
+
+        # A new process has only the stored change log and the credential with the first URL.
+        version = run_admin(root, "model retire c")["table_version"]
+        program = (
+            "import sys, time; from fedrouter import Router; router = Router(*sys.argv[1:])\n"
+            f"while router.table.version != {version}: time.sleep(0.05)"
+        )
+        subprocess.run([sys.executable, "-c", program, tmp_path / "x.json", tmp_path / "node"], check=True, timeout=120)
+        assert run_admin(root, f"url remove {coordinator.url}")["coordinator_urls"] == [url]
+        run_admin(root, f"node add edge --output {tmp_path / 'edge.json'}")
+        assert load_credentials(tmp_path / "edge.json").coordinator_urls == (url,)
+
+
+def test_request_without_a_token_returns_only_signed_revocations_of_valid_tokens(coordinator):
+    firm, private_key = coordinator.admin.add_firm("x", 100), (coordinator.directory / "signing.key").read_text()
+    digest, version = compute_digest(firm.token.encode()), get_time_ms() + 1000
+
+    def return_revocation(token_digest, key):
+        log = ChangeLog(tuple(sign_commands([RevokeToken(token_digest)], version, "", 1, key)))
+        assert coordinator.http.post("/v1/revocations", content=msgspec.json.encode(log)).status_code == 204
+        return coordinator.admin.list_firms()[0].state, bool(coordinator.admin.get_status().restore_alarm)
+
+    assert coordinator.http.post("/v1/revocations", content="not JSON").status_code == 400
+    damaged = {"changes": [{"version": 1, "key": "token x", "value": "[]"}]}
+    assert coordinator.http.post("/v1/revocations", json=damaged).status_code == 204
+    assert return_revocation(digest, generate_private_key()) == ("active", False)
+    assert return_revocation("1" * 64, private_key) == ("active", False)
+    assert return_revocation(digest, private_key) == ("revoked", True)
