@@ -124,9 +124,11 @@ def test_erased_topic_leaves_the_next_table(federation, absent_count):
 
 @pytest.mark.parametrize("is_erased", [False, True], ids=["rotation", "erasure"])
 @pytest.mark.parametrize("misses_round", [False, True])
-def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(federation, is_erased, misses_round):
+def test_upload_to_a_refused_round_replaces_the_firms_earlier_one(federation, is_erased, misses_round):
     logs = [create_log(firm, range(firm not in (0, 3, 4), 6)) for firm in range(FIRM_COUNT)]
     federation.run_round(logs)
+    federation.run_round(logs[:3])
+    assert not federation.node.route(CENTERS[0]).is_unfamiliar
     logs[0] = logs[0][logs[0].client != "client-0"]
     if is_erased:
         run_command("client", "erase", "--client", "client-0", "--state-directory", federation.directory / "firm-0")
@@ -134,7 +136,8 @@ def test_upload_to_a_refused_round_neither_passes_for_an_erasure_nor_hides_one(f
     if misses_round:
         federation.run_round([None, *logs[1:]])
     federation.run_round(logs[:3])
-    assert federation.node.route(CENTERS[0]).is_unfamiliar == is_erased
+    # As in a full round, the two remaining firms are too few for a region.
+    assert federation.node.route(CENTERS[0]).is_unfamiliar
 
 
 def test_node_quotes_the_full_price_although_every_source_pays_half(federation):

@@ -24,7 +24,7 @@ from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIO
 from fedrouter.formats.proofs import Receipt
 
 SUMMARY_FORMAT_VERSION = 4
-# A summary lists this many of its latest periods separately.
+# A summary lists this many of its periods after the table's `period_starts` separately.
 RECENT_PERIOD_COUNT = 6
 MAX_PERIOD_SUM_COUNT = 150_000
 # Above 256 centroids of MAX_DIMENSION floats with MAX_MODEL_COUNT models and MAX_PERIOD_SUM_COUNT entries.

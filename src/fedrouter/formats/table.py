@@ -62,7 +62,9 @@ class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.
     model_changes: tuple[ModelChange, ...] = ()  # Also of retired models, whose evidence returns if they are added.
     latest_period: NonNegativeInteger = 0  # The last table whose routed rows this one has learned from.
-    is_sequential: bool = False  # It updates its parent, because the uploads have lost most unrouted evidence.
+    period_starts: tuple[NonNegativeInteger, ...] = ()  # Clients merge their earlier periods between these versions.
+    is_sequential: bool = False  # It corrects an earlier fit, because the uploads have lost most unrouted evidence.
+    first_corrected_period: NonNegativeInteger = 0  # The first period that the `prior_` arrays lack; 0 without them.
     embedder: EmbedderSpec | None = None  # Turns text into vectors of `embedding_space`.
     key_chain: bytes = b""  # The rest of the signature, after a key rotation.
     earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()  # The other spaces of the federation's earlier tables.
@@ -130,6 +132,10 @@ class TableArrays:
     monitoring_bonuses: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     # The most unrouted evidence that a round has had; see `policy.builder.incremental`.
     unrouted_strengths: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)
+    # The quality arrays of a sequential table before its correction by the round's uploads. No decision uses them.
+    prior_scores: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
+    prior_margins: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
+    prior_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
 
     def __post_init__(self) -> None:
         stored_arrays = _get_stored_arrays(self)

@@ -305,7 +305,6 @@ def test_topic_without_centroids_leaves_a_sequential_table():
     assert loop.table.header.is_sequential and loop.measure_share("unused") < 0.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sequential estimate does not separate its firms")
 def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     qualities = []
@@ -324,6 +323,54 @@ def test_erased_scores_leave_a_sequential_region_that_other_firms_share(loop):
     # One rounding step of a score is 1.2e-4 in quality.
     assert qualities[0] == pytest.approx(qualities[1], abs=2e-4)
     assert branch.table.header.is_sequential and branch.measure_regret() < MAX_REGRET
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fit does not separate its firms")
+def test_erased_scores_of_the_last_full_fit_leave_a_sequential_table(loop):
+    qualities = []
+    for score in (0.0, 1.0):
+        branch = copy.deepcopy(loop)
+        log = branch.logs[0]
+        branch.logs[0] = log.replace_columns(quality=np.where(np.arange(len(log)) % 5, log.quality, score))
+        branch.ledgers[0] = Ledger()
+        branch.publish_table()
+        drop_first_logs(branch, has_fresh_ledgers=True)
+        qualities.append(branch.table.data.arrays.prior_scores[-1])
+    np.testing.assert_allclose(*qualities, atol=1e-3)
+
+
+def test_erasure_keeps_the_evidence_of_other_firms_in_a_sequential_table(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.run_rounds(1)
+    arrays = loop.table.data.arrays
+    loop.logs[0], loop.ledgers[0] = loop.logs[0][loop.logs[0].client != "client-0"], Ledger()
+    loop.publish_table()
+    np.testing.assert_array_equal(loop.table.data.arrays.prior_scores, arrays.prior_scores)
+    assert loop.measure_regret() < MAX_REGRET
+
+
+def test_sequential_table_counts_rows_that_arrive_after_their_period(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.route_period()
+    control = copy.deepcopy(loop)
+    control.publish_table()
+    for logs in (loop.logs[:6] + [log[:-600] for log in loop.logs[6:]], loop.logs):
+        loop.logs = logs
+        loop.publish_table()
+    np.testing.assert_allclose(*(entry.table.data.arrays.quality_scores[-1] for entry in (loop, control)), atol=0.003)
+
+
+def test_loss_that_takes_many_small_rounds_to_show_is_reported_from_its_start(loop):
+    loop.run_rounds(1)
+    loop.quality[:, 0] -= 0.2
+    start_version, round_count = loop.table.version, 0
+    while not loop.list_changes() and (round_count := round_count + 1) <= 40:
+        loop.route_period(2)
+        loop.publish_table()
+    (change,) = loop.table.header.model_changes
+    assert round_count > 7 and (change.model, change.metric) == ("first", "quality") and change.size < -0.1
+    assert start_version <= change.since_version < (start_version + change.detected_version) / 2
+    assert loop.measure_share("first") < 0.15
 
 
 def test_sequential_table_follows_a_cost_rise_of_15_percent(loop):

@@ -1,11 +1,18 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from benchmarks.policy import cases, results, robustness, routerbench_protocol, thin_regions
 from benchmarks.policy.context import Context
 from benchmarks.policy.regret import measure_firm_gains
+from fedrouter.coordinator.rounds.build_worker import finish_round
+from fedrouter.coordinator.settings import initialize_coordinator
+from fedrouter.coordinator.store import uploads
+from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.table.routing_table import DEFAULT_COST_WEIGHT
 from fedrouter.simulation.world import create_world
+from tests.support.coordinator import StoreDriver, get_caller
 
 
 def test_shared_table_beats_local_routers_and_the_cache_gives_the_same_result(tmp_path, monkeypatch):
@@ -18,12 +25,31 @@ def test_shared_table_beats_local_routers_and_the_cache_gives_the_same_result(tm
 
 
 @pytest.mark.parametrize("seed", [314, 323])
-def test_regret_of_absent_firms_rises_by_at_most_0_8_percent(tmp_path, monkeypatch, seed):
+def test_absent_firms_with_unchanged_logs_get_the_table_of_a_full_round(tmp_path, monkeypatch, seed):
     monkeypatch.setitem(cases.SIZES, "tiny", (36, 0.005))
     context = Context(cases.Case("default", "tiny", seed), tmp_path, None)
-    absent_indices, table = robustness.select_absent_firms(context.world)["Largest"].tolist(), context.first_round.table
-    regret = context.score_table(context.build_table(context.summaries, table).table, absent_indices).mean_regret
-    assert regret <= 1.008 * context.score_table(table, absent_indices).mean_regret
+    absent_indices, world = robustness.select_absent_firms(context.world)["Largest"].tolist(), context.world
+    initialize_coordinator(tmp_path / "coordinator", world.models, ["http://127.0.0.1:1"])
+    driver = StoreDriver(tmp_path / "coordinator")
+    weights = {summary.firm_id: summary.summarized_weight for summary in context.summaries}
+    # Without the largest firms, the others would lack the coverage.
+    weights |= {world.firm_ids[index]: weights[world.firm_ids[index]] // 10 for index in absent_indices}
+    driver.add_firms(**weights)
+    tables = []
+    for omitted_indices in ([], absent_indices):
+        round_id = driver.open_round()
+        for index, summary in enumerate(context.summaries):
+            if index not in omitted_indices:
+                content = replace(summary, round_id=round_id, ledger_sequence=0).to_bytes()
+                upload = uploads.parse_upload(get_caller(summary.firm_id), round_id, content, driver.public_key)
+                uploads.commit_uploads(driver.store, [upload])
+        driver.seal_round()
+        tables.append(driver.read_table(finish_round(driver.store, round_id).version)[0])
+    driver.store.close()
+
+    expected = build_table_data(context.summaries, world.models, tables[0], version=1, sample_weights=weights).data
+    for name, array in expected.arrays.get_mapping().items():
+        assert (getattr(tables[1].arrays, name) == array).all(), name
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the region has the slopes of its group")

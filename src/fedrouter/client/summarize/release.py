@@ -17,7 +17,7 @@ from fedrouter.formats.period_sums import (
     merge_entries,
 )
 from fedrouter.formats.summary import MAX_MEAN_COST, MAX_PERIOD_SUM_COUNT, RECENT_PERIOD_COUNT, Summary
-from fedrouter.formats.table import ModelChange
+from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import Array
 
 
@@ -26,7 +26,7 @@ def sum_live_evidence(
     is_group_live: Array,
     cell_liveness: Liveness,
     pool: Sequence[ModelSpec],
-    changes: Sequence[ModelChange],
+    table_header: TableHeader | None,
 ) -> Summary:
     """Return the content of the next release, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
@@ -48,7 +48,7 @@ def sum_live_evidence(
     entries = entries[is_sent]
     _replace_free_costs(entries, _find_free_cells(ledger, pool)[is_sent])
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]
-    entries = _merge_old_periods(merge_entries(entries), models, changes)
+    entries = _merge_old_periods(merge_entries(entries), models, table_header)
 
     shape, parts = (int(is_released.sum()), len(models)), entries[is_in_totals(entries)]
     counts, quality_sums, cost_sums = (
@@ -119,13 +119,16 @@ def _replace_free_costs(entries: Array, is_free: Array) -> None:
         entries[name][is_free] = (means[labels] * entries["count"])[is_free]
 
 
-def _merge_old_periods(entries: Array, models: Sequence[str], changes: Sequence[ModelChange]) -> Array:
-    """Merge each model's periods between its known changes, except for the latest periods."""
-    for recent_count in range(RECENT_PERIOD_COUNT, 0, -1):
-        recent_periods = np.unique(entries["period"])[-recent_count:].tolist()
+def _merge_old_periods(entries: Array, models: Sequence[str], table_header: TableHeader | None) -> Array:
+    """Merge each model's periods between the table's `period_starts` and its changes, except for the latest ones."""
+    table_starts, changes = (table_header.period_starts, table_header.model_changes) if table_header else ((), ())
+    periods = np.unique(entries["period"])
+    new_periods = periods[periods > max(table_starts, default=INITIAL_PERIOD)][-RECENT_PERIOD_COUNT:]
+    common_starts = [*table_starts, *new_periods.tolist()]
+    for first_index in range(max(len(common_starts), 1)):
         for column, name in enumerate(models):
             change_periods = [change.since_version for change in changes if change.model == name]
-            starts = np.unique([INITIAL_PERIOD, INITIAL_PERIOD + 1, *change_periods, *recent_periods])
+            starts = np.unique([INITIAL_PERIOD, INITIAL_PERIOD + 1, *change_periods, *common_starts[first_index:]])
             is_selected = entries["model"] == column
             entries["period"][is_selected] = starts[starts.searchsorted(entries["period"][is_selected], "right") - 1]
         entries = merge_entries(entries)

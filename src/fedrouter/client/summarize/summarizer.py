@@ -261,8 +261,7 @@ def create_summary(
     coverage, groups, cells = _freeze_evidence(
         ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor
     )
-    changes = table.header.model_changes if table else ()
-    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, changes)
+    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, table.header if table else None)
     entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)

@@ -23,8 +23,9 @@ from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
-from fedrouter.policy.builder.evidence import Evidence, list_common_periods, stack_summaries
+from fedrouter.policy.builder.evidence import Evidence, stack_summaries
 from fedrouter.policy.builder.incremental import IncrementalUpdate
+from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.model.design import create_design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions

@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
@@ -21,7 +21,6 @@ _MAX_CLAIM_RATIO = 4.0
 # Evidence is measured as samples times firms, counting at most 3 firms. It is thin below this strength: fewer than
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
-_MIN_FIRMS_PER_PERIOD, _MAX_PERIOD_COUNT = 3, 1024
 _BATCH_FIRM_COUNT = 32
 _MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality_offsets", "cell_cost_offsets")
 
@@ -126,16 +125,6 @@ def _convert_entries(
         "cell_is_routed": has_flag(entries, SumFlag.ROUTED),
         "cell_periods": entries["period"].copy(),
     }
-
-
-def list_common_periods(evidence: Evidence) -> NDArray[np.int64]:
-    """Return the sorted periods after the first logs that several firms report. One firm cannot invent one."""
-    cells, firm_count = np.flatnonzero(evidence.cell_periods != INITIAL_PERIOD), len(evidence.firm_ids)
-    periods = np.unique(evidence.cell_periods[cells])
-    pairs = periods.searchsorted(evidence.cell_periods[cells]) * firm_count
-    pairs += evidence.firms[evidence.cell_centroids[cells]]
-    is_common = np.bincount(np.unique(pairs) // firm_count) >= min(_MIN_FIRMS_PER_PERIOD, (firm_count + 1) // 2)
-    return np.asarray(periods[is_common][-_MAX_PERIOD_COUNT:])
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:

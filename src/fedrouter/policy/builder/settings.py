@@ -5,6 +5,9 @@
 
 from dataclasses import dataclass
 
+# The probability that noise passes one test of the builder, such as that for a change of one model.
+FALSE_POSITIVE_RATE = 1e-3
+
 
 @dataclass(frozen=True)
 class PolicySettings:

@@ -11,13 +11,19 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.evidence import Evidence, list_common_periods, merge_periods
+from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.changes import ChangeAnalysis
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
 from fedrouter.policy.builder.incremental.joining import fill_missing_models
 from fedrouter.policy.builder.incremental.monitoring import compute_monitoring_bonuses
+from fedrouter.policy.builder.incremental.periods import list_common_periods, select_period_starts
 from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_regions
-from fedrouter.policy.builder.incremental.sequential import add_new_estimates, update_scores
+from fedrouter.policy.builder.incremental.sequential import (
+    add_new_estimates,
+    attach_prior,
+    restore_prior,
+    update_scores,
+)
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.screening.recent import describe_recent_faults
 from fedrouter.policy.derivation import derive_table_data
@@ -43,8 +49,11 @@ class IncrementalUpdate:
         executor: Executor,
     ) -> None:
         self._version = version
-        self._previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
-        self._latest_period = int(list_common_periods(evidence).max(initial=self._previous_period))
+        previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
+        self._latest_period = int(list_common_periods(evidence).max(initial=previous_period))
+        self._first_corrected_period = (
+            previous.header.first_corrected_period if previous else 0
+        ) or previous_period + 1
         self._strengths, self.is_sequential = _measure_unrouted_evidence(evidence), False
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         self.changes: tuple[ModelChange, ...] = ()
@@ -52,7 +61,7 @@ class IncrementalUpdate:
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
-        table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
+        table = derive_table_data(restore_prior(previous), pool, version=previous.header.version, parent_digest="")
         if _has_returning_model(table, evidence):
             table = TableData(table.header, fill_missing_models(table.arrays, fit_first_table().arrays))
         # Absent firms lower the peak too.
@@ -107,22 +116,43 @@ class IncrementalUpdate:
         header = msgspec.structs.replace(
             fitted.header, model_changes=self.changes + self._retired_changes, latest_period=self._latest_period
         )
-        if self._analysis and self.is_sequential:
-            previous, periods = self._residuals.table, self._residuals.periods
-            first_period = int(periods.searchsorted(self._previous_period, "right"))
-            arrays = update_scores(self._residuals, self._analysis.table_steps, first_period)
-            is_kept = np.isin(np.arange(len(arrays.region_weights)), find_regions(arrays, self.evidence.centroids))
-            arrays = add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
-            provisional_models = tuple(
-                model.name
-                for model, is_new in zip(header.models, self._is_adopted, strict=True)
-                if model.name in (fitted if is_new else previous).header.provisional_models
-            )
-            header = msgspec.structs.replace(header, provisional_models=provisional_models, is_sequential=True)
-        if self._analysis:
-            factors = self._analysis.improvement_factors
-            arrays = replace(arrays, monitoring_bonuses=compute_monitoring_bonuses(arrays, self._residuals, factors))
-        return TableData(header, replace(arrays, unrouted_strengths=self._strengths))
+        if self._analysis is None:
+            return TableData(header, replace(arrays, unrouted_strengths=self._strengths))
+        if self.is_sequential:
+            table = self._correct_prior(TableData(header, arrays), self._analysis.table_steps, metric)
+            header, arrays = table.header, table.arrays
+        period_starts = select_period_starts(
+            self._residuals.evidence, self._residuals.periods, header.first_corrected_period
+        )
+        bonuses = compute_monitoring_bonuses(arrays, self._residuals, self._analysis.improvement_factors)
+        arrays = replace(arrays, monitoring_bonuses=bonuses, unrouted_strengths=self._strengths)
+        return TableData(msgspec.structs.replace(header, period_starts=period_starts), arrays)
+
+    def _correct_prior(self, fitted: TableData, steps: Array, metric: Metric) -> TableData:
+        previous, header = self._residuals.table, fitted.header
+        start_versions = dict.fromkeys((model.name for model in header.models), self._first_corrected_period)
+        for change in self.changes:
+            if change.metric == "quality":
+                start_versions[change.model] = max(start_versions[change.model], change.since_version)
+        first_periods = self._residuals.periods.searchsorted([*start_versions.values()])
+        occupied_regions = find_regions(previous.arrays, self.evidence.centroids)
+        is_kept = np.isin(np.arange(len(previous.arrays.region_weights)), occupied_regions)
+        prior, posterior = (
+            add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
+            for arrays in update_scores(self._residuals, steps, first_periods)
+        )
+        provisional_models = tuple(
+            model.name
+            for model, is_new in zip(header.models, self._is_adopted, strict=True)
+            if model.name in (fitted if is_new else previous).header.provisional_models
+        )
+        header = msgspec.structs.replace(
+            header,
+            provisional_models=provisional_models,
+            is_sequential=True,
+            first_corrected_period=self._first_corrected_period,
+        )
+        return TableData(header, attach_prior(posterior, prior))
 
 
 def _has_changes(previous: TableData, pool: Sequence[ModelSpec]) -> bool:

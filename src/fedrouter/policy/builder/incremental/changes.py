@@ -10,20 +10,21 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
-from scipy.special import expit, logsumexp
+from scipy.special import expit, ndtri
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.summary import RECENT_PERIOD_COUNT
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
 from fedrouter.policy.builder.incremental.residuals import TableResiduals
+from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
 
-# The prior odds that one model changes in one period.
-_CHANGE_LOG_ODDS = np.log(0.05)
-# A change with less evidence is applied in proportion to its probability, but is neither recorded nor reported.
-_MIN_RECORDED_LOG_BAYES_FACTOR = 9.0
+# An unchanged model's Bayes factor reaches 1 / p with at most probability p, however often it is computed.
+_MIN_RECORDED_LOG_BAYES_FACTOR = -np.log(FALSE_POSITIVE_RATE)
+_MIN_STANDARD_SCORE = -ndtri(FALSE_POSITIVE_RATE)
+# The prior odds of a change. One with too little evidence for a record is applied in proportion to its probability.
+_CHANGE_LOG_ODDS = np.log(0.07)
 # Log Bayes factors, and the largest steps of such a change at them. A small step brings an improved model the traffic
 # that settles the question, and costs little if it is wrong.
 _UNRECORDED_STEP_LIMITS = (0.0, 4.0, 7.0), (0.2, 0.45, 1.1)
@@ -38,8 +39,7 @@ _MIN_COMMON_STEP_FIRM_COUNT = 5
 # The standard error of a median of n normal values is this times their median absolute deviation over the root of n.
 _MEDIAN_ERROR_FACTOR = 1.86
 _MAX_CHANGES_PER_MODEL = 8
-# Uploads keep a model's latest periods apart, and the spans between its changes.
-_MAX_CANDIDATE_COUNT = RECENT_PERIOD_COUNT + _MAX_CHANGES_PER_MODEL + 1
+_MAX_CANDIDATE_COUNT = 48
 
 
 class ChangeAnalysis:
@@ -195,7 +195,9 @@ class _ModelHistory:
         firm_steps = np.array([latest, latest - earlier])[:, is_used]
         steps = np.median(firm_steps, axis=1)
         errors = _MEDIAN_ERROR_FACTOR * np.median(np.abs(firm_steps - steps[:, None]), axis=1) / np.sqrt(is_used.sum())
-        is_clear = (np.abs(steps) > np.maximum(3 * errors, _MIN_COMMON_STEP)).all() and steps.prod() > 0
+        is_clear = (
+            np.abs(steps) > np.maximum(_MIN_STANDARD_SCORE * errors, _MIN_COMMON_STEP)
+        ).all() and steps.prod() > 0
         return float(min(steps, key=abs)) if is_clear else 0.0
 
     def _shows_steps(self, periods: range, steps: Array | float) -> bool:
@@ -221,11 +223,16 @@ class _ModelHistory:
         if max(log_factors, default=0) <= 0:
             return 0, np.zeros(self.shifts.shape[1]), False
         best = int(np.argmax(log_factors))
-        steps = expit(_CHANGE_LOG_ODDS + logsumexp(log_factors)) * self._estimate_steps(tests[best])
-        if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR:
+        steps = expit(_CHANGE_LOG_ODDS + log_factors[best]) * self._estimate_steps(tests[best])
+        # People chose the first logs' models, often by a query's difficulty, so all later periods can differ from them.
+        is_after_first_logs = candidates[best] == 1 and self._comparison.metric is QUALITY
+        if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR * (1 + is_after_first_logs):
             return candidates[best], steps, True
         limit = np.interp(log_factors[best], *_UNRECORDED_STEP_LIMITS)
-        return candidates[best], np.clip(steps, -limit, limit), False
+        # A doubtful loss of quality would take away the traffic that can confirm or refute it.
+        has_recorded_loss = any(change.size < 0 for change in self.changes[-1:])
+        may_decrease = self._comparison.metric is COST or has_recorded_loss or is_after_first_logs
+        return candidates[best], np.clip(steps, -limit * may_decrease, limit), False
 
     def _estimate_changes(self) -> None:
         """Align the periods between two changes with all later ones, beginning with the latest."""

@@ -129,7 +129,10 @@ def join_tables(
     arrays["curvature_directions"] = _join_groups(current.curvature_directions, old_directions)
     arrays["slope_groups"] = join_rows(current.slope_groups, len(current.quality_slopes) + groups)
     arrays["region_weights"] /= arrays["region_weights"].sum()
-    region_vectors, min_region_scores = quantize_regions(arrays["region_centers"].astype(np.float32), metric)
+    # The regions keep their borders unless one is added, which needs one metric for all.
+    region_vectors, min_region_scores = previous.region_vectors[retained], previous.min_region_scores[retained]
+    if len(added):
+        region_vectors, min_region_scores = quantize_regions(arrays["region_centers"].astype(np.float32), metric)
     return replace(current, **arrays, region_vectors=region_vectors, min_region_scores=min_region_scores)
 
 

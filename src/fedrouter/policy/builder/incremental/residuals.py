@@ -11,8 +11,9 @@ from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import TableArrays, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import fit_clusters
-from fedrouter.policy.builder.evidence import Evidence, list_common_periods
+from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.incremental.contrasts import QUALITY, Metric, Observations, PeriodComparison
+from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.incremental.spatial_scan import SpatialScan
 from fedrouter.policy.table.pricing import remove_input_costs
 from fedrouter.policy.table.reference import Estimates, compute_center_estimates
@@ -121,6 +122,5 @@ def _group_regions(table: TableData) -> Topics:
     # Directions from the mean: a center that averages several topics is short, and would be near every other.
     directions = clustering.centers - centers.mean(axis=0)
     directions /= np.linalg.norm(directions, axis=1, keepdims=True) + 1e-9
-    return Topics(
-        clustering.labels, shares, quality, memberships @ deviations[:-1] ** 2, SpatialScan(directions, shares)
-    )
+    variances = memberships @ deviations[:-1] ** 2 / shares[:, None]
+    return Topics(clustering.labels, shares, quality, variances, SpatialScan(directions, shares))

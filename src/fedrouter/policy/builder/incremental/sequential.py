@@ -1,7 +1,8 @@
-"""Updates the previous table with one round's new evidence, in place of a fit to all uploads.
+"""Corrects an earlier fit, the prior, with the uploads' later rows, in place of a fit to all uploads.
 
 Routed rows hold only the models that a table chose. Once the varied rows behind that table have left the uploads, a
-new fit would lose what is known about all other choices. See journal/expiring-logs.md.
+new fit would lose what is known about all other choices. Each round computes the correction anew, so it holds no row
+that has left the uploads. Only a model's changes alter the prior. See journal/sequential-prior.md.
 """
 
 from dataclasses import replace
@@ -22,18 +23,31 @@ from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.table.reference import apply_quality_link
 
-# The variance that a score gains in each round, so that old evidence slowly loses its weight.
-_DRIFT_VARIANCE = 0.02**2
+# In logits: the error of a prior score beyond its stated deviation.
+_DRIFT_VARIANCE = 0.05**2
 _MAX_REGION_COUNT = 2048
+_PRIOR_NAMES = {f"quality_{name}": f"prior_{name}" for name in ("scores", "margins", "deviations")}
 
 
-def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: int) -> TableArrays:
-    """Add the changes `topic_steps` to the previous table, then apply a Kalman update from `first_period` on."""
+def restore_prior(table: TableData) -> TableData:
+    """Return `table` without its correction."""
+    arrays = table.arrays.get_mapping()
+    has_prior = (table.arrays.sample_counts[-1] > 0) & (table.header.first_corrected_period > 0)
+    restored = {name: np.where(has_prior, arrays[prior], arrays[name]) for name, prior in _PRIOR_NAMES.items()}
+    return TableData(table.header, replace(table.arrays, **restored))
+
+
+def attach_prior(arrays: TableArrays, prior: TableArrays) -> TableArrays:
+    return replace(arrays, **{prior_name: getattr(prior, name) for name, prior_name in _PRIOR_NAMES.items()})
+
+
+def update_scores(residuals: TableResiduals, topic_steps: Array, first_periods: Array) -> tuple[TableArrays, ...]:
+    """Return the prior with the changes `topic_steps`, and its posterior given the rows from `first_periods` [M] on."""
     arrays, region_count = residuals.table.arrays, len(residuals.topics.region_topics)
     quality_steps, cost_steps = topic_steps[:, :, residuals.topics.region_topics].transpose(0, 2, 1)
     comparison = residuals.compare_periods(QUALITY, np.arange(region_count))
-    periods, models = range(first_period, len(residuals.periods)), range(arrays.costs.shape[1])
-    contrasts = [comparison.compare_with_table(model, periods)(True) for model in models]
+    spans = (range(start, len(residuals.periods)) for start in first_periods)
+    contrasts = [comparison.compare_with_table(model, span)(True) for model, span in enumerate(spans)]
     differences, precisions, _ = np.transpose(contrasts, (1, 2, 0))
     derivatives = QUALITY.compute_derivative(apply_quality_link(arrays.quality_scores[:-1]))
     variances = (arrays.quality_deviations[:-1] / derivatives) ** 2 + _DRIFT_VARIANCE
@@ -42,14 +56,18 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_period: i
     def append_mean(values: Array) -> Array:
         return np.vstack([values, arrays.region_weights @ values]).astype(np.float32)
 
-    margin_factors = np.where(arrays.quality_margins < NO_EVIDENCE_MARGIN, append_mean(1 - gains), 1)
-    return replace(
+    prior = replace(
         arrays,
-        quality_scores=arrays.quality_scores + append_mean(quality_steps + gains * (differences - quality_steps)),
-        quality_deviations=append_mean(derivatives * np.sqrt((1 - gains) * variances)),
-        quality_margins=arrays.quality_margins * margin_factors,
+        quality_scores=arrays.quality_scores + append_mean(quality_steps),
         costs=arrays.costs * np.exp(append_mean(cost_steps)),
         input_token_costs=arrays.input_token_costs * np.exp(append_mean(cost_steps)[-1]),
+    )
+    margin_factors = np.where(arrays.quality_margins < NO_EVIDENCE_MARGIN, append_mean(1 - gains), 1)
+    return prior, replace(
+        prior,
+        quality_scores=prior.quality_scores + append_mean(gains * (differences - quality_steps)),
+        quality_deviations=append_mean(derivatives * np.sqrt((1 - gains) * variances)),
+        quality_margins=arrays.quality_margins * margin_factors,
     )
 
 

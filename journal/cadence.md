@@ -1,0 +1,34 @@
+# Evidence counts the same at any cadence
+
+## The problem
+
+A model that had lost 0.2 in quality was unreported after 67 rounds of 60 rows, although the same rows showed it in larger rounds. Four rules counted rounds instead of grades:
+
+1. Clients merged all but their last six periods, so the comparison never had more than six rounds on its later side.
+2. A period counted only if three firms reported that very period. In small rounds, a firm fills a cell of 5 only every few rounds.
+3. A sequential table missed [rows that arrived late](sequential-prior.md).
+4. A doubtful loss was applied in part. That took the model's traffic away, and the evidence stopped growing.
+
+## The design
+
+**The table lists the spans.** Clients merge their periods between `header.period_starts`. Two spans merge once they hold at most 0.7 times the evaluations after them, so
+some boundary keeps two thirds of any change's squared standard score; a test checks that over 1,000 rounds. Spans with over 100,000 later evaluations merge if six remain, so large
+federations upload no more than before. Boundaries at powers of two of the age would need no table, but versions are times, and each firm would label a span differently.
+
+**A run of periods that three firms report together is a span**, so one firm still cannot invent one.
+
+**A doubtful loss waits.** In a world of 3 firms with 12 rows per round and the new spans, the model lost all traffic at a log Bayes factor of 1.7, on 17 rows, and was never reported.
+Three of four such worlds had no report after 600 grades. An unchanged model that is suspected once would be shut out in the same way, and small rounds look more often. Doubtful gains still apply, because they bring the traffic that
+tests them. So does a doubtful loss after a recorded one: without it, a drop to 0.40 was estimated at 0.435.
+
+**One false-positive rate.** A Bayes factor of an unchanged model reaches 1/p with probability at most p, however often it is computed. With p = 0.001, the threshold is 6.9 instead of 9, and a common
+step in cost needs 3.1 standard errors instead of 3. The threshold of 9 had been chosen against one cause: first logs whose models people chose by difficulty. In 87 rounds of unchanged
+worlds of 24 firms (`default` and `confounded`, seeds 1 to 4), the comparison of all routed periods with the first logs reached 9.2, and every other one at most 4.5. That comparison alone now needs twice the threshold, and still applies a doubtful loss,
+which corrects that bias.
+
+## What did not work
+
+| Option | Result |
+|---|---|
+| A larger tolerance for the comparison with the first logs | It moved a true change from its period to the next |
+| Count rows in topics that the table has merged, if their centroid has first logs | 72 rows instead of 62, but a log Bayes factor of 4.7 instead of 5.7, because their predictions are poor |
