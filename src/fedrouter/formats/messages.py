@@ -71,6 +71,18 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     embedder: EmbedderSpec | None = None
 
 
+class AcknowledgedUpload(msgspec.Struct, frozen=True):
+    """An entry of the reply to `GET /v1/receipts`, with what a client needs to compute that upload again.
+
+    `table_version` was in force when the round opened. `end_ms` is the time at which it was sealed or else ends.
+    """
+
+    receipt: Receipt
+    models: tuple[ModelSpec, ...]
+    table_version: int | None
+    end_ms: int
+
+
 class LedgerAdvance(msgspec.Struct, frozen=True):
     """Body of `POST /v1/ledger`: compare and set the calling firm's ledger sequence number.
 

@@ -30,6 +30,7 @@ from fedrouter.formats.credentials import Role
 from fedrouter.formats.messages import (
     POLL_STREAM_MEDIA_TYPE,
     PROTOCOL_VERSION,
+    AcknowledgedUpload,
     FederationStatus,
     LedgerAdvance,
     OutdatedPoll,
@@ -77,6 +78,7 @@ class MemberApi:
                 has_empty_reply=True,
                 serves_catch_up=True,
             ),
+            Endpoint("GET", "/v1/receipts", ("firm",), self.list_receipts, None, list[AcknowledgedUpload]),
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
             Endpoint(
                 "POST",
@@ -116,6 +118,10 @@ class MemberApi:
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
         return create_json_response(await self._follower.run_procedure(uploads.get_federation_status, caller))
+
+    async def list_receipts(self, request: Request, caller: Caller) -> Response:
+        """List the calling firm's latest receipts, with which an old copy of its ledger can catch up."""
+        return create_json_response(await self._follower.run_procedure(uploads.list_receipts, caller))
 
     async def advance_ledger(self, request: Request, caller: Caller) -> Response:
         """Compare and set the calling firm's ledger sequence number."""

@@ -6,14 +6,14 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
-from sqlalchemy import Row, bindparam, insert, select, update
+from sqlalchemy import Row, bindparam, func, insert, select, update
 from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
-from fedrouter.coordinator.store.schema import members, participants, upload_contents
+from fedrouter.coordinator.store.schema import members, participants, routing_tables, upload_contents
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record
 from fedrouter.coordinator.store.transactions import (
@@ -25,12 +25,14 @@ from fedrouter.coordinator.store.transactions import (
 from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Participant
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
-from fedrouter.formats.messages import FederationStatus, LedgerAdvance, OpenRound
+from fedrouter.formats.messages import AcknowledgedUpload, FederationStatus, LedgerAdvance, OpenRound
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 
 MemberT = TypeVar("MemberT")
+
+_MAX_LISTED_RECEIPT_COUNT = 100
 
 # The statements of the upload path are built once.
 _SELECT_MEMBER = select(members).where(members.c.token_digest == bindparam("digest"), members.c.state == "active")
@@ -117,6 +119,24 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         is_ledger_restored=member.is_ledger_restored and state.recovered_identifier > 0,
         latest_receipt=None if upload is None else _create_receipt(upload).sign(transaction.private_key),
     )
+
+
+@procedure("read")
+def list_receipts(transaction: Transaction, caller: Caller) -> list[AcknowledgedUpload]:
+    """Return the calling firm's latest acknowledged uploads, oldest first."""
+    _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
+    entries, query = [], _SELECT_LATEST_UPLOAD.limit(_MAX_LISTED_RECEIPT_COUNT)
+    for upload in reversed(transaction.execute(query, {"firm": caller.name}).all()):
+        row = find_round(transaction, upload.round_id)
+        assert row is not None
+        versions = select(func.max(routing_tables.c.version)).where(routing_tables.c.published_ms <= row.opened_ms)
+        receipt, models = (
+            _create_receipt(upload).sign(transaction.private_key),
+            get_round_models(transaction.state, row),
+        )
+        version, end_ms = transaction.execute(versions).scalar(), row.sealed_ms or row.finished_ms or row.deadline_ms
+        entries.append(AcknowledgedUpload(receipt, models, version, end_ms))
+    return entries
 
 
 @procedure("shared")
