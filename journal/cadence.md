@@ -26,6 +26,17 @@ step in cost needs 3.1 standard errors instead of 3. The threshold of 9 had been
 worlds of 24 firms (`default` and `confounded`, seeds 1 to 4), the comparison of all routed periods with the first logs reached 9.2, and every other one at most 4.5. That comparison alone now needs twice the threshold, and still applies a doubtful loss,
 which corrects that bias.
 
+## What it costs with large rounds
+
+Cells are the mean regret x 1,000 of 7 rounds, or 8 in the last row, before and after (`benchmarks.year --size tiny --no-blend`). No run had a false report.
+
+| Event | Seed 311 | 312 | 313 |
+|---|---|---|---|
+| A model gets worse | 30.0, 29.7 | 26.2, 26.1 | 27.3, 27.3 |
+| The same in one area | 24.2, 24.1 | 22.7, 22.6 | 23.7, 23.9 |
+| A model gets better | 22.9, 22.8 | 24.2, 24.0 | 27.9, 28.1 |
+| None, `confounded` | 21.3, 21.5 | 18.4, 18.0 | |
+
 ## What did not work
 
 | Option | Result |

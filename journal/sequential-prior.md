@@ -21,13 +21,13 @@ period that it lacks. Only a model's change alters the prior, and that must hold
 
 ## What it costs
 
-Expired routed rows no longer accumulate, which costs 4% on average, within the spread of these worlds. Cells are the mean regret x 1,000 of rounds 8 to 14
+Expired routed rows no longer accumulate, which we expected to cost more than it did. Cells are the mean regret x 1,000 of rounds 8 to 14
 (`benchmarks.year --size tiny --events expiry --expired-rounds 0 --rounds 14 --no-blend`; logs keep 6 rounds). The second row includes the [new spans](cadence.md).
 
 | | Seed 311 | 312 | 313 |
 |---|---|---|---|
 | Filter | 19.5 | 15.7 | 18.5 |
-| Prior and correction | 19.0 | 16.4 | 20.7 |
+| Prior and correction | 19.1 | 16.4 | 18.0 |
 
 The filter let a firm's weight grow with every period, while one comparison over all periods caps it once. The drift of 0.02 logits per round depended on the cadence.
 It is now one allowance of 0.05, which we did not tune.
@@ -36,6 +36,8 @@ It is now one allowance of 0.05, which we did not tune.
 
 - **Counting a model's first samples in a region only through the correction.** The prior of a model that is best in a new topic was wrong by 1.9 logits with a small
   stated error, and its rows were reported as a change (log Bayes factor 18.7). Twenty samples again replace such a prior.
+- **Testing for changes against the prior.** A prior that underrated one model by 0.3 logits throughout passed for an improvement once five periods had added up, and regret rose from 17 to 25 for good
+  (seed 313, which we then used to check the fix). Changes now show against the corrected table.
 - **Quantizing the regions again in each round.** Centroids moved between regions, and the same uploads gave scores that differed by 0.02 logits. Regions now keep their vectors unless one is added.
 
 ## What stays

@@ -48,7 +48,7 @@ class IncrementalUpdate:
         fit_first_table: Callable[[], TableData],
         executor: Executor,
     ) -> None:
-        self._version = version
+        self._version, self._executor = version, executor
         previous_period = previous.header.latest_period if previous else INITIAL_PERIOD
         self._latest_period = int(list_common_periods(evidence).max(initial=previous_period))
         self._first_corrected_period = (
@@ -61,7 +61,7 @@ class IncrementalUpdate:
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
-        table = derive_table_data(restore_prior(previous), pool, version=previous.header.version, parent_digest="")
+        table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
         if _has_returning_model(table, evidence):
             table = TableData(table.header, fill_missing_models(table.arrays, fit_first_table().arrays))
         # Absent firms lower the peak too.
@@ -129,7 +129,9 @@ class IncrementalUpdate:
         return TableData(msgspec.structs.replace(header, period_starts=period_starts), arrays)
 
     def _correct_prior(self, fitted: TableData, steps: Array, metric: Metric) -> TableData:
-        previous, header = self._residuals.table, fitted.header
+        # Changes show against the corrected table, so that a lasting error of the prior does not pass for one.
+        previous, header = restore_prior(self._residuals.table), fitted.header
+        residuals = TableResiduals(self._residuals.evidence, previous, True, self._executor)
         start_versions = dict.fromkeys((model.name for model in header.models), self._first_corrected_period)
         for change in self.changes:
             if change.metric == "quality":
@@ -139,7 +141,7 @@ class IncrementalUpdate:
         is_kept = np.isin(np.arange(len(previous.arrays.region_weights)), occupied_regions)
         prior, posterior = (
             add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
-            for arrays in update_scores(self._residuals, steps, first_periods)
+            for arrays in update_scores(residuals, steps, first_periods)
         )
         provisional_models = tuple(
             model.name

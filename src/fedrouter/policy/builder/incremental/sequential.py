@@ -32,7 +32,7 @@ _PRIOR_NAMES = {f"quality_{name}": f"prior_{name}" for name in ("scores", "margi
 def restore_prior(table: TableData) -> TableData:
     """Return `table` without its correction."""
     arrays = table.arrays.get_mapping()
-    has_prior = (table.arrays.sample_counts[-1] > 0) & (table.header.first_corrected_period > 0)
+    has_prior = table.arrays.prior_deviations.any(axis=0)
     restored = {name: np.where(has_prior, arrays[prior], arrays[name]) for name, prior in _PRIOR_NAMES.items()}
     return TableData(table.header, replace(table.arrays, **restored))
 
