@@ -14,9 +14,8 @@ from fedrouter import Router
 from fedrouter.cluster.ports import is_port_listening
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
-from fedrouter.coordinator.rounds.rules import RoundClock
 from fedrouter.coordinator.settings import initialize_coordinator, open_store
-from fedrouter.coordinator.store.rounds import open_round, set_round_clock
+from fedrouter.coordinator.store.rounds import open_round
 from fedrouter.coordinator.store.schema import participants, rounds, routing_tables, upload_contents
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
@@ -337,12 +336,7 @@ def test_rebooted_coordinator_resumes_without_an_operator_although_a_node_is_gon
     assert federation.admin.get_status().restore_alarm is None
 
 
-_SOLE_CLOCK_MARK = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="after a reboot, a sole coordinator has only its wall clock"
-)
-
-
-@pytest.mark.parametrize("coordinator_count", [pytest.param(1, marks=_SOLE_CLOCK_MARK), 2])
+@pytest.mark.parametrize("coordinator_count", [1, 2])
 def test_coordinator_that_reboots_with_its_clock_ahead_does_not_seal_the_round(
     create_cluster, monkeypatch, tmp_path, coordinator_count
 ):
@@ -351,9 +345,7 @@ def test_coordinator_that_reboots_with_its_clock_ahead_does_not_seal_the_round(
     federation = Federation(create_cluster(coordinator_count=coordinator_count, router_count=0, dimension=DIMENSION))
     admin, control = federation.admin, federation.control
     federation.publish_round()
-    report = admin.open_round()
-    with closing(open_store(Path(control.get_info("coordinator-0").data_directory))) as store:
-        store.run(set_round_clock, RoundClock(report.round_id, 0, "an earlier boot", 0))
+    admin.open_round()
     control.kill("coordinator-0")
     delete_volatile_state(federation)
     with step_clocks(["coordinator-0"], 2 * 86400):
@@ -376,12 +368,11 @@ def roll_back_round(transaction, round_id):
 
 
 def open_round_before_a_reboot(directory, deadline_seconds):
-    """Leave a stopped coordinator with an open round whose age no monotonic clock knows."""
+    """Leave a stopped coordinator with an open round."""
     with run_coordinator(directory) as coordinator:
         coordinator.admin.add_firm("x", 100)
     with closing(open_store(directory)) as store:
-        round_id = store.run(open_round, NewRound(deadline_seconds)).round_id
-        store.run(set_round_clock, RoundClock(round_id, 0, "an earlier boot", 0))
+        store.run(open_round, NewRound(deadline_seconds))
 
 
 @pytest.mark.replicated
@@ -397,12 +388,15 @@ def test_sole_coordinator_that_reboots_with_its_clock_ahead_of_postgresql_does_n
 
 
 @pytest.mark.parametrize("is_postgres", [False, pytest.param(True, marks=pytest.mark.replicated)])
-def test_rebooted_coordinator_seals_an_overdue_round_at_once(request, tmp_path, is_postgres):
+def test_rebooted_coordinator_gives_the_firms_the_time_that_was_left(request, tmp_path, is_postgres):
     directory = request.getfixturevalue("postgres_directory") if is_postgres else tmp_path / "coordinator"
-    open_round_before_a_reboot(directory, deadline_seconds := 10)
+    open_round_before_a_reboot(directory, deadline_seconds := 4)
     time.sleep(deadline_seconds)
     with run_coordinator(directory) as coordinator:
-        assert poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds - 1)
+        assert not poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds / 2)
+        wait_until(lambda: coordinator.admin.get_round().state != "open")
+        report = coordinator.admin.get_round()
+        assert report.sealed_ms >= report.deadline_ms > report.opened_ms + 1500 * deadline_seconds
 
 
 @pytest.mark.replicated

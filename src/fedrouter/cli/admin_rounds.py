@@ -76,12 +76,17 @@ def list_rounds(context: typer.Context, limit: int = 20, as_json: JsonOption = F
 def schedule_rounds(
     context: typer.Context,
     interval_seconds: Annotated[float | None, typer.Option(help="Time between the openings of two rounds.")] = None,
-    deadline_seconds: DeadlineOption = DEFAULT_DEADLINE_SECONDS,
+    deadline_seconds: Annotated[
+        float | None, typer.Option(help="Time from the opening to the seal. Default: the interval, at most an hour.")
+    ] = None,
     is_off: Annotated[bool, typer.Option("--off", help="Stop opening rounds.")] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Open rounds automatically. The first opens one interval after the latest round, or now if there is none."""
     if is_off == (interval_seconds is not None):
         raise typer.BadParameter("give either --interval-seconds or --off")
-    schedule = None if interval_seconds is None else Schedule(interval_seconds, deadline_seconds)
+    schedule = None
+    if interval_seconds is not None:
+        default_seconds = min(interval_seconds, DEFAULT_DEADLINE_SECONDS)
+        schedule = Schedule(interval_seconds, default_seconds if deadline_seconds is None else deadline_seconds)
     print_reply({"schedule": create_admin_client(context).set_schedule(schedule).schedule}, as_json)

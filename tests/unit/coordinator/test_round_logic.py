@@ -15,8 +15,7 @@ SCHEDULE = Schedule(interval_seconds=10, deadline_seconds=5)
 @pytest.mark.parametrize(
     ("state", "has_pending_firm", "schedule", "now_ms", "expected"),
     [
-        ("open", True, None, 4999, RoundAction.WAIT),
-        ("open", True, None, 5000, RoundAction.SEAL),
+        ("open", True, None, 86_400_000, RoundAction.WAIT),
         ("open", False, None, 1, RoundAction.SEAL),
         ("sealed", False, SCHEDULE, 11_999, RoundAction.WAIT),
         ("sealed", False, SCHEDULE, 12_000, RoundAction.BUILD),
@@ -33,20 +32,19 @@ SCHEDULE = Schedule(interval_seconds=10, deadline_seconds=5)
 )
 def test_round_action(state, has_pending_firm, schedule, now_ms, expected):
     progress = RoundProgress(1, state, 0, 5000, 12_000, has_pending_firm)
-    timer = round_logic.RoundTimer()
+    timer = round_logic.ScheduleTimer()
     age = timer.measure_age(progress, now_ms, 0.0)
     assert round_logic.decide_round_action(progress, schedule, now_ms, age) is expected
 
 
 @pytest.mark.parametrize("step_ms", [0, 30_000, 86_400_000, -30_000, -86_400_000])
 @pytest.mark.parametrize("is_stepped_before_opening", [False, True])
-def test_round_lasts_its_duration_whatever_the_wall_clock_says(step_ms, is_stepped_before_opening):
-    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 100, 5100, 0, True)
+def test_next_round_opens_after_one_interval_whatever_the_wall_clock_says(step_ms, is_stepped_before_opening):
+    timer, progress = round_logic.ScheduleTimer(), RoundProgress(1, "open", 100, 5100, 0, True)
     timer.measure_age(None, 0, 0.0)
     timer.measure_age(progress, 200 + step_ms * is_stepped_before_opening, 0.2)
     for state, time_ms, expected in (
         ("open", 4990, RoundAction.WAIT),
-        ("open", 5210, RoundAction.SEAL),
         ("published", 9990, RoundAction.WAIT),
         ("published", 10_210, RoundAction.OPEN),
     ):
@@ -55,11 +53,27 @@ def test_round_lasts_its_duration_whatever_the_wall_clock_says(step_ms, is_stepp
         assert round_logic.decide_round_action(progress, SCHEDULE, time_ms + step_ms, age) is expected
 
 
-def test_starting_coordinator_whose_clock_is_behind_waits_one_duration():
-    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 0, 5000, 0, True)
-    ages = [timer.measure_age(progress, -3_600_000, seconds) for seconds in (0, 4.9, 5)]
-    actions = [round_logic.decide_round_action(progress, None, -3_600_000, age) for age in ages]
-    assert actions == [RoundAction.WAIT, RoundAction.WAIT, RoundAction.SEAL]
+def measure_seal_time(read_times, coordinator_count=1, is_writable=lambda _: True):
+    """Return when a round of 10 s seals, if the coordinators read the store in turn at `read_times`."""
+    timers = [round_logic.DeadlineTimer() for _ in range(coordinator_count)]
+    progress = RoundProgress(1, "open", 0, 10_000, 0, True)
+    for index, seconds in enumerate(read_times):
+        remaining_ms = timers[index % coordinator_count].measure_remaining_ms(progress, seconds)
+        if remaining_ms is not None and is_writable(seconds):
+            progress = dataclasses.replace(progress, remaining_ms=remaining_ms)
+        if round_logic.decide_round_action(progress, None, 0, None) is RoundAction.SEAL:
+            return seconds
+
+
+@pytest.mark.parametrize("coordinator_count", [1, 2, 5])
+def test_round_lasts_its_duration_with_any_number_of_coordinators(coordinator_count):
+    assert 10 <= measure_seal_time((index / 16 for index in range(400)), coordinator_count) <= 10.4
+
+
+@pytest.mark.parametrize("is_readable", [False, True])
+def test_deadline_does_not_run_while_the_store_is_down(is_readable):
+    read_times = [index / 4 for index in range(1000) if is_readable or not 3 < index / 4 < 103]
+    assert 108 <= measure_seal_time(read_times, is_writable=lambda seconds: not 3 < seconds < 103) <= 111
 
 
 @pytest.mark.parametrize("transition", [("open", "published"), ("published", "refused"), ("refused", "sealed")])
@@ -92,10 +106,3 @@ def test_size_coverage_separates_small_from_large_firms():
         SizeCoverage(5, 6, 2, 2, 1.0),
         SizeCoverage(7, 8, 2, 2, 1.0),
     )
-
-
-def test_round_seals_at_its_deadline_once_a_clock_that_was_behind_is_corrected():
-    timer, progress = round_logic.RoundTimer(), RoundProgress(1, "open", 0, 5000, 0, True)
-    ages = [timer.measure_age(progress, *times) for times in ((-3_600_000, 0), (4500, 0.5), (5000, 1))]
-    actions = [round_logic.decide_round_action(progress, None, 0, age) for age in ages]
-    assert actions == [RoundAction.WAIT, RoundAction.WAIT, RoundAction.SEAL]

@@ -13,7 +13,7 @@ from sqlalchemy import update
 
 from fedrouter.coordinator.metrics import _read_federation_metrics
 from fedrouter.coordinator.rounds.build_worker import finish_round, prefetch_summaries
-from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT, RoundAge, RoundTimer
+from fedrouter.coordinator.rounds.rules import MAX_BUILD_CLAIM_COUNT, MAX_BUILD_FAILURE_COUNT, ScheduleTimer
 from fedrouter.coordinator.store import builds, federation, members, rounds, schema, tables, uploads
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidSummaryError, NotFoundError, SignatureError
@@ -74,9 +74,14 @@ def test_round_seals_at_its_deadline_and_not_at_60_percent(driver):
     driver.upload("x", round_id)
     # The scheduler's timer decides which round is overdue, and not the wall clock.
     driver.now_ms += 86_400_000
-    for age in (RoundAge(round_id, 4999), RoundAge(round_id - 1, 5000)):
-        assert driver.run(rounds.advance_round, age) is None
-    assert driver.run(rounds.advance_round, RoundAge(round_id, 5000)).state == "sealed"
+    progress = driver.run(federation.read_snapshot, None).progress
+    # The second coordinator has read the same value as the first, so its time is not counted again.
+    for remaining_ms in (1, 0):
+        driver.run(rounds.record_remaining_time, progress, remaining_ms)
+        assert driver.run(rounds.advance_round) is None
+    assert driver.get_round().deadline_ms == driver.now_ms + 1
+    driver.run(rounds.record_remaining_time, driver.run(federation.read_snapshot, None).progress, 0)
+    assert driver.run(rounds.advance_round).state == "sealed"
 
 
 def test_round_seals_when_every_firm_that_can_upload_is_in(driver):
@@ -90,10 +95,12 @@ def test_schedule_opens_one_round_per_interval(driver):
     driver.run(federation.set_schedule, api.ScheduleChange(api.Schedule(10, 4)))
     assert driver.run(rounds.advance_round) is None
     driver.add_firms(x=1)
-    states, timer = [], RoundTimer()
+    states, timer = [], ScheduleTimer()
     for index in range(6):
         progress = driver.run(federation.read_snapshot, None).progress
         age = timer.measure_age(progress, driver.now_ms, 2 * index)
+        if progress:
+            driver.run(rounds.record_remaining_time, progress, progress.remaining_ms - 2000)
         states += [getattr(driver.run(rounds.advance_round, age), "state", None)]
         driver.now_ms += 2000
     assert states == ["open", None, "refused", None, None, "open"]

@@ -23,8 +23,8 @@ MAX_BUILD_FAILURE_COUNT = 3
 MAX_BUILD_CLAIM_COUNT = 20
 SIZE_GROUP_COUNT = 4
 MAX_CLOCK_SKEW_MS = 5000
-# Two reads that are further apart do not date a round that opened between them.
-MAX_OPENING_ERROR_SECONDS = 2.0
+# An open round's time is recorded at this interval. A longer gap is an outage, and counts as MAX_TICK_MS.
+TICK_MS, MAX_TICK_MS = 1000, 2000
 
 _TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
     "open": ("sealed", "refused"),
@@ -48,7 +48,7 @@ class RoundProgress:
     round_id: int
     state: RoundState
     opened_ms: int
-    deadline_ms: int
+    remaining_ms: int
     build_lease_ms: int
     has_pending_firm: bool
 
@@ -59,53 +59,42 @@ class RoundAge:
     age_ms: float
 
 
-class RoundClock(msgspec.Struct, frozen=True):
-    """The round had `age_ms` when the monotonic clock of the machine with `boot_id` showed `monotonic_time`."""
+class DeadlineTimer:
+    """Measures on the monotonic clock for how long the open round's `remaining_ms` has had one value."""
 
-    round_id: int
-    age_ms: float
-    boot_id: str
-    monotonic_time: float
+    def __init__(self) -> None:
+        self._key, self._start_time = (0, 0), 0.0
+
+    def measure_remaining_ms(self, progress: RoundProgress, monotonic_time: float) -> int | None:
+        """Return the value to record now, if any. The time up to now is spent even if recording it fails."""
+        if (key := (progress.round_id, progress.remaining_ms)) != self._key:
+            self._key, self._start_time = key, monotonic_time
+        elapsed_ms = int(1000 * (monotonic_time - self._start_time))
+        if elapsed_ms < min(TICK_MS, progress.remaining_ms):
+            return None
+        remaining_ms = progress.remaining_ms - min(elapsed_ms, MAX_TICK_MS)
+        self._key, self._start_time = (progress.round_id, remaining_ms), monotonic_time
+        return remaining_ms
 
 
-class RoundTimer:
-    """Times the latest round on the monotonic clock, so that a wrong wall clock neither ends it nor opens the next."""
+class ScheduleTimer:
+    """Times the latest round on the monotonic clock, so that a wrong wall clock does not open the next."""
 
     def __init__(self) -> None:
         self._round_id, self._opening_time, self._previous_time = 0, 0.0, -math.inf
-        self._was_clock_behind = False
-        self.relies_on_wall_clock = self.has_missed_opening = False
-
-    def set_age(self, age_ms: float, monotonic_time: float) -> None:
-        """Replace the wall clock's estimate by the age that a monotonic clock measured at `monotonic_time`."""
-        self._opening_time = monotonic_time - age_ms / 1000
-        self._was_clock_behind = self.relies_on_wall_clock = False
-
-    def limit_age(self, age_ms: float, monotonic_time: float) -> None:
-        """Lower the wall clock's estimate to the age that another machine's clock showed at `monotonic_time`."""
-        self._opening_time = max(self._opening_time, monotonic_time - age_ms / 1000)
 
     def measure_age(self, progress: RoundProgress | None, now_ms: int, monotonic_time: float) -> RoundAge | None:
         """Call this for each read of the store. `now_ms` only dates a round within the gap before its first read."""
         previous_time, self._previous_time = self._previous_time, monotonic_time
         if progress is None:
             return None
-        age_ms = now_ms - progress.opened_ms
-        if progress.round_id == self._round_id and self._was_clock_behind and age_ms >= 0:
-            # The clock has been corrected since the first read, which could not tell the round's age.
-            self._opening_time, self._was_clock_behind = min(self._opening_time, monotonic_time - age_ms / 1000), False
         if progress.round_id != self._round_id:
-            self._round_id, self._was_clock_behind = progress.round_id, previous_time == -math.inf and age_ms < 0
-            self.relies_on_wall_clock = previous_time == -math.inf
-            self.has_missed_opening = monotonic_time - previous_time > MAX_OPENING_ERROR_SECONDS
+            self._round_id, age_ms = progress.round_id, now_ms - progress.opened_ms
             # Whatever the clocks say, the round opened between the previous read and this one.
             self._opening_time = min(max(monotonic_time - age_ms / 1000, previous_time), monotonic_time)
             if previous_time == -math.inf and progress.state != "open" and age_ms < -MAX_CLOCK_SKEW_MS:
                 # A start in the future comes from a wrong clock. Each restart would postpone the next round again.
                 self._opening_time = -math.inf
-        return self.get_age(monotonic_time)
-
-    def get_age(self, monotonic_time: float) -> RoundAge:
         return RoundAge(self._round_id, 1000 * (monotonic_time - self._opening_time))
 
 
@@ -114,13 +103,12 @@ def decide_round_action(
 ) -> RoundAction:
     if progress is None:
         return RoundAction.WAIT if schedule is None else RoundAction.OPEN
-    # Another coordinator may have opened the round since `age` was measured.
-    age_ms = age.age_ms if age is not None and age.round_id == progress.round_id else 0
     if progress.state == "open":
-        is_late = age_ms >= progress.deadline_ms - progress.opened_ms
-        return RoundAction.SEAL if is_late or not progress.has_pending_firm else RoundAction.WAIT
+        return RoundAction.SEAL if progress.remaining_ms <= 0 or not progress.has_pending_firm else RoundAction.WAIT
     if progress.state == "sealed":
         return RoundAction.BUILD if has_lease_expired(progress.build_lease_ms, now_ms) else RoundAction.WAIT
+    # Another coordinator may have opened the round since `age` was measured.
+    age_ms = age.age_ms if age is not None and age.round_id == progress.round_id else 0
     is_due = schedule is not None and age_ms >= 1000 * schedule.interval_seconds
     return RoundAction.OPEN if is_due else RoundAction.WAIT
 

@@ -7,15 +7,15 @@ import sys
 import time
 from asyncio.subprocess import PIPE, Process
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
+    DeadlineTimer,
     RoundAction,
-    RoundAge,
-    RoundClock,
-    RoundTimer,
+    ScheduleTimer,
     decide_round_action,
     is_unfinished,
 )
@@ -23,7 +23,7 @@ from fedrouter.coordinator.store.builds import claim_build, record_build_failure
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
 from fedrouter.coordinator.store.retention import delete_expired_uploads
-from fedrouter.coordinator.store.rounds import advance_round, read_boot_id, read_server_round_age_ms, set_round_clock
+from fedrouter.coordinator.store.rounds import advance_round, record_remaining_time
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.federation import get_time_ms
 
@@ -44,8 +44,7 @@ class RoundScheduler:
         self._build_timeout_seconds = build_timeout_seconds
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
-        self._timer = RoundTimer()
-        self._initial_clocks: set[RoundClock | None] = set()
+        self._schedule_timer, self._deadline_timer = ScheduleTimer(), DeadlineTimer()
 
     async def run(self) -> None:
         try:
@@ -57,13 +56,15 @@ class RoundScheduler:
             await self._stop_worker()
 
     async def _act(self, snapshot: Snapshot) -> None:
-        age = self._timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
+        age = self._schedule_timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
         snapshot.state.check_alarm()
-        if age is not None and snapshot.progress is not None and snapshot.progress.state == "open":
-            await self._exchange_round_age(age, snapshot.state.round_clock)
-            age = self._timer.get_age(time.monotonic())
         self._follower.check_caught_up()
         progress, has_firm = snapshot.progress, any(caller.role == "firm" for caller in snapshot.callers.values())
+        if progress is not None and progress.state == "open":
+            remaining_ms = self._deadline_timer.measure_remaining_ms(progress, time.monotonic())
+            if remaining_ms is not None:
+                await self._follower.run_procedure(record_remaining_time, progress, remaining_ms)
+                progress = replace(progress, remaining_ms=remaining_ms)
         action = decide_round_action(progress, snapshot.state.schedule if has_firm else None, get_time_ms(), age)
         if action is RoundAction.BUILD and progress is not None:
             await self._finish_round(progress.round_id)
@@ -77,31 +78,6 @@ class RoundScheduler:
         elif self._worker is None:
             # Starting early takes the worker's imports off the path from seal to publication.
             self._worker = await self._start_worker()
-
-    async def _exchange_round_age(self, age: RoundAge, clock: RoundClock | None) -> None:
-        """Get the age of a round whose opening was missed without the wall clock, or give it to a starting peer.
-
-        Peers on other machines answer within the catch-up time, during which this coordinator seals nothing.
-        """
-        now = time.monotonic()
-        clock = clock if clock is not None and clock.round_id == age.round_id else None
-        self._initial_clocks = self._initial_clocks or {clock}
-        if self._timer.has_missed_opening:
-            if (age_ms := await self._follower.run_procedure(read_server_round_age_ms, age.round_id)) is not None:
-                self._timer.limit_age(age_ms, now)
-            if clock is not None and clock.boot_id == read_boot_id():
-                self._timer.limit_age(clock.age_ms, min(clock.monotonic_time, now))
-            self._timer.has_missed_opening = False
-        if not self._timer.relies_on_wall_clock:
-            if clock is None:
-                clock = RoundClock(age.round_id, age.age_ms, read_boot_id(), now)
-                await self._follower.run_procedure(set_round_clock, clock)
-        elif clock is not None and clock.boot_id == read_boot_id():
-            self._timer.set_age(clock.age_ms, min(clock.monotonic_time, now))
-        elif clock is not None and clock not in self._initial_clocks:
-            self._timer.set_age(clock.age_ms, now)
-        elif clock is not None:
-            await self._follower.run_procedure(set_round_clock, None)
 
     async def _finish_round(self, round_id: int) -> None:
         if not await self._follower.run_procedure(claim_build, round_id, self._owner):

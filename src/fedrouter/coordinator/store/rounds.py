@@ -1,17 +1,13 @@
 """Opening, sealing and reporting on rounds. At most one round is unfinished, and it is the latest."""
 
-import functools
-import secrets
-import time
-from pathlib import Path
 from typing import Any
 
 import msgspec
-from sqlalchemy import Row, func, insert, literal, select, update
+from sqlalchemy import BigInteger, Row, case, func, insert, literal, select, update
 
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
-from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundClock, RoundProgress
+from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundProgress
 from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
@@ -67,7 +63,7 @@ def get_progress(transaction: Transaction) -> RoundProgress | None:
         .where(participants.c.round_id == row.round_id, participants.c.upload_digest.is_(None))
     )
     has_pending_firm = row.state == "open" and transaction.execute(pending_firms.limit(1)).first() is not None
-    return RoundProgress(row.round_id, row.state, row.opened_ms, row.deadline_ms, row.build_lease_ms, has_pending_firm)
+    return RoundProgress(row.round_id, row.state, row.opened_ms, row.remaining_ms, row.build_lease_ms, has_pending_firm)
 
 
 def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState, **changes: Any) -> None:
@@ -95,13 +91,15 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     if count_active_firms(transaction) == 0:
         raise ConflictError("no firm is enrolled, and a round freezes the firms at its opening; add firms first")
     round_id = transaction.allocate_identifier(0 if latest is None else latest.round_id)
+    duration_ms = round(1000 * request.deadline_seconds)
     transaction.execute(
         insert(rounds).values(
             round_id=round_id,
             state="open",
             model_names=encode_json([model.name for model in transaction.state.models]),
             opened_ms=transaction.now_ms,
-            deadline_ms=transaction.now_ms + round(1000 * request.deadline_seconds),
+            deadline_ms=transaction.now_ms + duration_ms,
+            remaining_ms=duration_ms,
             flagged_firms="{}",
             build_lease_ms=0,
             build_claim_count=0,
@@ -111,41 +109,17 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     firms = select(literal(round_id), members.c.name, members.c.sample_weight, literal(0)).where(_IS_ACTIVE_FIRM)
     columns = ["round_id", "firm_id", "registered_weight", "credited_weight"]
     transaction.execute(insert(participants).from_select(columns, firms))
-    set_round_clock(transaction, RoundClock(round_id, 0, read_boot_id(), time.monotonic()))
-    if (server_time_ms := _read_server_time_ms(transaction)) is not None:
-        transaction.update_state(round_opening=(round_id, server_time_ms))
     return get_round(transaction, RoundSelector(round_id))
 
 
-def _read_server_time_ms(transaction: Transaction) -> int | None:
-    """Return None on SQLite, which has only the coordinator's clock."""
-    if transaction.connection.dialect.name != "postgresql":
-        return None
-    return int(1000 * transaction.execute(select(func.extract("epoch", func.clock_timestamp()))).scalar_one())
-
-
-@procedure("read")
-def read_server_round_age_ms(transaction: Transaction, round_id: int) -> int | None:
-    """Return the age of `round_id` on the PostgreSQL server's clock, or None if that is unknown or negative."""
-    opening, time_ms = transaction.state.round_opening, _read_server_time_ms(transaction)
-    if opening is None or time_ms is None or opening[0] != round_id or time_ms < opening[1]:
-        return None
-    return time_ms - opening[1]
-
-
-@functools.cache
-def read_boot_id() -> str:
-    """Return a value that is equal only for processes that share a monotonic clock."""
-    try:
-        boot_id, offsets_path = Path("/proc/sys/kernel/random/boot_id").read_text(), Path("/proc/self/timens_offsets")
-        return " ".join((boot_id + (offsets_path.read_text() if offsets_path.exists() else "")).split())
-    except OSError:
-        return secrets.token_hex(16)
-
-
-@procedure("exclusive")
-def set_round_clock(transaction: Transaction, clock: RoundClock | None) -> None:
-    transaction.update_state(round_clock=clock)
+@procedure("shared")
+def record_remaining_time(transaction: Transaction, progress: RoundProgress, remaining_ms: int) -> None:
+    """Replace `progress.remaining_ms`, unless another coordinator has. `deadline_ms` moves by the time of an outage."""
+    deadline_ms = transaction.now_ms + remaining_ms
+    is_postponed = rounds.c.deadline_ms < deadline_ms - round_logic.MAX_TICK_MS
+    query = update(rounds).filter_by(round_id=progress.round_id, state="open", remaining_ms=progress.remaining_ms)
+    deadline = case((is_postponed, literal(deadline_ms, BigInteger)), else_=rounds.c.deadline_ms)
+    transaction.execute(query.values(remaining_ms=remaining_ms, deadline_ms=deadline))
 
 
 @procedure("exclusive")

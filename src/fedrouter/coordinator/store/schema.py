@@ -67,10 +67,14 @@ rounds = Table(
     Column("model_names", Text, nullable=False),
     Column("opened_ms", BigInteger, nullable=False),
     Column("deadline_ms", BigInteger, nullable=False),
+    # The time to the seal. It passes only while a coordinator can write to the store.
+    Column("remaining_ms", BigInteger, nullable=False, server_default="0"),
     Column("sealed_ms", BigInteger),
     Column("finished_ms", BigInteger),
     Column("table_version", BigInteger),
     Column("refusal_reason", Text),
+    Column("hold_reason", Text),
+    Column("approved_by", Text),  # The operator who has released the hold.
     Column("flagged_firms", Text, nullable=False),
     Column("build_owner", Text),
     Column("build_lease_ms", BigInteger, nullable=False),

@@ -4,7 +4,6 @@ from typing import Any
 
 import msgspec
 
-from fedrouter.coordinator.rounds.rules import RoundClock
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import Schedule
 from fedrouter.formats.embedder import EmbedderSpec
@@ -49,8 +48,6 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     # When the latest wait for the nodes began, and the time of the last poll before that.
     catch_up_ms: int = 0
     catch_up_poll_ms: int = 0
-    round_clock: RoundClock | None = None  # None asks a coordinator that knows the open round's age to record it.
-    round_opening: tuple[int, int] | None = None  # A round ID, and its opening in ms on the PostgreSQL server's clock.
     key_chain: bytes = b""  # Of the latest key that has signed a table or a change.
     # Of the earliest key whose signature proves a loss; None stands for `key_chain`. It lags behind `key_chain` on a
     # store that was restored to a time before a rotation, until a copy of the change log returns that rotation.

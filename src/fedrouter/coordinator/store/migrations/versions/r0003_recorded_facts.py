@@ -3,7 +3,7 @@
 import json
 
 from alembic import op
-from sqlalchemy import BigInteger, Boolean, Column, Integer, PrimaryKeyConstraint, false, text
+from sqlalchemy import BigInteger, Boolean, Column, Integer, PrimaryKeyConstraint, Text, false, text
 
 from fedrouter.coordinator.store.migrations import define_columns
 
@@ -26,6 +26,11 @@ def upgrade() -> None:
 
 def _add_round_columns() -> None:
     op.add_column("participants", Column("reused_round_id", BigInteger))
+    op.add_column("rounds", Column("remaining_ms", BigInteger, nullable=False, server_default="0"))
+    # The firms could not upload during the upgrade, so an open round gets its whole duration again.
+    op.execute("UPDATE rounds SET remaining_ms = deadline_ms - opened_ms WHERE state = 'open'")
+    for name in ("hold_reason", "approved_by"):
+        op.add_column("rounds", Column(name, Text))
     op.add_column("rounds", Column("is_discarded", Boolean, nullable=False, server_default=false()))
     op.execute(
         "UPDATE rounds SET is_discarded = TRUE "
