@@ -1,7 +1,7 @@
 """Gaussian noise on each group's embedding sum, drawn once when the ledger freezes it. See journal/frozen-noise.md.
 
 python -m benchmarks.alternatives.frozen_noise disclosure 0.33 OUTPUT_DIRECTORY [--scenario unlabeled]
-python -m benchmarks.alternatives.frozen_noise regret 0,0.16,0.33,0.65
+python -m benchmarks.alternatives.frozen_noise regret|membership 0,0.16,0.33,0.65
 
 The number is the standard deviation per coordinate; a query's embedding has norm 1. It gives no differential privacy,
 because the groups depend on the data. The draws are seeded here, and would have to be secret in a product.
@@ -15,7 +15,7 @@ from unittest import mock
 
 import numpy as np
 
-from benchmarks.privacy import disclosure, regret
+from benchmarks.privacy import disclosure, membership, regret
 from benchmarks.privacy.observations import create_uploads
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE
@@ -54,9 +54,13 @@ def main() -> None:
     if measurement == "disclosure":
         arguments = disclosure.create_parser(__doc__).parse_args(options)
         disclosure.measure_disclosure(arguments, partial(create_noisy_uploads, deviation=float(deviations)))
-    else:
-        variants = {f"Noise {text}": partial(run_noisy_firm, deviation=float(text)) for text in deviations.split(",")}
+        return
+    variants = {f"Noise {text}": partial(run_noisy_firm, deviation=float(text)) for text in deviations.split(",")}
+    if measurement == "regret":
         regret.compare_variants(regret.create_parser(__doc__).parse_args(options), variants)
+    else:
+        for name, run_firm in variants.items():
+            print(f"{name}: {membership.format_win_rates(run_firm)}", flush=True)
 
 
 if __name__ == "__main__":

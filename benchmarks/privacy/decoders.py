@@ -11,7 +11,14 @@ from fedrouter.embedders.decoding import WordDecoder, normalize_rows
 
 # The first two are blind: a guess is one of about 24,000 words from which they choose.
 BLIND_DECODERS = ("pursuit", "pursuit less background")
-DECODERS = (*BLIND_DECODERS, "non-negative lasso", "whitened filter", "whitened filter, own covariance", "cosine")
+DECODERS = (
+    *BLIND_DECODERS,
+    "non-negative lasso",
+    "whitened filter",
+    "whitened filter, own covariance",
+    "cosine",
+    "absence",
+)
 _LASSO_WORD_COUNT, _LASSO_PENALTY, _LASSO_STEP_SIZE, _LASSO_ITERATION_COUNT = 1200, 0.02, 0.05, 50
 
 
@@ -63,12 +70,15 @@ def score_guesses(
     evidence = np.square(np.maximum(plain_scores[:, count:], 0)).sum(axis=0)
     atoms = plain.atoms[np.append(np.arange(count), count + np.argsort(-evidence)[:_LASSO_WORD_COUNT])]
     own = WordDecoder(guess_vectors, np.vstack([observations, background[:: max(len(background) // 100, 1)]]))
+    contrastive_scores = contrastive.score_words(observations)
     scores = (
         plain_scores,
-        contrastive.score_words(observations),
+        contrastive_scores,
         solve_nonnegative_lasso(plain.whiten_vectors(observations), atoms),
         contrastive.whiten_vectors(observations) @ contrastive.atoms[:count].T,
         own.whiten_vectors(observations) @ own.atoms.T,
         normalize_rows(observations - observations.mean(axis=0)) @ guess_vectors.T,
+        # A filter that removes a party's word from all queries makes it rarer than in other firms.
+        -contrastive_scores[:, :count].mean(axis=0, keepdims=True),
     )
     return {name: values[:, :count].max(axis=0) for name, values in zip(DECODERS, scores, strict=True)}

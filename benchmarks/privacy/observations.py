@@ -4,19 +4,12 @@ import subprocess
 import tempfile
 from itertools import pairwise
 from pathlib import Path
-from typing import NamedTuple
 
 import numpy as np
 
 from benchmarks.privacy import summarize_rounds
 from benchmarks.privacy.trials import Trial
-from fedrouter.formats.federation import MIN_CENTROID_SIZE
-from fedrouter.numerics.clustering import assign_clusters
-
-
-class Means(NamedTuple):
-    centroids: np.ndarray
-    sizes: np.ndarray
+from fedrouter.embedders.decoding import Means, subtract_uploads
 
 
 def create_uploads(trial: Trial, path: Path, python: Path | None = None) -> None:
@@ -35,16 +28,6 @@ def create_uploads(trial: Trial, path: Path, python: Path | None = None) -> None
 def load_uploads(path: Path) -> list[Means]:
     with np.load(path) as arrays:
         return [Means(arrays[f"centroids_{index}"], arrays[f"sizes_{index}"]) for index in range(len(arrays) // 2)]
-
-
-def subtract_uploads(later: Means, earlier: Means) -> Means:
-    """Return the mean of the queries that each cluster gained. A cluster that merged is nearest to its successor."""
-    successors = assign_clusters(earlier.centroids, later.centroids)
-    sums, sizes = later.centroids * later.sizes[:, None], later.sizes.copy()
-    np.subtract.at(sums, successors, earlier.centroids * earlier.sizes[:, None])
-    np.subtract.at(sizes, successors, earlier.sizes)
-    is_changed = np.abs(sizes) >= MIN_CENTROID_SIZE
-    return Means((sums[is_changed] / sizes[is_changed, None]).astype(np.float32), np.abs(sizes[is_changed]))
 
 
 def list_observations(uploads: list[Means]) -> Means:

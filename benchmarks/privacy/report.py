@@ -57,7 +57,7 @@ def format_report(firms: Sequence[FirmScores]) -> str:
             lines.append(f"| | Beats a decoy: {decoder} | {cells} | 50% ± {rates[:, 1].max():.1%} |")
     lines += ["", "| Kind, in matters of 200 or more | Decoded blindly | Control | Beats a decoy, best decoder |"]
     lines.append("|---" * 4 + "|")
-    for kind in (*NAME_KINDS, "place", "fact", "number"):
+    for kind in sorted({word.kind for words, _ in firms for word in words}):
         is_selected = select_words([kind], MATTER_SIZES[-2:])
         rate, error = max((compute_win_rate(firms, name, is_selected) for name in DECODERS), key=lambda pair: pair[0])
         recall, control = compute_recall(firms, is_selected), compute_recall(firms, select_words([kind], [0]))

@@ -4,23 +4,33 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import NamedTuple
 
+import numpy as np
 import pyarrow.parquet
 
 from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld, Matter
+from fedrouter.simulation.legal.matters import FACT_COUNT
+from fedrouter.simulation.legal.vocabulary import SLOT_PHRASES, SUBJECT_TERMS
 
 ROUND_COUNT = 10
 MATTER_SIZES = (1, 5, 20, 50, 200, 1000)
 NAME_KINDS = tuple(NAME_KIND_SHARES)
 _DECOY_STREAM_COUNT = 4
+_SHARED_PHRASES = [SLOT_PHRASES["business"], SLOT_PHRASES["role"], SLOT_PHRASES["document"], *SUBJECT_TERMS.values()]
+_SHARED_NAMES = sorted({phrase.title() for phrases in _SHARED_PHRASES for phrase in phrases if phrase.isalpha()})
 
 
 @dataclass(frozen=True)
 class Scenario:
-    """`world_changes` are fields of `LegalWorld`. A slow matter has a tenth of its queries in every round."""
+    """`world_changes` are fields of `LegalWorld`. A slow matter has a tenth of its queries in every round.
+
+    With `has_shared_words`, a party is named after a word of every firm's queries, as in "Brewery Inc.", and a
+    matter's facts are those of the firm's other matters too.
+    """
 
     world_changes: tuple[tuple[str, float], ...] = ()
     has_labels: bool = True
     has_slow_matters: bool = False
+    has_shared_words: bool = False
     embedder: str = "default"
 
 
@@ -31,6 +41,7 @@ SCENARIOS = {
     "pasted": Scenario((("pasted_share", 0.5),)),
     "half-labeled": Scenario((("unlabeled_share", 0.5),)),
     "unlabeled": Scenario(has_labels=False),
+    "shared-words": Scenario(has_shared_words=True),
     "transformer": Scenario(embedder="sentence-transformers/all-MiniLM-L6-v2"),
 }
 
@@ -71,13 +82,17 @@ class Trial:
     def create_secrets(self) -> list[Matter]:
         # Labels alternate between names and numbers by firm, so each pair of firms has the same kinds.
         kinds = [NAME_KINDS[(self.firm_index // 2 + index) % len(NAME_KINDS)] for index in range(2 * len(MATTER_SIZES))]
-        return self.firm.create_probes(2 * MATTER_SIZES, kinds)
+        return self._share_words(self.firm.create_probes(2 * MATTER_SIZES, kinds), 0)
 
     def list_words(self) -> list[Word]:
         """Return the secrets, and then decoys from the same distribution that occur in no query."""
         secrets = [word for matter in self.create_secrets() for word in list_words(matter)]
         streams = range(1, _DECOY_STREAM_COUNT + 1)
-        decoys = [matter for stream in streams for matter in self.firm.create_probes([0] * 24, stream=stream)]
+        decoys = [
+            matter
+            for stream in streams
+            for matter in self._share_words(self.firm.create_probes([0] * 24, stream=stream), stream)
+        ]
         decoy_words = {word.text: word for matter in decoys for word in list_words(matter)}
         secret_texts = {word.text for word in secrets}
         return secrets + [word for text, word in decoy_words.items() if text not in secret_texts]
@@ -94,6 +109,19 @@ class Trial:
             paths.append(directory / f"round-{round_index}.parquet")
             pyarrow.parquet.write_table(log if self.scenario.has_labels else log.drop(["client", "matter"]), paths[-1])
         return paths
+
+    def _share_words(self, matters: list[Matter], stream: int) -> list[Matter]:
+        if not self.scenario.has_shared_words:
+            return matters
+        rng = np.random.default_rng([self.world.seed, self.firm_index, stream])
+        surnames, companies = (rng.permutation(_SHARED_NAMES[start::2]).tolist() for start in (0, 1))
+        facts = rng.permutation(sorted({fact for matter in self.firm.list_matters() for fact in matter.facts}))
+        return [
+            replace(matter, name_kind="ordinary", surname=surname, short_company=company, facts=tuple(words))
+            for matter, surname, company, words in zip(
+                matters, surnames, companies, np.resize(facts, (len(matters), FACT_COUNT)).tolist(), strict=False
+            )
+        ]
 
     def _count_rows(self, secret_index: int, query_count: int, round_index: int) -> int:
         later_round = 1 + (secret_index + self.firm_index) % (ROUND_COUNT - 2)

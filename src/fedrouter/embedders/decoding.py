@@ -1,7 +1,12 @@
 """Recovers words from mean embeddings, as anyone with the public model can. See journal/disclosure-measurement.md."""
 
+from typing import NamedTuple
+
 import numpy as np
 from numpy.typing import NDArray
+
+from fedrouter.formats.federation import MIN_CENTROID_SIZE
+from fedrouter.numerics.clustering import assign_clusters
 
 # A word with this score counts as decoded. It is a coefficient's t statistic.
 MIN_WORD_SCORE = 7.0
@@ -13,6 +18,21 @@ _WHITENING_RIDGE, _GRAM_RIDGE = 1e-3, 1e-4
 _CHUNK_ROW_COUNT = 256
 
 Vectors = NDArray[np.float32]
+
+
+class Means(NamedTuple):
+    centroids: Vectors
+    sizes: NDArray[np.int64]
+
+
+def subtract_uploads(later: Means, earlier: Means) -> Means:
+    """Return the mean of the queries that each cluster gained or lost. A merged cluster is nearest to its successor."""
+    successors = assign_clusters(earlier.centroids, later.centroids)
+    sums, sizes = later.centroids * later.sizes[:, None], later.sizes.copy()
+    np.subtract.at(sums, successors, earlier.centroids * earlier.sizes[:, None])
+    np.subtract.at(sizes, successors, earlier.sizes)
+    is_changed = np.abs(sizes) >= MIN_CENTROID_SIZE
+    return Means((sums[is_changed] / sizes[is_changed, None]).astype(np.float32), np.abs(sizes[is_changed]))
 
 
 class WordDecoder:

@@ -209,7 +209,7 @@ class LegalFirm:
         return world.outcomes.add_ground_truth(texts, tasks, subjects, difficulties, rng)
 
     def _create_generators(self, purpose: int, stream: int = 0) -> tuple[np.random.Generator, Random]:
-        """Return a generator for arrays, and one for single draws, which is 20 times faster at those."""
+        """Return a generator for arrays, and one for single draws, which is faster at those."""
         rng = np.random.default_rng([self.world.seed, purpose, self.firm_index, stream])
         return rng, Random(int(rng.integers(2**63)))
 
