@@ -16,7 +16,7 @@ from tests.support.logs import MARKER, create_text_frame, serve_embeddings, writ
 
 
 def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path):
-    create_text_frame(400).assign(matter=range(400)).to_csv(path := tmp_path / "log.csv")
+    create_text_frame(400).assign(matter=[f"M{index}" for index in range(400)]).to_csv(path := tmp_path / "log.csv")
     options = "--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"
     with (
         run_cluster(tmp_path / "cluster", ["small", "large"], embedder=str(get_test_model_directory())) as cluster,
@@ -29,7 +29,7 @@ def test_text_log_is_uploaded_before_and_after_a_change_of_the_embedder(tmp_path
                 run_command(
                     "admin", "--credentials", cluster.admin_credentials, "set-embedder", get_test_model_directory(seed)
                 )
-                run_command("client", "erase", "--matter", "0", *options)
+                run_command("client", "erase", "--matter", "M0", *options)
                 groups = LedgerStore(tmp_path / "state").load_ledger().queries.values["group"]
                 expected_count = (groups != groups[0]).sum()
             admin.open_round(600)

@@ -3,9 +3,8 @@
 import abc
 import asyncio
 import copy
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
-from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -60,11 +59,21 @@ class Embedder(abc.ABC):
                 f"dimension={embedding_space.dimension}, expected at most the model's {model_dimension}"
             )
         self.embedding_space, self.model_dimension, self.word_filter = embedding_space, model_dimension, word_filter
+        self._latest_masked_embedder: tuple[bytes, Embedder] = b"", self
 
-    def exclude_words(self, words: Iterable[str]) -> Self:
-        """Return an embedder of the same space that also removes a firm's lower-case `words`. It shares the model."""
-        embedder = copy.copy(self)
-        embedder.word_filter = self.word_filter and self.word_filter.exclude_words(words)
+    def apply_word_mask(self, word_mask: bytes) -> "Embedder":
+        """Return an embedder of the same space and model that keeps only the words of a firm's own list.
+
+        `word_mask` is in the header of the firm's blend and of a blended table. An empty one keeps every word.
+        """
+        if not (word_mask and self.word_filter):
+            return self
+        latest_mask, embedder = self._latest_masked_embedder
+        if word_mask != latest_mask:
+            embedder = copy.copy(self)
+            embedder.word_filter = self.word_filter.apply_mask(word_mask)
+            embedder._latest_masked_embedder = b"", self
+            self._latest_masked_embedder = word_mask, embedder
         return embedder
 
     def extract_text(self, request: object) -> str:

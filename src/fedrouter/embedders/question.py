@@ -36,7 +36,8 @@ from fedrouter.embedders.sentences import (
     is_question_cue,
     split_sentences,
 )
-from fedrouter.embedders.word_filter import WordFilter, join_texts
+from fedrouter.embedders.word_filter import WordFilter
+from fedrouter.embedders.words import join_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
@@ -90,8 +91,11 @@ def find_questions(
     `ranges` [2 * n, 2] holds the offsets in the UTF-8 `content` of each text's question, and then of the context next
     to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word sequences.
     """
-    samples = [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else _sample_text(text)).strip() for text in texts]
-    content, sizes = word_filter.filter_into_bytes(samples) if word_filter else join_texts(samples)
+    samples = [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
+    if word_filter:
+        content, sizes = word_filter.filter_into_bytes(samples)
+    else:
+        content, sizes = join_texts([sample.encode("utf-8", "replace") for sample in samples])
     ranges, fingerprints = np.empty((2 * len(sizes), 2), np.int64), np.zeros((len(sizes), dimension), np.int16)
     window_shift = 32 // (_FILTERED_WINDOW_LENGTH if word_filter else _WINDOW_LENGTH)
     tables = BYTE_CLASSES, create_word_classes()
@@ -99,7 +103,8 @@ def find_questions(
     return content, ranges, fingerprints
 
 
-def _sample_text(text: str) -> str:
+def sample_text(text: str) -> str:
+    """Return the parts of `text` that can affect its vector."""
     text = text.strip()
     if len(text) <= _MAX_UNSAMPLED_LENGTH:
         return text

@@ -23,7 +23,7 @@ from fedrouter.embedders.question import (
 )
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
-from fedrouter.embedders.words import load_filter_kernel
+from fedrouter.embedders.words import load_filter_kernel, load_slot_kernel
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
@@ -172,4 +172,4 @@ def _load_pooling_kernel(
         _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], vectors, row)
 
 
-KERNEL_LOADERS = (load_filter_kernel, load_question_kernel, load_token_kernel, _load_pooling_kernel)
+KERNEL_LOADERS = (load_slot_kernel, load_filter_kernel, load_question_kernel, load_token_kernel, _load_pooling_kernel)

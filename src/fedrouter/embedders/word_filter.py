@@ -5,13 +5,14 @@ journal/name-filter.md has the design and the measurements.
 
 import re
 import unicodedata
-from collections.abc import Iterable, Sequence
+from collections.abc import Container, Sequence
 from functools import cached_property
+from itertools import chain, compress
 from pathlib import Path
 
 import numpy as np
 
-from fedrouter.embedders.words import NUMBER_PLACEHOLDER, WORD_PATTERN, WordTable
+from fedrouter.embedders.words import NUMBER_PLACEHOLDER, WORD_PATTERN, WordTable, join_texts
 from fedrouter.errors import InvalidInputError
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import is_compiling
@@ -27,10 +28,22 @@ class WordFilter:
     def __init__(self, allowed_words: frozenset[str]) -> None:
         self.allowed_words = allowed_words
 
-    def exclude_words(self, words: Iterable[str]) -> "WordFilter":
-        """Return a filter that also removes the lower-case `words`, in every case."""
-        excluded_words = frozenset(words)
-        return WordFilter(frozenset(word for word in self.allowed_words if fold_word(word) not in excluded_words))
+    @cached_property
+    def forms_by_word(self) -> dict[str, list[str]]:
+        """The allowed spellings of each `fold_word`. A word mask has one bit per key, in this order."""
+        forms: dict[str, list[str]] = {}
+        for form in self.allowed_words:
+            forms.setdefault(fold_word(form), []).append(form)
+        return {word: forms[word] for word in sorted(forms)}
+
+    def create_mask(self, words: Container[str]) -> bytes:
+        """Return the word mask that keeps `words`."""
+        return np.packbits([word in words for word in self.forms_by_word]).tobytes()
+
+    def apply_mask(self, word_mask: bytes) -> "WordFilter":
+        """Return a filter that keeps only the words of `word_mask`, which is a firm's own list."""
+        bits = np.unpackbits(np.frombuffer(word_mask, np.uint8)).tolist()
+        return WordFilter(frozenset(chain.from_iterable(compress(self.forms_by_word.values(), bits))))
 
     def filter_text(self, text: str) -> str:
         """Return the text that is embedded. Only the count of numbers shows what was removed."""
@@ -49,18 +62,15 @@ class WordFilter:
         """Return the words that `filter_text` removes or replaces, in the order of the text."""
         return [word for word in split_words(text) if word not in self.allowed_words]
 
-    def list_kept_words(self, text: str) -> list[str]:
-        return [word for word in split_words(text) if word in self.allowed_words]
-
     def filter_into_bytes(self, texts: Sequence[str]) -> tuple[bytes, Array]:
         """Return the joined UTF-8 of each text's `filter_text`, and the size of each."""
         if is_compiling():
-            return join_texts(list(map(self.filter_text, texts)))
-        return self._table.filter_texts([_normalize_text(text).encode("utf-8", "replace") for text in texts])
+            return join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
+        return self._table.filter_texts(encode_texts(texts))
 
     @cached_property
     def _table(self) -> WordTable:
-        return WordTable(self.allowed_words)
+        return WordTable(sorted(self.allowed_words, key=len))
 
 
 def read_allowlist(path: Path) -> WordFilter:
@@ -80,6 +90,11 @@ def read_allowlist(path: Path) -> WordFilter:
     return WordFilter(frozenset(entries))
 
 
+def encode_texts(texts: Sequence[str]) -> list[bytes]:
+    """Return `texts` in the form that a `WordTable` reads."""
+    return [_normalize_text(text).encode("utf-8", "replace") for text in texts]
+
+
 def split_words(text: str) -> list[str]:
     return WORD_PATTERN.findall(_normalize_text(text))
 
@@ -92,9 +107,3 @@ def fold_word(word: str) -> str:
 def _normalize_text(text: str) -> str:
     """In a text without lower case, capitals mark no name."""
     return text.lower() if text.isupper() else text
-
-
-def join_texts(texts: Sequence[str]) -> tuple[bytes, Array]:
-    """Return the joined UTF-8 of `texts`, and the size of each."""
-    parts = [text.encode("utf-8", "replace") for text in texts]
-    return b"".join(parts), np.fromiter(map(len, parts), np.int64, len(parts))

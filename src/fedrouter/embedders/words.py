@@ -5,7 +5,9 @@ that every Python version finds the same words. The definition is part of every 
 """
 
 import re
-from collections.abc import Iterable, Sequence
+import threading
+from collections.abc import Sequence
+from functools import cached_property
 
 import numpy as np
 from numpy import uint64
@@ -36,24 +38,52 @@ _HASHES, _STARTS, _ENDS = range(3)
 _BLOCK_WORD_COUNT = 256
 
 
-class WordTable:
-    """The kernel's form of a set of words. Thread-safe."""
+class _Scratch(threading.local):
+    def __init__(self) -> None:
+        self.array = np.empty((3, _BLOCK_WORD_COUNT + 1), np.uint64)
 
-    def __init__(self, words: Iterable[str]) -> None:
-        # Short words are frequent, so they get their own slots.
-        entries = sorted(words, key=len)
-        self._slots = np.zeros(1 << (2 * len(entries) + 1).bit_length(), np.uint32)
-        self._run_kernel([" ".join(entries).encode()], is_inserting=True)
+
+_scratch = _Scratch()
+
+
+class WordTable:
+    """The kernels' form of a set of words: a hash table with linear probing. Thread-safe."""
+
+    def __init__(self, words: Sequence[str]) -> None:
+        """Earlier `words` get their own slots, so the frequent ones should be first."""
+        self._slots = np.zeros(1 << (2 * len(words) + 1).bit_length(), np.uint32)
+        self._word_slots = self._find_slots([" ".join(words).encode()], is_inserting=True)[0]
 
     def filter_texts(self, texts: Sequence[bytes]) -> tuple[bytes, Array]:
         """Return the UTF-8 `texts` without the words outside the table, joined, and the size of each."""
-        return self._run_kernel(texts, is_inserting=False)
-
-    def _run_kernel(self, texts: Sequence[bytes], is_inserting: bool) -> tuple[bytes, Array]:
-        content, sizes = b"".join(texts), np.fromiter(map(len, texts), np.int64, len(texts))
-        output, scratch = np.empty(len(content), np.uint8), np.empty((3, _BLOCK_WORD_COUNT + 1), np.uint64)
-        size = load_filter_kernel()(content, sizes, _IS_WORD_CHARACTER, self._slots, is_inserting, scratch, output)
+        content, sizes = join_texts(texts)
+        output = np.empty(len(content), np.uint8)
+        size = load_filter_kernel()(content, sizes, _IS_WORD_CHARACTER, self._slots, _scratch.array, output)
         return output[:size].tobytes(), sizes
+
+    def find_words(self, texts: Sequence[bytes]) -> tuple[Array, Array]:
+        """Return the index in `texts` and the index in `words` of each occurrence of a word of the table."""
+        slots, counts = self._find_slots(texts, is_inserting=False)
+        return np.repeat(np.arange(len(texts)), counts), self._word_indices[slots]
+
+    @cached_property
+    def _word_indices(self) -> Array:
+        indices = np.zeros(len(self._slots), np.int32)
+        indices[self._word_slots] = np.arange(len(self._word_slots))
+        return indices
+
+    def _find_slots(self, texts: Sequence[bytes], is_inserting: bool) -> tuple[Array, Array]:
+        content, sizes = join_texts(texts)
+        output = np.empty(len(content) // 2 + len(texts), np.uint32)
+        count = load_slot_kernel()(
+            content, sizes, _IS_WORD_CHARACTER, self._slots, is_inserting, _scratch.array, output
+        )
+        return output[:count].copy(), sizes
+
+
+def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
+    """Return `texts` joined, and the size of each."""
+    return b"".join(texts), np.fromiter(map(len, texts), np.int64, len(texts))
 
 
 # Indexes are unsigned, which spares Numba's test for a negative index.
@@ -92,30 +122,49 @@ def _copy_bytes(output: Array, position: int, content: bytes, start: int, end: i
     return position + end - start
 
 
-@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), int, (np.uint64, 2), (np.uint8, 1), nogil=True)
-def load_filter_kernel(
+@compile_inline
+def _find_slot(slots: Array, word_hash: int) -> tuple[int, int]:
+    """Return the word's slot, which is empty if the table lacks it, and its entry: 31 other bits of its hash."""
+    bits, slot_mask = (word_hash ^ word_hash >> uint64(32)) * uint64(_HASH_FACTOR), uint64(len(slots) - 1)
+    slot, entry = bits >> uint64(40) & slot_mask, np.uint32(bits >> uint64(8) | uint64(1))
+    while (slots[slot] != entry) & (slots[slot] != 0):
+        slot = (slot + uint64(1)) & slot_mask
+    return slot, entry  # type: ignore[return-value]
+
+
+@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), int, (np.uint64, 2), (np.uint32, 1), nogil=True)
+def load_slot_kernel(
     content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_inserting: int, scratch: Array,
     output: Array,
 ) -> int:  # fmt: skip
-    """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size.
+    """Write the slot of each word that the table has to `output`, and each text's count to `sizes`. Return the sum."""
+    index, count = 0, 0
+    for row in range(len(sizes)):
+        end, first_count = index + sizes[row], count
+        while index < end:
+            word_count, index = _split_words(content, index, end, is_word_character, scratch)
+            for word in range(word_count):
+                slot, entry = _find_slot(slots, scratch[_HASHES, word])
+                if is_inserting:
+                    slots[slot] = entry
+                output[count] = slot
+                count += slots[slot] != 0
+        sizes[row] = count - first_count
+    return count
 
-    `slots` is a hash table with linear probing. An entry has 32 bits of a word's hash, and other bits select its slot.
-    """
-    index, position, slot_mask = 0, 0, uint64(len(slots) - 1)
+
+@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), (np.uint64, 2), (np.uint8, 1), nogil=True)
+def load_filter_kernel(
+    content: bytes, sizes: Array, is_word_character: Array, slots: Array, scratch: Array, output: Array
+) -> int:
+    """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
+    index, position = 0, 0
     for row in range(len(sizes)):
         end, pending, first_position = index + sizes[row], index, position
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
-                word_hash = scratch[_HASHES, word]
-                word_hash = (word_hash ^ word_hash >> uint64(32)) * uint64(_HASH_FACTOR)
-                slot, entry = word_hash >> uint64(40) & slot_mask, np.uint32(word_hash >> uint64(8) | uint64(1))
-                while slots[slot] != entry and slots[slot]:
-                    slot = (slot + uint64(1)) & slot_mask
-                if slots[slot]:
-                    continue
-                if is_inserting:
-                    slots[slot] = entry
+                if slots[_find_slot(slots, scratch[_HASHES, word])[0]]:
                     continue
                 start = int(np.int64(scratch[_STARTS, word]))
                 position = _copy_bytes(output, position, content, pending, start)

@@ -94,7 +94,7 @@ class TextRouter:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
         embedder, space = self._embedder, table.embedding_space
         if embedder is not None and embedder.embedding_space == space:
-            return embedder
+            return embedder.apply_word_mask(word_mask) if (word_mask := table.header.word_mask) else embedder
         if (federation_embedder := self.node.embedder) is not None:
             return federation_embedder
         cause = "no embedder is configured, and the federation names none"

@@ -271,7 +271,7 @@ class DecisionEngine:
         return create_parameters(*limits, allowed_mask & self._node_mask, False)
 
     def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:
-        self.embedder = self._loader.embedders.get_embedder(table.header.embedder)
+        self.embedder = self._loader.embedders.get_embedder(table.header)
         self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
         self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)

@@ -80,8 +80,9 @@ def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
     assert np.linalg.norm(first) == pytest.approx(1)
 
 
-def test_excluded_words_leave_in_every_case_and_only_the_copy(default_embedder):
-    embedder, texts = default_embedder.exclude_words(["target", "court"]), ["sue target in Court now", "sue in now"]
+def test_word_mask_removes_every_case_and_leaves_the_shared_embedder_unchanged(default_embedder):
+    embedder = default_embedder.apply_word_mask(FILTER.create_mask({"pay", "in", "now", "ask", "about"}))
+    texts = ["pay target in Court now", "pay in now"]
     assert embedder.embedding_space == default_embedder.embedding_space
     np.testing.assert_array_equal(*embedder.embed_texts(texts))
     assert not np.array_equal(*default_embedder.embed_texts(texts))

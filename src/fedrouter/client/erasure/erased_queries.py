@@ -1,14 +1,17 @@
 """Recognizes erased queries in files that hold embeddings but no identifiers, such as an audit log."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
+from itertools import compress
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
+from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_tagged_queries
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.log_source import compute_text_digest
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
@@ -30,7 +33,8 @@ class ErasedQueries:
 
     def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
         # A node's files outlive a change of the embedder.
-        self._spaces = list_signatures(ledger, find_tagged_queries(ledger, sorted(hashes)))
+        self._ledger, self._queries = ledger, find_tagged_queries(ledger, sorted(hashes))
+        self._spaces = list_signatures(ledger, self._queries)
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]
 
@@ -40,6 +44,11 @@ class ErasedQueries:
         empty_space = np.zeros(embeddings.shape[1], np.int16), self._spaces[0][1][:0]
         origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
         self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
+
+    def select_texts(self, texts: Sequence[str]) -> set[str]:
+        """Return the erased ones of `texts`, by their digests. A text's vector changes with the firm's word list."""
+        digests = np.fromiter(map(compute_text_digest, texts), np.uint64, len(texts))
+        return set(compress(texts, np.isin(find_text_queries(self._ledger, digests), self._queries)))
 
     def match_embeddings(self, embeddings: NDArray[np.float32], max_distance: int = _MAX_DISTANCE) -> NDArray[np.bool_]:
         """Return whether each row is an erased query. A zero vector is none."""

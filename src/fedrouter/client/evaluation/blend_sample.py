@@ -8,9 +8,10 @@ import numpy as np
 from fedrouter.client.evaluation.sampling import encode_queries
 from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
+from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders import resolve_embedder
 from fedrouter.errors import InvalidInputError, check_type
-from fedrouter.formats.federation import ModelSpec, parse_model_pool
+from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
@@ -40,9 +41,9 @@ def create_blend(
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     set_default_embedder(source, table.header.embedder if embedder is None else resolve_embedder(embedder))
     set_model_pool(source, table.header.models)
-    header = BlendHeader(table.models, table.embedding_space, _parse_prices(prices, table.header.models))
-    no_embeddings = np.zeros((0, table.embedding_space.dimension), np.float32)
-    parts = [_convert_batch(LogBatch(no_embeddings, np.zeros(0, np.int32), np.zeros(0), np.zeros(0)))]
+    parsed_prices = _parse_prices(prices, table.header.models)
+    header = BlendHeader(table.models, table.embedding_space, parsed_prices, _get_word_mask(source))
+    parts = [_create_empty_columns(table.embedding_space)]
     for batch in source.read_batches(table.models, table.embedding_space):
         parts.append(_convert_batch(batch))
         if sum(len(part[0]) for part in parts) > 4 * max_row_count:
@@ -50,6 +51,24 @@ def create_blend(
     _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)
     blend = Blend(header, queries, models, quality, costs, RowDetails(*details))
     return reverse_inverted_groups(table.data, omit_placeholders(blend))
+
+
+def create_word_blend(source: LogSource, models: Sequence[str], space: EmbeddingSpace) -> Blend | None:
+    """Return a blend without rows, which gives the firm's word list to its nodes before the first table."""
+    if not (word_mask := _get_word_mask(source)):
+        return None
+    _, queries, model_indices, quality, costs, *details = _create_empty_columns(space)
+    header = BlendHeader(tuple(models), space, word_mask=word_mask)
+    return Blend(header, queries, model_indices, quality, costs, RowDetails(*details))
+
+
+def _get_word_mask(source: LogSource) -> bytes:
+    return source.word_list.mask if isinstance(source, FileLog) else b""
+
+
+def _create_empty_columns(space: EmbeddingSpace) -> Columns:
+    embeddings = np.zeros((0, space.dimension), np.float32)
+    return _convert_batch(LogBatch(embeddings, np.zeros(0, np.int32), np.zeros(0), np.zeros(0)))
 
 
 def _parse_prices(prices: Iterable[ModelSpec], pool: Sequence[ModelSpec]) -> tuple[ModelSpec, ...]:

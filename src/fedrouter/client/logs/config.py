@@ -85,6 +85,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     max_invalid_rows: Annotated[int, msgspec.Meta(ge=0)] = 0
     feedback_paths: tuple[Path, ...] = ()
     cache_directory: Path | None = None
+    party_list: Path | None = None
     columns: dict[Role, str] = {}
     aliases: dict[str, str] = {}
     default_costs: dict[str, Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_USD)]] = {}

@@ -86,6 +86,11 @@ def read_labels(batch: RawBatch) -> RowLabels:
     return RowLabels({kind: join_labels(parts) for kind, parts in certain_parts.items()}, join_labels(possible_parts))
 
 
+def list_label_texts(batch: RawBatch) -> list[str]:
+    """Return the distinct cells that name a client or a matter."""
+    return list({text for role, texts, _, _ in _read_label_texts(batch) if role in LABEL_KINDS for text in texts})
+
+
 def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray[np.intp], NDArray[np.integer]]]:
     """Yield a role, texts, and pairs of a row index and an index into those texts."""
     for field_name, cells in batch.cells.items():

@@ -36,13 +36,20 @@ from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.settings import RowIdentity
+from fedrouter.client.vocabulary.word_counts import WordList
+from fedrouter.client.vocabulary.word_list import (
+    convert_labeled_texts,
+    create_word_list,
+    read_party_list,
+    select_release_mask,
+)
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
-from fedrouter.formats.files import PathLike
+from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
 from fedrouter.formats.identifiers import IdentifierKind
 
 logger = logging.getLogger(__name__)
@@ -105,7 +112,7 @@ class FileLog:
         """Embed text with the federation's embedder, unless the log config names its own or joins vectors."""
         if spec not in (None, self.embedder_spec) and not (self.config.embedder or self.config.embeddings):
             self.embedder_spec, self._fetch_file = spec, fetch_file
-            for name in ("embedder", "cached_texts", "_earlier_cached_texts"):
+            for name in ("embedder", "word_list", "firm_embedder", "cached_texts", "_earlier_cached_texts"):
                 vars(self).pop(name, None)
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
@@ -119,12 +126,36 @@ class FileLog:
         return create_embedder(self.config.embedder) if self.config.embedder else None
 
     @cached_property
+    def word_list(self) -> WordList:
+        """The firm's own words. This reads every text of the log."""
+        if not (self.embedder and self.embedder.word_filter):
+            return WordList(b"", {})
+        part = self._listed_parts[0]
+        candidates = create_field_request(part.config, has_embedder=True).candidates
+        request = FieldRequest({name: names for name, names in candidates.items() if name != "embedding"}, ["model"])
+        converter = self._create_converter(part, (), self.embedder.embedding_space, self.embedder)
+        batches = readers.map_batches(
+            part.segments, request, part.config.encoding, partial(convert_labeled_texts, converter)
+        )
+        return create_word_list(self.embedder.word_filter, self.config, batches)
+
+    @cached_property
+    def firm_embedder(self) -> Embedder | None:
+        """`embedder` with the firm's own word list. Every vector of a text comes from it."""
+        if not self.embedder:
+            return None
+        mask, space = self.word_list.mask, self.embedder.embedding_space
+        if self._cache_directory:
+            mask = select_release_mask(mask, self._cache_directory / BLEND_FILE_NAME, space)
+        return self.embedder.apply_word_mask(mask)
+
+    @cached_property
     def cached_texts(self) -> CachedTexts | None:
         if not self.embedder or self.embedder.is_inline:
             return None
         if self._cache_directory:
             record_cache_directory(self._cache_directory, self.config.cache_directory)
-        return self._create_cached_texts(self.embedder)
+        return self._create_cached_texts(self.firm_embedder or self.embedder)
 
     @cached_property
     def _earlier_cached_texts(self) -> CachedTexts | None:
@@ -235,7 +266,7 @@ class FileLog:
             erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
             settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
-            context += b"".join(map(msgspec.json.encode, self._free_models))
+            context += b"".join(map(msgspec.json.encode, self._free_models)) + read_party_list(config).encode()
             context += b"".join(readers.compute_fingerprints(readers.list_segments(part.list_joined_files())))
             digest = xxhash.xxh3_128_digest(context)
             for index, content in enumerate(readers.compute_fingerprints(part.segments, in_background=in_background)):
@@ -290,7 +321,7 @@ class FileLog:
     def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[NDArray[np.float32], list[str]]]:
         """Yield the embeddings of the excluded rows, and their texts."""
         for part in self._listed_parts:
-            convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
+            convert = self._create_converter(part, (), embedding_space, self.firm_embedder).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
             yield from readers.map_batches(part.segments, request, part.config.encoding, convert)
 
@@ -309,7 +340,7 @@ class FileLog:
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({**candidates, **request_label_fields(part.config)}, ["query"])
         _check_label_fields(part, request)
-        convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
+        convert = partial(convert_queries, self._create_converter(part, models, embedding_space, self.embedder))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
         # A row without an erased identifier can repeat an erased text.
         erased_texts = {text for *_, texts in (read_batches() if self.erased_hashes else ()) for text in texts}
@@ -421,7 +452,7 @@ class FileLog:
             if any(map(is_selected, part.segments)):
                 if part is self._listed_parts[0]:
                     _check_label_fields(part, request)
-                convert = self._create_converter(part, models, embedding_space).convert_batch
+                convert = self._create_converter(part, models, embedding_space, self.firm_embedder).convert_batch
                 for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
                     found_fields |= batch.found_fields
                     if omits_erased_rows and self.erased_hashes:
@@ -439,7 +470,9 @@ class FileLog:
                 f"{foreign_rows.first_rows[0]} names another embedding_space than {embedding_space.name!r}"
             )
 
-    def _create_converter(self, part: _Part, models: Sequence[str], space: EmbeddingSpace) -> RowConverter:
+    def _create_converter(
+        self, part: _Part, models: Sequence[str], space: EmbeddingSpace, embedder: Embedder | None
+    ) -> RowConverter:
         config, embedding_join = part.config, part.create_embedding_join()
         # The name of a retired model must not fall to another model's alias with `*`.
         retired_aliases = {name: name for name in self.earlier_models if name not in models}
@@ -463,7 +496,7 @@ class FileLog:
             embedding_space=space,
             excluded_hashes=set(config.exclude.list_hashes()),
             erased_hashes=self.erased_hashes,
-            embedder=self.embedder,
+            embedder=embedder,
             score_join=score_join,
             embedding_join=embedding_join,
             langfuse_index=index,

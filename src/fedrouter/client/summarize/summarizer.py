@@ -50,6 +50,7 @@ from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
+from fedrouter.embedders import resolve_embedder
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
@@ -105,11 +106,13 @@ def summarize_log(
     embedding_space: EmbeddingSpace | None = None,
     log_config: PathLike | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
+    embedder: str | None = None,
 ) -> Summary:
     """Summarize `log` and record the result as a release in the ledger in `state_directory`.
 
     `table` is the shared table in force. Without it, routed rows are not corrected for their selection or pooled.
     Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
+    With `embedder`, a value of `--embedder`, a text log is processed as in a federation that has that embedder.
     """
     check_type("embedding_space", embedding_space, EmbeddingSpace | None)
     check_type("settings", settings, ReleaseSettings)
@@ -117,6 +120,11 @@ def summarize_log(
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
         with update_ledger(store, source) as ledger:
+            if embedder is not None:
+                space, models = (spec := resolve_embedder(embedder)).embedding_space, parse_model_pool(models)
+                space.check_match(embedding_space or space, "the parameter embedding_space")
+                set_default_embedder(source, spec)
+                follow_embedding_space(ledger, source, models, embedding_space := space, settings)
             summary = summarize_with_ledger(
                 ledger,
                 source,

@@ -99,9 +99,10 @@ class Calibration:
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
-        if source.embedder is None:
+        if source.firm_embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
-        self._embedder, self._config, self._status, self._judge = source.embedder, config, status, config.judge.model
+        self._embedder = source.firm_embedder
+        self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
         self._erased_identifiers, self._block_list = ErasedIdentifiers(node.data_directory), BlockList(node)
         pool, blocked_models = [spec.name for spec in status.models], self._block_list.get_models()
@@ -192,12 +193,13 @@ class Calibration:
         return not self._is_outdated
 
     def _find_erased_queries(self, source: FileLog, queries: Sequence[LoggedQuery]) -> set[int]:
-        """Return the ID hashes of the `queries` that the ledger knows under an erased identifier, by their vectors."""
+        """Return the ID hashes of the `queries` that the ledger knows under an erased identifier, by text or vector."""
         with self._ledger_store.hold_lock():
             ledger = self._ledger_store.load_ledger()
         erased_queries = ErasedQueries(ledger, ledger.header.list_erased_hashes())
         earlier_texts = source.load_earlier_embedders(erased_queries)
         erased_texts = earlier_texts.select_erased_texts([query.text for query in queries], MAX_DUPLICATE_DISTANCE)
+        erased_texts |= erased_queries.select_texts([query.text for query in queries])
         id_hashes = {query.query_id_hash for query in queries if query.text in erased_texts}
         queries = [query for query in queries if query.text not in erased_texts]
         for start in range(0, len(queries), _EMBEDDED_QUERY_COUNT):

@@ -7,6 +7,7 @@ from fedrouter.embedders.base import EmbedderError
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.embedder import EmbedderSpec
+from fedrouter.formats.table import TableHeader
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.router.settings import NodeSettings
 
@@ -14,8 +15,13 @@ from fedrouter.router.settings import NodeSettings
 class EmbedderStore:
     def __init__(self, settings: NodeSettings) -> None:
         self._settings, self._directory = settings, settings.data_directory / "embedders"
-        self.get_embedder = functools.lru_cache(1)(self._load_embedder)
+        self._get_public_embedder = functools.lru_cache(1)(self._load_embedder)
         self.fetch_files = functools.lru_cache(1)(self._fetch_files)
+
+    def get_embedder(self, header: TableHeader) -> Embedder | None:
+        """Return the table's embedder with the word list of its blend."""
+        embedder = self._get_public_embedder(header.embedder)
+        return embedder and embedder.apply_word_mask(header.word_mask)
 
     def _fetch_files(self, spec: EmbedderSpec | None) -> None:
         try:

@@ -30,7 +30,9 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
     table.header.embedding_space.check_match(blend.header.embedding_space, "the blend")
     if table.header.blend_digest:
         raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
-    header = msgspec.structs.replace(table.header, blend_digest=blend.digest)
+    header = msgspec.structs.replace(table.header, blend_digest=blend.digest, word_mask=blend.header.word_mask)
+    if blend.header.word_mask and not (len(blend.quality) or blend.header.prices):
+        return TableData(header, table.arrays)
     with threadpool_limits(1):
         predictions = predict_rows(table, blend)
     if blend.details is None:

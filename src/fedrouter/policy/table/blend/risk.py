@@ -43,6 +43,7 @@ class RiskSettings(NamedTuple):
 
 # By the format version of the blend.
 RISK_SETTINGS = {2: RiskSettings(40.0, 0.0, 0.0), 3: RiskSettings(29.0, 8.0, 0.4)}
+RISK_SETTINGS[4] = RISK_SETTINGS[3]
 
 
 class PreferenceErrors(NamedTuple):

@@ -21,6 +21,7 @@ class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelName, ...]
     embedding_space: EmbeddingSpace
     prices: tuple[ModelSpec, ...] = ()  # What the firm pays, where that is not the list price.
+    word_mask: bytes = b""  # The firm's own word list, for `Embedder.apply_word_mask`.
 
 
 class RowDetails(NamedTuple):
@@ -37,9 +38,9 @@ class RowDetails(NamedTuple):
         return RowDetails(*(column[selection] for column in self))
 
 
-# Version 3 has the layout of version 2, and more cautious margins.
-_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 3, BlendHeader, InvalidInputError)
-_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2)}
+# Version 3 has the layout of version 2, and more cautious margins. Version 4 adds `word_mask`.
+_FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
+_EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
 _COLUMN_DTYPES: dict[str, Any] = {
     "queries": np.int8,
     "model_indices": np.uint8,

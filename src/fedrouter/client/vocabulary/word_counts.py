@@ -1,0 +1,149 @@
+"""Counts how a log uses each word of the allowlist, in constant memory, and selects the words that may be embedded.
+
+journal/firm-word-list.md has the options and the measurements.
+"""
+
+from collections.abc import Iterable, Sequence
+from enum import Enum
+from functools import lru_cache
+from typing import NamedTuple
+
+import numpy as np
+import xxhash
+
+from fedrouter.embedders.question import sample_text
+from fedrouter.embedders.word_filter import WordFilter, encode_texts, fold_word, split_words
+from fedrouter.embedders.words import WordTable
+from fedrouter.numerics.arrays import Array
+
+# Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
+_BUCKET_COUNT = 64
+# A word is concentrated if this many clients or matters hold most of its uses...
+_TOP_COUNT = 3
+# ... and use it this many times as often as the other texts do.
+_MIN_RATE_RATIO = 3
+# A party's word, such as "bank", stays if this share of the labeled texts outside its top labels uses it.
+_MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
+# A word with fewer uses is removed, also one with none. So a node removes a new matter's words before a log has them.
+# That needs a log with this many distinct texts.
+_MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
+# A repeated text is found by its hash's bit. That skips 4% of 20 million distinct texts.
+_SEEN_TEXT_BIT_COUNT = 1 << 28
+
+
+class RemovalReason(Enum):
+    PARTY = "party"  # In a label or in the firm's list of parties.
+    CAPITALIZED = "capitalized"  # The log writes it as a name at least as often as in lower case.
+    CONCENTRATED = "concentrated"
+    RARE = "rare"
+
+
+class WordUse(NamedTuple):
+    """`text_count` counts the distinct texts in which the allowlist lets the word pass."""
+
+    removal_reason: RemovalReason | None
+    text_count: int
+
+
+class WordList(NamedTuple):
+    """`uses` has every word that the log or its parties have. `mask` is for `Embedder.apply_word_mask`."""
+
+    mask: bytes
+    uses: dict[str, WordUse]
+
+
+class _Lexicon:
+    """A table of the allowlist's forms, and of the capitalized ones that it removes as names."""
+
+    def __init__(self, word_filter: WordFilter) -> None:
+        self.indices = {word: index for index, word in enumerate(word_filter.forms_by_word)}
+        forms = sorted(word_filter.allowed_words, key=len)
+        name_forms = {form.capitalize(): form for form in forms if form.capitalize() not in word_filter.allowed_words}
+        self.table = WordTable([*forms, *name_forms])
+        self.form_words = np.array([self.indices[fold_word(form)] for form in (*forms, *name_forms.values())])
+        self.is_name_form = np.arange(len(self.form_words)) >= len(forms)
+        # The allowlist states that these are no names: function words, requests and legal terms.
+        self.is_term = np.array([not all(map(str.islower, entry)) for entry in word_filter.forms_by_word.values()])
+        self.is_term &= np.array([word.upper() != word for word in self.indices])
+
+
+_create_lexicon = lru_cache(2)(_Lexicon)
+
+
+class WordCounts:
+    """Each count is a number of distinct texts."""
+
+    def __init__(self, word_filter: WordFilter) -> None:
+        self._lexicon = _create_lexicon(word_filter)
+        word_count = len(self._lexicon.indices)
+        # By kind of label, word and bucket. The last bucket is for the texts without a label.
+        self._use_counts = np.zeros((2, word_count, _BUCKET_COUNT + 1), np.uint32)
+        self._text_counts = np.zeros((2, _BUCKET_COUNT + 1), np.int64)
+        self._name_counts = np.zeros(word_count, np.int64)
+        self._is_party = np.zeros(word_count, np.bool_)
+        self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
+
+    def add_parties(self, names: Iterable[str]) -> None:
+        indices = (self._lexicon.indices.get(fold_word(word)) for name in names for word in split_words(name))
+        self._is_party[[index for index in indices if index is not None]] = True
+
+    def add_texts(self, texts: Sequence[str], client_hashes: Array, matter_hashes: Array) -> None:
+        """The hashes are 0 for a text without that label. A text that was added before is skipped."""
+        contents, lexicon = encode_texts(list(map(sample_text, texts))), self._lexicon
+        bits = np.fromiter(map(xxhash.xxh3_64_intdigest, contents), np.uint64, len(contents)) % _SEEN_TEXT_BIT_COUNT
+        bits, rows = np.unique(bits, return_index=True)
+        masks = (1 << (bits & 7)).astype(np.uint8)
+        rows = rows[self._seen_text_bits[bits >> 3] & masks == 0]
+        np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
+        text_indices, forms = lexicon.table.find_words([contents[row] for row in rows.tolist()])
+        keys = np.sort((text_indices * 2 + lexicon.is_name_form[forms]) << 32 | lexicon.form_words[forms])
+        keys = keys[np.diff(keys, prepend=-1) > 0]
+        text_indices, is_name, words = keys >> 33, keys >> 32 & 1 == 1, keys & 0xFFFFFFFF
+        self._name_counts += np.bincount(words[is_name], minlength=len(self._name_counts))
+        text_indices, words = text_indices[~is_name], words[~is_name]
+        for kind, (hashes, other_hashes) in enumerate([(client_hashes, matter_hashes), (matter_hashes, client_hashes)]):
+            labels = np.where(hashes != 0, hashes, other_hashes)[rows]
+            buckets = np.where(labels != 0, labels % _BUCKET_COUNT, _BUCKET_COUNT).astype(np.intp)
+            self._text_counts[kind] += np.bincount(buckets, minlength=_BUCKET_COUNT + 1)
+            cells = words * (_BUCKET_COUNT + 1) + buckets[text_indices]
+            np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
+
+    def create_word_list(self) -> WordList:
+        use_counts, is_term = self._use_counts[0].sum(axis=1, dtype=np.int64), self._lexicon.is_term
+        used = np.flatnonzero(use_counts)
+        is_concentrated, is_ordinary = np.zeros_like(is_term), use_counts > 0
+        for counts, text_counts in zip(self._use_counts[:, used], self._text_counts, strict=True):
+            is_concentrated_in_kind, is_ordinary_in_kind = _compare_top_labels(counts, text_counts)
+            is_concentrated[used] |= is_concentrated_in_kind
+            is_ordinary[used] &= is_ordinary_in_kind
+        is_rare = (use_counts < _MIN_USE_COUNT) & ~is_term
+        if self._text_counts[0].sum() < _MIN_TEXT_COUNT or 2 * use_counts[is_rare].sum() >= use_counts.sum():
+            # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
+            is_rare[:] = False
+        conditions = {
+            RemovalReason.PARTY: self._is_party & ~is_term & ~is_ordinary,
+            RemovalReason.CAPITALIZED: self._name_counts >= np.maximum(use_counts, 1),
+            RemovalReason.CONCENTRATED: is_concentrated,
+            RemovalReason.RARE: is_rare,
+        }
+        reasons = [None, *conditions]
+        reason_indices = np.select(list(conditions.values()), list(range(1, len(reasons))))
+        words, is_listed = list(self._lexicon.indices), (use_counts > 0) | self._is_party
+        uses = {
+            words[index]: WordUse(reasons[reason_indices[index]], int(use_counts[index]))
+            for index in np.flatnonzero(is_listed).tolist()
+        }
+        return WordList(np.packbits(reason_indices == 0).tobytes() if reason_indices.any() else b"", uses)
+
+
+def _compare_top_labels(use_counts: Array, text_counts: Array) -> tuple[Array, Array]:
+    """Return whether each word is concentrated, and whether it is ordinary. `use_counts` is by word and bucket."""
+    buckets = np.argsort(use_counts[:, :-1], axis=1, kind="stable")[:, -_TOP_COUNT:]
+    top_counts = np.take_along_axis(use_counts, buckets, axis=1).astype(np.int64)
+    top_uses, top_texts = top_counts.sum(axis=1), (text_counts[buckets] * (top_counts > 0)).sum(axis=1)
+    other_uses, other_texts = use_counts.sum(axis=1, dtype=np.int64) - top_uses, text_counts.sum() - top_texts
+    has_higher_rate = top_uses * (other_texts + 1) > _MIN_RATE_RATIO * (other_uses + 1) * top_texts
+    # Unlabeled texts may all be about the party.
+    min_uses = np.maximum(_MIN_ORDINARY_RATE * (other_texts - text_counts[-1]), _MIN_ORDINARY_USE_COUNT)
+    is_repeated = top_counts[:, -1] > 1
+    return (top_uses > other_uses) & has_higher_rate & is_repeated, other_uses - use_counts[:, -1] >= min_uses

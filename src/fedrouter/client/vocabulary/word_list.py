@@ -1,0 +1,82 @@
+"""Derives the firm's word list from its log, and selects the list under which new rows are released."""
+
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.client.logs.columns import RawBatch
+from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.labels import LABEL_KINDS, join_labels, list_label_texts
+from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.rows import RowConverter
+from fedrouter.client.logs.texts import extract_texts
+from fedrouter.client.vocabulary.word_counts import WordCounts, WordList
+from fedrouter.embedders.word_filter import WordFilter
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.blend import load_blend
+
+
+class LabeledTexts(NamedTuple):
+    """The hashes are those of each text's first client and matter, or 0. `labels` are those of all rows."""
+
+    texts: list[str]
+    client_hashes: Array
+    matter_hashes: Array
+    labels: list[str]
+
+
+def convert_labeled_texts(converter: RowConverter, batch: RawBatch) -> LabeledTexts:
+    """Return the texts that are neither excluded nor erased. A row needs no score."""
+    assert converter.embedder is not None
+    labels = converter.read_labels(batch)
+    problems = converter.filter_rows(batch, labels)
+    problems[join_labels(labels.by_kind.values()).find_rows(converter.erased_hashes)] = Problem.ERASED
+    cells = batch.get_cells("query")
+    rows = np.flatnonzero((problems == Problem.NONE) & cells.is_valid().to_numpy(zero_copy_only=False))
+    texts = extract_texts(cells, rows, converter.embedder, problems)
+    clients, matters = (labels.by_kind[kind].split_first(len(problems))[0][list(texts)] for kind in LABEL_KINDS)
+    return LabeledTexts(list(texts.values()), clients, matters, list_label_texts(batch))
+
+
+def create_word_list(word_filter: WordFilter, config: LogConfig, batches: Iterable[LabeledTexts]) -> WordList:
+    counts = WordCounts(word_filter)
+    counts.add_parties(_read_parties(config))
+    for texts, client_hashes, matter_hashes, labels in batches:
+        counts.add_parties(labels)
+        counts.add_texts(texts, client_hashes, matter_hashes)
+    return counts.create_word_list()
+
+
+def read_party_list(config: LogConfig) -> str:
+    try:
+        return config.party_list.read_text(config.encoding) if config.party_list else ""
+    except (OSError, UnicodeError) as error:
+        cause = error.strerror if isinstance(error, OSError) else f"it is no text with encoding={config.encoding!r}"
+        raise InvalidInputError(f"cannot read party_list={str(config.party_list)!r}: {cause}") from None
+
+
+def _read_parties(config: LogConfig) -> Iterator[str]:
+    yield from read_party_list(config).lstrip("\ufeff").splitlines()
+    for labels in config.exclude.get_labels().values():
+        yield from labels
+
+
+def select_release_mask(word_mask: bytes, blend_path: Path, space: EmbeddingSpace) -> bytes:
+    """Return `word_mask` without the words that the nodes' present blend still removes.
+
+    A logged request then has the vector of its feedback and its audit record, by which the ledger links them.
+    """
+    try:
+        header = load_blend(blend_path).header
+    except InvalidInputError:
+        return word_mask
+    if header.embedding_space != space or not word_mask or len(header.word_mask) != len(word_mask):
+        return word_mask
+    bits = int.from_bytes(word_mask)
+    common_bits = bits & int.from_bytes(header.word_mask)
+    # Otherwise an archive that follows a small first log would be released with that log's vocabulary.
+    return common_bits.to_bytes(len(word_mask)) if 2 * common_bits.bit_count() > bits.bit_count() else word_mask

@@ -1,0 +1,151 @@
+import random
+
+import numpy as np
+import pytest
+
+import fedrouter
+from fedrouter.client.evaluation.blend_sample import create_word_blend
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs import open_log
+from fedrouter.client.vocabulary.word_counts import RemovalReason
+from fedrouter.embedders import load_embedder, resolve_embedder
+from fedrouter.errors import InvalidInputError
+from fedrouter.policy.table.blend import Blend
+from tests.support.logs import serve_embeddings, write_config, write_json_lines
+
+TOPICS = """lease loan bank merger permit invoice pension wage fence cargo patent visa will deed audit fraud debt bond
+    rent tariff union school hotel farm mine ship rail road water port crop fuel drug film song book game code data"""
+
+
+def create_rows(count, seed=0, suffix="", **labels):
+    """Return rows of everyday words. Without `labels`, each two rows are one client's matter."""
+    generator, rows = random.Random(seed), []
+    for index in range(count):
+        text = f"Explain the {' '.join(generator.sample(TOPICS.split(), 6))} {suffix}"
+        values = {"model": "a", "quality": generator.random(), "cost": 0.001 + generator.random()}
+        default_labels = {"client": f"C{seed}-{index // 2}", "matter": f"M{seed}-{index // 2}"}
+        rows.append({"query": text, **values, **(labels or default_labels)})
+    return rows
+
+
+def open_text_log(directory, rows, config=None):
+    log = open_log(write_json_lines(directory / "log.jsonl", rows), config and write_config(directory, config))
+    log.set_default_embedder(resolve_embedder("default"))
+    return log
+
+
+def create_scattered_rows(suffix):
+    """Return 30 texts with `suffix` in 15 matters."""
+    return create_rows(30, 1, suffix)
+
+
+def summarize_text_log(directory, rows):
+    path = write_json_lines(directory / "log.jsonl", rows)
+    options = {"firm_id": "f", "models": ["a"], "state_directory": directory / "state"}
+    return fedrouter.summarize_log(path, embedder="default", **options)
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected_reason"),
+    [
+        pytest.param(create_scattered_rows("target"), None, id="many-matters"),
+        pytest.param(create_rows(30, 1, "target", client=None), None, id="unlabeled"),
+        pytest.param(create_rows(5, 1, "target", client=None), RemovalReason.RARE, id="unlabeled-few"),
+        pytest.param(create_rows(1, 1, "target", client=None) * 14, RemovalReason.RARE, id="repeated-text"),
+        pytest.param(create_rows(30, 1, "target", matter="7"), RemovalReason.CONCENTRATED, id="one-matter"),
+        pytest.param(create_rows(3000, 1, "target", matter="7"), RemovalReason.CONCENTRATED, id="dominant-matter"),
+        pytest.param(
+            [row | {"client": "7"} for row in create_scattered_rows("target")],
+            RemovalReason.CONCENTRATED,
+            id="one-client",
+        ),
+        pytest.param(
+            create_rows(30, 1, "target", matter="7") + create_rows(10, 2, "target", client=None),
+            RemovalReason.CONCENTRATED,
+            id="partly-labeled",
+        ),
+        pytest.param(
+            create_rows(30, 1, "target", client=None) + create_rows(40, 2, "Target", client=None),
+            RemovalReason.CAPITALIZED,
+            id="lowercase-typing",
+        ),
+        pytest.param(
+            create_rows(30, 1, "target", client=None) + create_rows(1, 2, client="Target Stores, Inc."),
+            RemovalReason.PARTY,
+            id="label",
+        ),
+    ],
+)
+def test_reason_for_which_an_ordinary_word_is_removed(tmp_path, rows, expected_reason):
+    log = open_text_log(tmp_path, create_rows(400) + rows)
+    uses = log.word_list.uses
+    assert uses["target"].removal_reason == expected_reason
+    assert {uses[word].removal_reason for word in TOPICS.split()} == {None}
+    expected_text = "Explain the lease of " + "target" * (expected_reason is None)
+    assert log.firm_embedder.word_filter.filter_text("Explain the lease of target") == expected_text
+
+
+def test_unseen_word_is_removed_unless_it_is_a_term_or_the_log_is_tiny(tmp_path):
+    text = "does estoppel bar the lease of falcon"
+    word_filter = open_text_log(tmp_path, create_rows(400)).firm_embedder.word_filter
+    assert word_filter.filter_text(text) == "does estoppel the lease of "
+    assert open_text_log(tmp_path, create_rows(8, client=None)).word_list.mask == b""
+
+
+def test_party_list_removes_its_words_except_those_that_many_other_matters_use(tmp_path):
+    (tmp_path / "register.csv").write_text('\ufeffname;role\r\n"TARGET Bank, N.A.";opponent\r\n', "utf-8")
+    rows = create_rows(400) + create_rows(30, 1, "target", client=None)
+    uses = open_text_log(tmp_path, rows, 'party_list = "register.csv"').word_list.uses
+    assert (uses["target"].removal_reason, uses["bank"].removal_reason) == (RemovalReason.PARTY, None)
+
+
+def test_missing_party_list_is_refused(tmp_path):
+    with pytest.raises(InvalidInputError, match=r"cannot read party_list=.*register\.csv"):
+        _ = open_text_log(tmp_path, create_rows(40), 'party_list = "register.csv"').word_list
+
+
+def test_excluded_rows_add_no_word(tmp_path):
+    rows = create_rows(400) + [row | {"client": "X"} for row in create_scattered_rows("target")]
+    assert "target" not in open_text_log(tmp_path, rows, 'exclude.clients = ["X"]').word_list.uses
+
+
+def test_summary_does_not_depend_on_a_matters_words(tmp_path):
+    summaries = []
+    for suffix in "target bribery", "falcon arson":
+        (directory := tmp_path / suffix).mkdir()
+        summaries.append(summarize_text_log(directory, create_rows(400) + create_rows(100, 1, suffix, matter="7")))
+    np.testing.assert_array_equal(summaries[0].centroids, summaries[1].centroids)
+    assert summaries[0].sizes.sum() > 450
+
+
+def test_released_groups_keep_their_means_and_rows_when_the_list_changes(tmp_path):
+    rows = create_rows(400) + create_rows(30, 1, "target", matter="7")
+    summarize_text_log(tmp_path, rows)
+    means = (store := LedgerStore(tmp_path / "state")).load_ledger().group_means.values.copy()
+    # The whole file is read again, and "target" is now an everyday word.
+    summarize_text_log(tmp_path, rows + create_rows(100, 2, "target"))
+    ledger = store.load_ledger()
+    np.testing.assert_array_equal(ledger.group_means.values[: len(means)], means)
+    assert ledger.queries.count == 530
+
+
+def test_new_rows_have_the_vectors_that_the_nodes_gave_them(tmp_path):
+    rows, public_embedder = create_rows(400), load_embedder(resolve_embedder("default"))
+    space = public_embedder.embedding_space
+    blend = create_word_blend(open_text_log(tmp_path, rows), ["a"], space)
+    blend.save(tmp_path / "firm.blend")
+    node_embedder = public_embedder.apply_word_mask(Blend.from_bytes(blend.to_bytes()).header.word_mask)
+    new_rows = create_scattered_rows("target")
+    log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + new_rows), cache_directory=tmp_path)
+    log.set_default_embedder(resolve_embedder("default"))
+    ((_, batch),) = log.read_segments(["a"], space, None)
+    assert log.word_list.uses["target"].removal_reason is None
+    np.testing.assert_array_equal(batch.embeddings[400:], node_embedder.embed_texts([row["query"] for row in new_rows]))
+
+
+def test_hosted_embedder_receives_no_word_of_a_matter(tmp_path):
+    path = write_json_lines(tmp_path / "log.jsonl", create_rows(400) + create_rows(30, 1, "target", matter="7"))
+    with serve_embeddings() as server:
+        config = write_config(tmp_path, server.config.replace("filter_words = false", "filter_words = true"))
+        fedrouter.summarize_log(path, firm_id="f", models=["a"], state_directory=tmp_path / "state", log_config=config)
+    assert len(server.inputs) == 430 and not any("target" in text for text in server.inputs)
