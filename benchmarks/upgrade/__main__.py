@@ -1,7 +1,7 @@
-"""Upgrades a federation one process at a time, during open rounds and under traffic from both releases' clients.
+"""Runs the documented upgrade under traffic: stop the coordinators, back up, upgrade them, and then the firms.
 
-Two firms and one node stay on the previous release through a price change, a retirement and a key rotation, which
-must be refused if that release is 0.2. Every receipt, decision and feedback is checked.
+Meanwhile the previous release's nodes must keep answering, and its members must be refused and listed as outdated.
+Every receipt, decision and feedback is checked.
 The previous release is a checkout in which `make install` has run.
 """
 
@@ -14,36 +14,31 @@ import sys
 import tempfile
 from pathlib import Path
 
-from benchmarks.upgrade.federation import FIRMS, MixedFederation
+import pytest
+
+from benchmarks.upgrade.federation import FIRMS, TIMEOUT_SECONDS, MixedFederation
 from fedrouter.cluster.launcher import stop_cluster
+from fedrouter.cluster.processes import stop_groups
 from fedrouter.coordinator.settings import rotate_signing_key
-from fedrouter.errors import ConflictError
 from fedrouter.formats.identifiers import get_short_decision_id
 from tests.support.cluster import wait_until
 from tests.support.postgres import run_postgres_server
 
-ORDERS = {
-    "coordinators-first": ("coordinator-0", "coordinator-1", "router-0", "firm-000", "router-1", "firm-001"),
-    "members-first": ("firm-000", "router-0", "router-1", "coordinator-1", "firm-001", "coordinator-0"),
-}
-
 
 @contextlib.contextmanager
-def run_applications(federation, records):
-    """Run one application on each release, and afterwards add their calls to `records`."""
+def run_application(federation, release, python, records):
+    """Run a firm's application on `python`, and afterwards add its calls to `records`."""
     nodes, directory = federation.cluster.routers, federation.directory
     arguments = [Path(__file__).with_name("application.py"), directory / f"rows/{FIRMS[0]}.parquet", nodes[0].token]
-    pythons = {"previous": federation.previous_python, "current": sys.executable}
-    with contextlib.ExitStack() as stack:
-        processes = []
-        for release, python in pythons.items():
-            output = stack.enter_context(open(directory / f"{release}.jsonl", "w"))
-            command = [python, "-P", *arguments, *(node.url for node in nodes)]
-            processes.append(stack.enter_context(subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output)))
+    command = [python, "-P", *arguments, *(node.url for node in nodes)]
+    with (
+        open(directory / f"{release}.jsonl", "w") as output,
+        subprocess.Popen(command, stdin=subprocess.PIPE, stdout=output) as process,
+    ):
+        wait_until(lambda: Path(output.name).stat().st_size, TIMEOUT_SECONDS)
         yield
-    for release, process in zip(pythons, processes, strict=True):
-        assert process.returncode == 0, f"the application on release={release} has exit_status={process.returncode}"
-        records += [record | {"release": release} for record in read_records(directory, f"{release}.jsonl")]
+    assert process.returncode == 0, f"the application on release={release} has exit_status={process.returncode}"
+    records += [record | {"release": release} for record in read_records(directory, f"{release}.jsonl")]
 
 
 def read_records(directory, pattern):
@@ -62,24 +57,29 @@ def start_nodes(federation):
     return [model["name"] for model in sorted(models, key=lambda model: -model["traffic_share"])]
 
 
-def try_key_rotation(federation):
-    try:
-        return rotate_signing_key(federation.directory / "coordinator")
-    except ConflictError:
-        return None
+def upgrade_coordinators(federation):
+    processes = federation.cluster.get_processes("coordinator")
+    stop_groups(processes)
+    federation.run_command("admin", "coordinator backup --directory coordinator --output backup")
+    federation.upgraded_names.add("admin")
+    for process in processes:
+        federation.upgrade_member(process.name)
 
 
-def check_mixed_key_rotation(federation):
-    """Members of release 0.2 cannot verify a successor key. Later ones must follow it."""
-    program = "import importlib.metadata; print(importlib.metadata.version('fedrouter'))"
-    release = subprocess.check_output([federation.previous_python, "-P", "-c", program], text=True).strip()
-    version = try_key_rotation(federation)
-    assert (version is None) == release.startswith("0.2."), (
-        f"the rotation gave version={version} beside release={release}"
-    )
-    if version is not None:
-        federation.wait_for_version(version)
-        federation.wait_for_version(federation.run_round())
+def list_outdated_members(federation):
+    """Return the outdated nodes that have polled within 5 s, and the outdated firms."""
+    nodes, firms = federation.run_admin("node list"), federation.run_admin("firm list")
+    names = {node["member_name"] for node in nodes if node["state"] == "outdated" and node["poll_age_seconds"] < 5}
+    return names | {firm["name"] for firm in firms if firm["is_outdated"]}
+
+
+def check_outdated_members(federation):
+    expected_names = {*FIRMS, *(node.name for node in federation.cluster.routers)}
+    wait_until(lambda: list_outdated_members(federation) == expected_names, TIMEOUT_SECONDS)
+    federation.run_admin("round open")
+    with pytest.raises(RuntimeError, match="upgrade fedrouter here"):
+        federation.upload_logs(FIRMS[:1])
+    assert federation.run_admin("round cancel")["upload_count"] == 0
 
 
 def find_violations(federation, records, blocked_model, retired_model, retirement_version):
@@ -99,29 +99,32 @@ def find_violations(federation, records, blocked_model, retired_model, retiremen
     yield from (f"an audit log has a gap with cause={gap['cause']}" for replay in replays for gap in replay["gaps"])
 
 
-def run_upgrade(federation, order):
+def run_upgrade(federation):
     """Return how often each violation occurred."""
     blocked_model, retired_model, repriced_model, *_ = start_nodes(federation)
     for node in federation.cluster.routers:
         federation.run_command(node.name, f"router block {blocked_model} --data-directory {node.name}")
     records = []
-    with run_applications(federation, records):
-        for name in order:
-            federation.wait_for_version(federation.run_round(name))
-            print(json.dumps({"upgraded": name}), flush=True)
-        federation.upgraded_names.add("admin")
-        federation.run_admin("finish-upgrade")
-        for prices in ("--input-price 1 --output-price 4", "--input-price 0.5 --output-price 3"):
-            federation.run_admin(f"model set-price {repriced_model} {prices}")
+    with run_application(federation, "previous", federation.previous_python, records):
+        federation.run_admin(f"model set-price {repriced_model} --factor 0.8")
+        federation.wait_for_version(previous_version := federation.run_round())
+        upgrade_coordinators(federation)
         retirement_version = federation.run_admin(f"model retire {retired_model}")["table_version"]
-        federation.wait_for_version(retirement_version)
-        federation.wait_for_version(federation.run_round())
-        check_mixed_key_rotation(federation)
-        for name in ("router-2", *FIRMS[2:]):
+        check_outdated_members(federation)
+        # An outdated node also resumes after a restart.
+        federation.restart_process("router-2")
+        federation.wait_for_version(previous_version)
+        for name in (*(node.name for node in federation.cluster.routers), *FIRMS):
             federation.upgrade_member(name)
-        federation.wait_for_version(federation.run_round())
-        wait_until(lambda: try_key_rotation(federation), interval_seconds=2)
-        federation.wait_for_version(federation.run_round())
+        federation.wait_for_version(retirement_version)
+        with run_application(federation, "current", sys.executable, records):
+            federation.wait_for_version(federation.run_round())
+            assert not list_outdated_members(federation)
+            federation.wait_for_version(rotate_signing_key(federation.directory / "coordinator"))
+            federation.wait_for_version(federation.run_round())
+    assert federation.run_admin("status")["restore_alarm"] is None
+    report = federation.run_command("admin", "coordinator restore --backup backup --directory restored")
+    assert report["round_count"] == 2
     print(json.dumps(collections.Counter(f"{record['kind']}_count" for record in records)))
     return collections.Counter(find_violations(federation, records, blocked_model, retired_model, retirement_version))
 
@@ -129,7 +132,6 @@ def run_upgrade(federation, order):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("previous_checkout", type=Path)
-    parser.add_argument("--order", choices=ORDERS, default="coordinators-first")
     parser.add_argument("--store", choices=("sqlite", "postgresql"), default="sqlite")
     parser.add_argument("--output-directory", type=Path, help="a new directory that keeps the state and the logs")
     arguments = parser.parse_args()
@@ -143,7 +145,7 @@ def main():
         federation = MixedFederation(directory, str(previous_python))
         stack.callback(stop_cluster, directory)
         federation.create_members(database_url)
-        violations = run_upgrade(federation, ORDERS[arguments.order])
+        violations = run_upgrade(federation)
     print(json.dumps({"violations": violations}))
     raise SystemExit(1 if violations else 0)
 

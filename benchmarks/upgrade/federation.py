@@ -92,18 +92,14 @@ class MixedFederation:
             results = executor.map(lambda firm: self.run_client(firm, f"upload {firm}"), firms)
             return {result["receipt"]["firm_id"]: result["receipt"]["upload_digest"] for result in results}
 
-    def run_round(self, upgraded_name=None):
-        """Extend the logs and publish a table. `upgraded_name` is upgraded when the round has half of its uploads."""
+    def run_round(self):
+        """Extend the logs and publish a table."""
         start_index, self.row_count = self.row_count, max(FIRST_ROW_COUNT, self.row_count + ROUND_ROW_COUNT)
         for firm in FIRMS:
             rows = pyarrow.parquet.read_table(self.directory / f"rows/{firm}.parquet")[start_index : self.row_count]
             pyarrow.parquet.write_table(rows, self.directory / f"{firm}/{start_index}.parquet")
         self.run_admin("round open")
-        digests = self.upload_logs(FIRMS[:2])
-        if upgraded_name:
-            self.upgrade_member(upgraded_name)
-            assert self.upload_logs(FIRMS[:2]) == digests, "a repeated upload has another receipt"
-        digests |= self.upload_logs(FIRMS[2:])
+        digests = self.upload_logs(FIRMS)
         version = self.run_admin("round close")["table_version"]
         manifest = {entry["firm_id"]: entry["upload_digest"] for entry in self.run_admin("round manifest")["uploads"]}
         assert manifest == digests, f"manifest={manifest}, expected {digests}"

@@ -101,7 +101,6 @@ def check_upgrade(directory, previous_python, is_replicated):
     queries = pyarrow.parquet.read_table(directory / f"rows/{FIRMS[1]}.parquet")["embedding"].to_pylist()
     assert list(fedrouter.load_table(directory / "shared.table").route_batch(queries[:DECISION_COUNT]).models) == models
     check_node(directory, run_new, models_by_id)
-    run_new(f"{ADMIN} finish-upgrade")
     assert run_client(run_new, "upload", FIRMS[1])["receipt"] == receipt
     credited_weight = run_client(run_new, "upload", FIRMS[2])["receipt"]["credited_weight"]
     assert credited_weight == first_manifest["uploads"][2]["credited_weight"]
