@@ -15,3 +15,5 @@
 **Cost.** About 330 bytes for each poll, and at most 2 KiB.
 
 **Tests.** `test_revocation_returns_from_a_node_whose_token_is_newer_than_the_old_disk`, and the two `test_unknown_token_raises_...` in `tests/unit/coordinator/test_server.py`. The first expected 401 without an operator while it was an `xfail`. It now requires 503 until `recover`, and 401 afterwards.
+
+**Fixed after all, for revocations.** The two histories differ in one thing that the argument missed: a signing key alone does not reveal a valid token's digest. See [the commands](change-log-commands.md#revocations-from-a-node-with-a-lost-token).

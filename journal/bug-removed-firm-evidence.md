@@ -28,3 +28,5 @@
 **Cost of the comparison.** It runs only for a republish of a returned table, and holds the exclusive lock for 0.4 to 0.6 s after 365 rounds of 400 firms, and 5 to 6 s after 3,650, on either store. Uploads wait or retry meanwhile.
 
 **Tests.** Those on removed firms in `tests/unit/coordinator/test_store_members.py`, and `test_removal_of_a_firm_that_the_backup_lacks_ends_the_carry_over` in `tests/unit/coordinator/test_lost_history.py`.
+
+**Fixed in 0.4.0,** in which [a table states its origin](table-origin.md).

@@ -42,3 +42,5 @@ Logging no floor would bring back the original loss, which needs only one upgrad
 **A `set-price` during a round** had the same effect if it wrote the model's first entry, as an independent tester (a model) showed on real processes. The history before such an entry now keeps the changes that precede its command's time. On a store that release 0.2 never changed, there are none.
 
 **Test.** `test_first_price_entry_during_a_round_does_not_restate_a_price_of_release_0_2` in `tests/unit/coordinator/test_lost_history.py`.
+
+**Since 0.4.0** a migration writes [a baseline](change-log-commands.md#the-baseline) that ranks below every command, which fixes both. A floor that release 0.2 lowered between two upgrades is [a limit](inherent-store-limits.md).

@@ -11,7 +11,7 @@ from pathlib import Path
 
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot
 from fedrouter.coordinator.store.nodes import begin_catch_up, list_recent_polls
-from fedrouter.coordinator.store.recovery import run_adoption
+from fedrouter.coordinator.store.recovery import adopt_changes
 from fedrouter.coordinator.store.transactions import Store
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.files import lock_directory
@@ -44,7 +44,7 @@ class CatchUp:
     def start(self, snapshot: Snapshot) -> Snapshot:
         """Return the store's first `snapshot`, with the changes that only the copy holds."""
         if lost_changes := set(load_change_log(self._path).changes).difference(snapshot.change_log.changes):
-            run_adoption(self._store, sorted(lost_changes))
+            self._store.run(adopt_changes, sorted(lost_changes))
             snapshot = self._store.run(read_snapshot, snapshot)
         # Coordinators on other machines may have changed a shared store while this one was down.
         if snapshot.progress is not None and not (self._is_local and self._path.exists()):

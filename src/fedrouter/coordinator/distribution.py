@@ -61,8 +61,6 @@ CHECKED_PROOF_COUNT = 256
 TABLE_REQUEST_INTERVAL_SECONDS = 1.0
 # After a start. Without this limit, a leaked signing key alone could keep the alarm set, and so prevent `rotate-key`.
 UNKNOWN_TOKEN_PROOF_SECONDS = 60.0
-# These alarms precede the return of the lost changes, which may revoke a caller.
-_INCOMPLETE_LOG_ALARMS = recovery.UNKNOWN_TOKEN_EVIDENCE, recovery.LONG_ADOPTION_EVIDENCE
 
 logger = logging.getLogger(__name__)
 
@@ -197,7 +195,8 @@ class TableDistributor:
 
     async def download_table(self, caller: Caller, version: int) -> bytes:
         snapshot = await self._follower.confirm_caller(caller)
-        if caller.role != "admin" and snapshot.state.restore_alarm in _INCOMPLETE_LOG_ALARMS:
+        # This alarm precedes the return of the lost changes, which may revoke the caller.
+        if caller.role != "admin" and snapshot.state.restore_alarm == recovery.UNKNOWN_TOKEN_EVIDENCE:
             snapshot.state.check_alarm()
         latest = snapshot.latest_table
         if latest is not None and latest.version == version:
@@ -281,7 +280,7 @@ class TableDistributor:
             with suppress(SignatureError):
                 change.verify(self._public_key)
                 verified_changes.append(change)
-        if verified_changes and (change_count := recovery.run_adoption(self._store, verified_changes, is_admin)):
+        if verified_changes and (change_count := self._store.run(recovery.adopt_changes, verified_changes, is_admin)):
             logger.error("restore_detected", extra={"evidence": f"a member returned {change_count} lost changes"})
 
     def _record_poll(self, caller: Caller, poll: TablePoll | OutdatedPoll, protocol_version: int) -> None:

@@ -20,7 +20,7 @@ from fedrouter.coordinator.settings import Settings, finish_key_rotation, open_s
 from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
 from fedrouter.coordinator.store.members import Caller
-from fedrouter.coordinator.store.recovery import check_proof, find_lost_receipts, raise_alarm, run_adoption
+from fedrouter.coordinator.store.recovery import adopt_changes, check_proof, find_lost_receipts, raise_alarm
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import AuthenticationError, RetryLaterError
@@ -207,7 +207,7 @@ class StoreFollower:
         if previous is None:
             snapshot = self._catch_up.start(snapshot)
         if previous is not None and next(reversed(previous.change_counts)) not in snapshot.change_counts:
-            run_adoption(store, previous.change_log.changes)
+            store.run(adopt_changes, previous.change_log.changes)
             snapshot = store.run(read_snapshot, snapshot)
         snapshot = self._catch_up.check_progress(self._check_receipts(snapshot))
         self._catch_up.save_changes(snapshot.change_log)

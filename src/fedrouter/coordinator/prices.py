@@ -53,7 +53,7 @@ def _change_token_prices(model: ModelSpec, request: NewPrice, now_ms: int) -> Mo
         history = tuple(
             _create_change(new_model, start_ms, *model.get_list_prices(_find_change(model, start_ms)))
             if any(registered_prices)
-            # Clients of release 0.3.0 would divide a paid row of this period by _MIN_FACTOR.
+            # A model without any price has no ratio to its new one.
             else PriceChange(start_ms, 1.0, *registered_prices)
             for start_ms in times
         )

@@ -60,7 +60,11 @@ class ModelShift(msgspec.Struct, frozen=True):
 
 
 class TableComparison(msgspec.Struct, frozen=True):
-    """Both tables on the new table's traffic. `spend_change` is relative: 0.1 is 10% more; None from a spend of 0."""
+    """Both tables on the new table's traffic. `spend_change` is relative: 0.1 is 10% more; None from a spend of 0.
+
+    `spend_change_at_old_prices` prices the new decisions by the old table, which is the change if a new price is wrong.
+    `spend_change_without_rerouting` prices the old decisions by the new table.
+    """
 
     old_version: int
     new_version: int
@@ -68,6 +72,8 @@ class TableComparison(msgspec.Struct, frozen=True):
     old: OperatingPoint
     new: OperatingPoint
     spend_change: float | None
+    spend_change_at_old_prices: float | None
+    spend_change_without_rerouting: float | None
     models: list[ModelShift]
     added_models: list[str]
     removed_models: list[str]
@@ -144,13 +150,22 @@ def compare_tables(old: TableData, new: TableData, cost_weight: float = DEFAULT_
     new_choices = np.array(new_names)[new_traffic.choose_models(cost_weight)]
     old_point, new_point = old_traffic.compute_point(cost_weight), new_traffic.compute_point(cost_weight)
     weights = new_traffic.weights
+    old_costs = dict(zip(old_names, old_traffic.estimates.cost.T, strict=True))
+    new_costs = dict(zip(new_names, new_traffic.estimates.cost.T, strict=True))
+
+    def compute_spend_change(choices: NDArray[np.str_], costs: dict[str, NDArray[np.float32]]) -> float | None:
+        spend = weights @ [costs[name][region] for region, name in enumerate(choices.tolist())]
+        return float(spend) / old_point.expected_cost - 1 if old_point.expected_cost else None
+
     return TableComparison(
         old_version=old.header.version,
         new_version=new.header.version,
         changed_traffic_share=float(weights @ (old_choices != new_choices)),
         old=old_point,
         new=new_point,
-        spend_change=new_point.expected_cost / old_point.expected_cost - 1 if old_point.expected_cost else None,
+        spend_change=compute_spend_change(new_choices, new_costs),
+        spend_change_at_old_prices=compute_spend_change(new_choices, new_costs | old_costs),
+        spend_change_without_rerouting=compute_spend_change(old_choices, old_costs | new_costs),
         models=[
             ModelShift(name, float(weights @ (old_choices == name)), float(weights @ (new_choices == name)))
             for name in dict.fromkeys(new_names + old_names)

@@ -4,9 +4,7 @@ import itertools
 import json
 import os
 import shutil
-import time
 from contextlib import ExitStack
-from dataclasses import replace
 from unittest import mock
 
 import msgspec
@@ -21,11 +19,9 @@ from fedrouter.coordinator.store.recovery import (
     adopt_changes,
     adopt_table,
     recover_store,
-    run_adoption,
 )
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
-from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import Change
@@ -593,36 +589,24 @@ def test_lost_republish_from_after_a_removal_stays_barred(driver, restore_store)
         restored.run(tables.republish_table, api.TableSelector(version))
 
 
-def test_timeout_of_an_adoption_grows_with_the_lost_changes(driver, restore_store, monkeypatch):
-    """The round trips of 5 ms for 100 firms exceed the fixed part of the timeout, which is 1 s here."""
+def test_adoption_needs_few_round_trips_however_many_changes_are_lost(driver, restore_store):
+    """It then ends well within both its timeout and a starting coordinator's wait for the nodes."""
     driver.add_firms(**{f"firm{index}": 100 for index in range(100)})
+    for index in range(30):
+        driver.run(members.remove_member, api.MemberName("firm", f"firm{index}"))
+        driver.run(federation.change_settings, api.SettingsChange(min_centroid_size=1000 + index))
     restored, changes, statements = restore_store(), driver.run(read_admin_change_log).changes, []
-    monkeypatch.setattr(f"{run_adoption.__module__}.adopt_changes", replace(adopt_changes, timeout_seconds=1.0))
 
-    def delay_statement(statement, **_):
+    def record_statement(statement, **_):
         statements.append(statement)
-        time.sleep(0.005)
 
-    sqlalchemy.event.listen(sqlalchemy.Engine, "before_cursor_execute", delay_statement, named=True)
+    sqlalchemy.event.listen(sqlalchemy.Engine, "before_cursor_execute", record_statement, named=True)
     try:
-        assert run_adoption(restored.store, changes, is_admin=True) == 100
-        statements.clear()
-        assert len(restored.run(recover_store, api.Request()).adopted) == 100 > len(statements)
+        assert restored.run(adopt_changes, changes, is_admin=True) == 190
+        assert len(statements) < 30
+        assert len(restored.run(recover_store, api.Request()).adopted) == 190 > len(statements)
     finally:
-        sqlalchemy.event.remove(sqlalchemy.Engine, "before_cursor_execute", delay_statement)
-
-
-def test_alarm_of_a_long_adoption_is_committed_before_it(driver, restore_store):
-    for centroid_size in range(1000, 1051):
-        driver.run(federation.change_settings, api.SettingsChange(min_centroid_size=centroid_size))
-    restored = restore_store()
-    restored.run(procedure("exclusive")(lambda transaction: transaction.update_state(restore_alarm=None)))
-    with (
-        mock.patch(f"{run_adoption.__module__}.replay_change_log", side_effect=RuntimeError),
-        pytest.raises(RuntimeError),
-    ):
-        run_adoption(restored.store, read_snapshot(driver).change_log.changes)
-    assert read_snapshot(restored).state.restore_alarm is not None
+        sqlalchemy.event.remove(sqlalchemy.Engine, "before_cursor_execute", record_statement)
 
 
 def test_recovery_of_a_tested_backup_raises_no_alarm_in_production(driver, restore_store):

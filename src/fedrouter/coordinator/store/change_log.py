@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, Table, bindparam, delete, insert, select, update
+from sqlalchemy import ColumnElement, Table, bindparam, delete, exists, insert, select, update
 
 from fedrouter.coordinator.commands import (
     Federation,
@@ -22,7 +22,6 @@ from fedrouter.coordinator.store.schema import (
     members,
     nodes,
     participants,
-    rounds,
     upload_contents,
 )
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
@@ -100,38 +99,51 @@ def _write_federation(
         _write_records(transaction, members, old.members, new.members, defaults | {"is_ledger_restored": is_restored})
         _write_records(transaction, former_tokens, old.former_tokens, new.former_tokens, {})
         transaction.update_state(member_revision=generate_revision())
-    for (role, name), member in new.members.items():
-        if member.state == "removed" and member != old.members.get((role, name)):
-            transaction.execute(delete(nodes).where(nodes.c.member_name == name))
-            if role == "firm":
-                _delete_uploads(transaction, name, None)
-    for command in new_commands:
-        if isinstance(command, commands.RevokeToken) and command.removal_version is not None:
-            # An unknown holder may be a firm that contributed to a lost table.
-            holder = new.holders.get(command.token_digest)
-            if holder is None or holder[0] == "firm":
-                _delete_uploads(transaction, holder[1] if holder else "", command.removal_version)
+    removed = [
+        key for key, member in new.members.items() if member.state == "removed" and member != old.members.get(key)
+    ]
+    if removed:
+        transaction.execute(delete(nodes).where(nodes.c.member_name.in_([name for _, name in removed])))
+    # A firm that has been enrolled again keeps its later uploads. An unknown one may have contributed to a lost table.
+    end_versions: dict[str, int | None] = {
+        holder[1]: command.removal_version
+        for command in new_commands
+        if isinstance(command, commands.RevokeToken)
+        and command.removal_version is not None
+        and (holder := new.holders.get(command.token_digest, ("firm", "")))[0] == "firm"
+    }
+    if end_versions := end_versions | {name: None for role, name in removed if role == "firm"}:
+        _delete_uploads(transaction, end_versions)
 
 
-def _delete_uploads(transaction: Transaction, firm: str, end_version: int | None) -> None:
-    """Delete a removed firm's uploads to the rounds that had finished by `end_version`, or else to all.
+def _delete_uploads(transaction: Transaction, end_versions: dict[str, int | None]) -> None:
+    """Delete each removed firm's uploads to the rounds that had finished by its end version, or else to all.
 
-    Also mark the tables that exist now, or that a restore may have lost, as holding that firm's evidence.
+    Also mark the tables that exist now, or that a restore may have lost, as holding such a firm's evidence.
     """
-    is_deleted, state = upload_contents.c.firm_id == firm, transaction.state
-    query = select(participants.c.round_id).filter_by(firm_id=firm).where(participants.c.upload_digest.is_not(None))
-    round_ids, latest = transaction.execute(query).scalars().all(), find_round(transaction)
-    if end_version is not None:
-        finished_ids = select(rounds.c.round_id).where(rounds.c.finished_ms > 0, rounds.c.round_id < end_version)
-        is_deleted &= upload_contents.c.round_id.in_(finished_ids)
-    elif latest is not None and latest.round_id in round_ids:
-        refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
-    transaction.execute(delete(upload_contents).where(is_deleted))
-    if round_ids or state.restore_alarm or state.recovered_identifier:
-        is_building = latest is not None and is_unfinished(latest.state) and state.restore_alarm is None
-        transaction.update_state(
-            removal_round_id=latest.round_id - 1 if latest and is_building else state.identifier_floor
+    state, latest = transaction.state, find_round(transaction)
+    unfinished_id = latest.round_id if latest is not None and is_unfinished(latest.state) else None
+    uploads = transaction.execute(
+        select(*upload_contents.primary_key).where(upload_contents.c.firm_id.in_(end_versions))
+    ).all()
+    if deleted := [
+        {"round": round_id, "firm": firm}
+        for round_id, firm in uploads
+        if (end := end_versions[firm]) is None or unfinished_id != round_id < end
+    ]:
+        transaction.execute(
+            delete(upload_contents).filter_by(round_id=bindparam("round"), firm_id=bindparam("firm")), deleted
         )
+    if any(key["round"] == unfinished_id for key in deleted):
+        refuse_unfinished_round(transaction, "it holds an upload of a firm that was removed before a restore")
+    has_uploaded = participants.c.firm_id.in_(end_versions) & participants.c.upload_digest.is_not(None)
+    if (
+        state.restore_alarm
+        or state.recovered_identifier
+        or transaction.execute(select(exists().where(has_uploaded))).scalar()
+    ):
+        has_no_table = unfinished_id is not None and state.restore_alarm is None
+        transaction.update_state(removal_round_id=(unfinished_id or 0) - 1 if has_no_table else state.identifier_floor)
 
 
 def _read_records(

@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Collection, Sequence
-from dataclasses import replace
 
 import msgspec
 from sqlalchemy import func, select, update
@@ -53,11 +52,7 @@ from fedrouter.formats.table import TableData
 
 Proof = Receipt | TableProof
 UNKNOWN_TOKEN_EVIDENCE = "it knows neither a node's token nor that node's latest change or table"
-_MAX_SHORT_ADOPTION_SIZE = 50
-LONG_ADOPTION_EVIDENCE = f"it has lost over {_MAX_SHORT_ADOPTION_SIZE} changes"
 _MAX_LISTED_NODE_COUNT = 20
-# A removal takes about 10 round trips to the database.
-_TIMEOUT_SECONDS_PER_CHANGE = 0.25
 _LOST_ROTATION_MESSAGE = "the signing key was rotated after the restored copy; put the later signing.key in place"
 
 logger = logging.getLogger(__name__)
@@ -188,24 +183,6 @@ def _find_lost_changes(transaction: Transaction, offered_changes: Sequence[Chang
     # An entry that is no command would fail every later replay, so decoding it here refuses the whole request.
     urls = {change for change, entry in decode_commands(lost) if isinstance(entry.command, commands.SetUrl)}
     return lost if is_admin else lost - urls
-
-
-@procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def _set_alarm_before_long_adoption(
-    transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool
-) -> None:
-    """The wait for the nodes could end before the adoption commits its own alarm."""
-    state, lost = transaction.state, _find_lost_changes(transaction, offered_changes, is_admin)
-    if len(lost) > _MAX_SHORT_ADOPTION_SIZE and max(lost).version > state.recovered_identifier:
-        transaction.update_state(restore_alarm=state.restore_alarm or LONG_ADOPTION_EVIDENCE)
-
-
-def run_adoption(store: Store, offered_changes: Sequence[Change], is_admin: bool = False) -> int:
-    """Run `adopt_changes` with a timeout that grows with its input. A part of the log could revive a revoked token."""
-    if len(offered_changes) > _MAX_SHORT_ADOPTION_SIZE:
-        store.run(_set_alarm_before_long_adoption, offered_changes, is_admin)
-    timeout_seconds = adopt_changes.timeout_seconds + _TIMEOUT_SECONDS_PER_CHANGE * len(offered_changes)
-    return store.run(replace(adopt_changes, timeout_seconds=timeout_seconds), offered_changes, is_admin)
 
 
 @procedure("read")
