@@ -2,12 +2,14 @@
 
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from typing import Annotated
+from typing import Annotated, Any
 
 import typer
 
-from fedrouter.cli.admin_context import create_admin_client, print_reply
+from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, print_reply
 from fedrouter.cli.output import JsonOption
+from fedrouter.errors import ConflictError
+from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import PoolChange
 from fedrouter.formats.federation import ModelSpec
 
@@ -16,6 +18,8 @@ app = typer.Typer(help="Change the model pool. Each change publishes a new table
 InputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million input tokens.")]
 OutputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million output tokens.")]
 CachedPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million cached input tokens.")]
+DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Print the traffic and the spend that would move.")]
+ConfirmOption = Annotated[bool, typer.Option("--confirm", help="Accept a price that looks like a typing error.")]
 
 
 def describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
@@ -36,6 +40,39 @@ def _print_change(change: PoolChange, as_json: bool) -> None:
     print_reply({"table_version": change.table_version, "models": describe_models(change.models)}, as_json)
 
 
+def _change_pool(
+    context: typer.Context,
+    operation: api.Operation[Any, PoolChange],
+    request: api.PoolRequest,
+    *,
+    dry_run: bool,
+    confirm: bool,
+    as_json: bool,
+) -> None:
+    client = create_publishing_client(context)
+    preview = client.call(api.PREVIEW_POOL, request)
+    result = {"effect": preview.effect, "warnings": preview.warnings}
+    if dry_run:
+        print_reply({"table_version": None, "models": describe_models(preview.models), **result}, as_json)
+    elif preview.warnings and not confirm:
+        effect = preview.effect
+        consequence = "" if effect is None else f" It would move {effect['changed_traffic_share']:.0%} of the traffic."
+        if effect is not None and effect["spend_change"] is not None:
+            consequence += (
+                f" Spend would change by {effect['spend_change']:+.0%} if the price is right, and by "
+                f"{effect['spend_change_at_old_prices']:+.0%} at the current prices."
+            )
+        raise ConflictError(
+            f"{'; '.join(preview.warnings)}.{consequence} Nothing has changed; if the price is right, add --confirm",
+            "implausible_price",
+        )
+    else:
+        change = client.call(operation, request.add or request.retire or request.set_price)
+        print_reply(
+            {"table_version": change.table_version, "models": describe_models(change.models), **result}, as_json
+        )
+
+
 @app.command("list")
 def list_models(context: typer.Context, as_json: JsonOption = False) -> None:
     """List the model pool."""
@@ -50,17 +87,23 @@ def add_model(
     input_price: InputPriceOption = None,
     output_price: OutputPriceOption = None,
     cached_input_price: CachedPriceOption = None,
+    dry_run: DryRunOption = False,
+    confirm: ConfirmOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Add a model. It gets traffic only through exploration until a round brings evidence."""
-    prices = {"input_price": input_price, "output_price": output_price, "cached_input_price": cached_input_price}
-    _print_change(create_admin_client(context).add_model(name, context_tokens, **prices), as_json)
+    request = api.PoolRequest(add=api.NewModel(name, context_tokens, input_price, output_price, cached_input_price))
+    _change_pool(context, api.ADD_MODEL, request, dry_run=dry_run, confirm=confirm, as_json=as_json)
 
 
 @app.command("retire")
-def retire_model(context: typer.Context, name: str, as_json: JsonOption = False) -> None:
+def retire_model(context: typer.Context, name: str, dry_run: DryRunOption = False, as_json: JsonOption = False) -> None:
     """Remove a model from the pool at once."""
-    _print_change(create_admin_client(context).retire_model(name), as_json)
+    if dry_run:
+        request = api.PoolRequest(retire=api.ModelSelector(name))
+        _change_pool(context, api.RETIRE_MODEL, request, dry_run=True, confirm=False, as_json=as_json)
+    else:
+        _print_change(create_admin_client(context).retire_model(name), as_json)
 
 
 @app.command("set-context")
@@ -87,6 +130,8 @@ def set_price(
     since: Annotated[
         datetime | None, typer.Option(help="When the provider changed the price, in UTC. Default: now.")
     ] = None,
+    dry_run: DryRunOption = False,
+    confirm: ConfirmOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Change a model's price at once, without new evaluations."""
@@ -94,5 +139,7 @@ def set_price(
     if (factor is not None and has_list_price) or (factor, cached_input_price, has_list_price) == (None, None, False):
         raise typer.BadParameter("give either --factor, or --input-price and --output-price")
     time_ms = None if since is None else int(1000 * since.replace(tzinfo=UTC).timestamp())
-    prices = {"input_price": input_price, "output_price": output_price, "cached_input_price": cached_input_price}
-    _print_change(create_admin_client(context).set_model_price(name, factor, time_ms, **prices), as_json)
+    request = api.PoolRequest(
+        set_price=api.NewPrice(name, factor, time_ms, input_price, output_price, cached_input_price)
+    )
+    _change_pool(context, api.SET_PRICE, request, dry_run=dry_run, confirm=confirm, as_json=as_json)

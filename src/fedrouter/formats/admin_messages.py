@@ -1,7 +1,7 @@
 """The admin API: its JSON messages, and the operations that the coordinator and `AdminClient` share."""
 
 from dataclasses import dataclass
-from typing import Annotated, Generic, Literal, TypeVar
+from typing import Annotated, Any, Generic, Literal, TypeVar
 
 import msgspec
 
@@ -106,6 +106,14 @@ class NewPrice(ModelSelector, frozen=True):
     cached_input_price: TokenPrice | None = None
 
 
+class PoolRequest(Request, frozen=True):
+    """The request of one change of the pool."""
+
+    add: NewModel | None = None
+    retire: ModelSelector | None = None
+    set_price: NewPrice | None = None
+
+
 class NewRound(Request, frozen=True):
     deadline_seconds: Seconds = DEFAULT_DEADLINE_SECONDS
 
@@ -175,6 +183,14 @@ class PoolChange(msgspec.Struct, frozen=True):
 
     models: tuple[ModelSpec, ...]
     table_version: int | None
+
+
+class PoolPreview(msgspec.Struct, frozen=True):
+    """`effect` has the fields of `table diff`, if the change would publish. `warnings` name implausible prices."""
+
+    models: tuple[ModelSpec, ...]
+    effect: dict[str, Any] | None
+    warnings: tuple[str, ...]
 
 
 class Participant(msgspec.Struct, frozen=True):
@@ -383,6 +399,7 @@ SET_WEIGHT = Operation("firms/set-weight", WeightChange, Member)
 ADD_MODEL = Operation("models/add", NewModel, PoolChange)
 RETIRE_MODEL = Operation("models/retire", ModelSelector, PoolChange)
 SET_PRICE = Operation("models/set-price", NewPrice, PoolChange)
+PREVIEW_POOL = Operation("models/preview", PoolRequest, PoolPreview)
 SET_CONTEXT_SIZE = Operation("models/set-context", NewContextSize, PoolChange)
 OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
 SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)

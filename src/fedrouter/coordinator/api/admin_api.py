@@ -38,6 +38,7 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.ADD_MODEL: tables.add_model,
     api.RETIRE_MODEL: tables.retire_model,
     api.SET_PRICE: tables.set_price,
+    api.PREVIEW_POOL: tables.preview_pool_change,
     api.SET_CONTEXT_SIZE: tables.set_context_size,
     api.OPEN_ROUND: rounds.open_round,
     api.SEAL_ROUND: rounds.seal_round,

@@ -98,7 +98,6 @@ def _write_federation(
         defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
         _write_records(transaction, members, old.members, new.members, defaults | {"is_ledger_restored": is_restored})
         _write_records(transaction, former_tokens, old.former_tokens, new.former_tokens, {})
-        transaction.update_state(member_revision=generate_revision())
     removed = [
         key for key, member in new.members.items() if member.state == "removed" and member != old.members.get(key)
     ]
@@ -127,9 +126,9 @@ def _delete_uploads(transaction: Transaction, end_versions: dict[str, int | None
         select(*upload_contents.primary_key).where(upload_contents.c.firm_id.in_(end_versions))
     ).all()
     if deleted := [
-        {"round": round_id, "firm": firm}
-        for round_id, firm in uploads
-        if (end := end_versions[firm]) is None or unfinished_id != round_id < end
+        {"round": row.round_id, "firm": row.firm_id}
+        for row in uploads
+        if (end := end_versions[row.firm_id]) is None or unfinished_id != row.round_id < end
     ]:
         transaction.execute(
             delete(upload_contents).filter_by(round_id=bindparam("round"), firm_id=bindparam("firm")), deleted

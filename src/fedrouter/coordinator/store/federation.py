@@ -136,18 +136,13 @@ def read_snapshot(transaction: Transaction, previous: Snapshot | None) -> Snapsh
     """Read the members, the change log and the blocks only if they changed since `previous`."""
     transaction.check_signing_key()
     state = transaction.state
-    if previous is not None and previous.state.member_revision == state.member_revision:
-        callers, digests = previous.callers, previous.used_digests
+    if previous is not None and previous.state.change_revision == state.change_revision:
+        callers, digests, log = previous.callers, previous.used_digests, previous.change_log
     else:
         callers, digests = list_callers(transaction), list_used_digests(transaction)
-    is_unchanged = previous is not None and previous.state.change_revision == state.change_revision
-    log = (
-        previous.change_log
-        if previous is not None and is_unchanged
-        else ChangeLog(read_changes(transaction, IS_PUBLIC))
-    )
+        log = ChangeLog(read_changes(transaction, IS_PUBLIC))
     # A change of a member leaves this log equal, and must not wake the polls.
-    if previous is not None and (is_unchanged or log == previous.change_log):
+    if previous is not None and (log is previous.change_log or log == previous.change_log):
         log, change_counts = previous.change_log, previous.change_counts
     else:
         change_counts = {digest: count for count, digest in enumerate(log.compute_prefix_digests())}

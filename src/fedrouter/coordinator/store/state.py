@@ -33,8 +33,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     retained_round_count: int = 3
     rubric: str = DEFAULT_RUBRIC
     schedule: Schedule | None = None
-    # Random values that change with any credential, with the change log and with any node's blocks.
-    member_revision: str = ""
+    # Random values that change with the change log and with any node's blocks.
     change_revision: str = ""
     block_revision: str = ""
     restore_alarm: str | None = None

@@ -1,0 +1,36 @@
+# A price change shows its effect first
+
+## Problem
+
+A price that was mistyped by a factor of 100 was live in 0.1 s. Real spend rose by 65%, while `table diff` showed a fall,
+because it priced the new decisions at the wrong price.
+
+## The effect
+
+`table diff` and the preview also price the new decisions at the old prices, and the old decisions at the new ones. On a
+table from 24 simulated firms with 4,000 rows each, and 14 models:
+
+| Model, and its traffic | Factor | Traffic that moves | Spend if the price is right | Spend at the old prices |
+|---|---|---|---|---|
+| The dearest, 1% | 0.01 | 97% | -93% | +291% |
+| | 0.1 | 96% | -58% | +290% |
+| | 0.5 | 33% | +20% | +75% |
+| | 100 | 1% | -1% | -1% |
+| The median, 10% | 0.01 | 9% | -16% | -5% |
+| | 100 | 10% | +2% | +2% |
+| The cheapest, 2% | 0.01 | 0% | 0% | 0% |
+
+The preview runs the real procedure in a savepoint that it rolls back. Deriving the table in the command would have needed no
+server code, but would miss the restatement of a backdated price, and every refusal. The comparison took 6 ms of CPU.
+
+## What needs `--confirm`
+
+| Option | Verdict |
+|---|---|
+| A limit on the moved traffic or spend | The table refutes it. An ordinary halving moves 33%, more than five of the six errors by 100 |
+| **A limit on the price's own ratio (chosen)** | A misplaced decimal point is a factor of 10, so the limit is 6, which passes a cut of 80% |
+
+A first price is compared with the pool's range, widened 36 times each way, which catches the wrong unit of 1,000 for most
+models. An input price above the output price counts too. An error below a factor of 6 passes, and shows only in the printed
+effect. A retirement never needs confirmation, because it is the emergency command. The HTTP API and `AdminClient` apply a
+price as before, so that programs keep working; they can call `models/preview`.
