@@ -1,4 +1,4 @@
-# A gateway's feedback undoes a price that is entered late (open)
+# A gateway's feedback undoes a price that is entered late
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -19,3 +19,5 @@ Dating all feedback by its `table_version` was rejected without a trial. It make
 **What users can do.** Enter a price change when it takes effect. If it is late and most firms' costs come from gateways or plug-ins, give the time of the command as `--since`.
 
 **Test.** `test_feedback_at_list_prices_does_not_undo_a_price_change` with `is_entered_late`, a strict `xfail`.
+
+**Fixed** since by [recording the price](cost-source.md).

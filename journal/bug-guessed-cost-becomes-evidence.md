@@ -21,3 +21,5 @@ and a cost of 0 is believed once half of the firms report it. So the docs now as
 **Open.** For a model with evidence and no prices, the row still repeats the table's estimate, which slows the learning of a price change that nobody has entered. No process
 of that firm knows the cost, and an upload's quality and cost sums share one count, so the grade can only have an estimate or be dropped. Refusing it, as above, would end all
 learning from feedback in a federation without prices, which the docs have always allowed. `test_feedback_on_a_model_without_prices_does_not_repeat_the_tables_cost` is a strict `xfail`.
+
+**Replaced** since by [recording the source of a cost](cost-source.md), which also closes the open case.

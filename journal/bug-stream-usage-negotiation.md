@@ -34,3 +34,5 @@ usage only with it. Only the replies to those two repeats tell them from the thi
 Each is worse than two more refused requests to a provider that already has the text, so neither was kept. The repeats end once the
 model has answered one of the worker's streams with the parameter, and `unsupported = ["stream_options"]` avoids them.
 `test_first_stream_that_is_refused_without_a_stated_cause_is_sent_once` is expected to fail.
+
+**Replaced** since: only an error that names the parameter causes a repeat. See [provider-formats.md](provider-formats.md).

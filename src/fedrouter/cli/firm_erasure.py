@@ -24,13 +24,13 @@ from fedrouter.formats.erasure_log import (
     ErasableStore,
     ErasureEntry,
     ErasureLog,
-    StoreMatches,
     create_erasure_entry,
     resolve_links,
 )
 from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
-from fedrouter.formats.identifiers import Identifier, parse_labels
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, erase_usage, find_usage_record
+from fedrouter.formats.identifiers import Identifier
+from fedrouter.integrations.usage.erasure import list_erasable_stores
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.attempts import find_other_attempts
 from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
@@ -140,7 +140,8 @@ class FirmErasure:
         select_more = select_calibration_rows if erase_unattributed else None
         blend_stores = {path: BlendStore(path, blend_filter) for path in self.data_directories}
         other_stores: dict[Path, list[ErasableStore]] = {
-            path: [FeedbackStore(path, select_more), AuditStore(path), _UsageStore(path)] for path in blend_stores
+            path: [FeedbackStore(path, select_more), AuditStore(path), *list_erasable_stores(path)]
+            for path in blend_stores
         }
         matches = [(store.name, store.find_records(entry)) for stores in other_stores.values() for store in stores]
         counts = collections.Counter[str]()
@@ -198,28 +199,3 @@ def _list_other_attempts(data_directory: Path, query_ids: Sequence[str]) -> list
         return decision_id in read_graded_ids(data_directory)
 
     return find_other_attempts(data_directory, query_ids, has_answer)
-
-
-class _UsageStore:
-    name = "usage"
-
-    def __init__(self, data_directory: Path) -> None:
-        self._data_directory = data_directory
-
-    def find_records(self, entry: ErasureEntry) -> StoreMatches:
-        return self._erase_labels(entry, is_dry_run=True)
-
-    def redact_records(self, entry: ErasureEntry) -> int:
-        return self._erase_labels(entry, is_dry_run=False).record_count
-
-    def _erase_labels(self, entry: ErasureEntry, is_dry_run: bool) -> StoreMatches:
-        identifiers: set[Identifier] = set()
-
-        def is_erased(client: str | None, matter: str | None) -> bool:
-            identifiers.update(matches := entry.identifiers.intersection(parse_labels(client, matter).identifiers))
-            return bool(matches)
-
-        id_digests = {digest for kind, digest in entry.identifiers if kind == "query_id"}
-        return StoreMatches(
-            erase_usage(self._data_directory, is_erased, is_dry_run, id_digests), frozenset(identifiers)
-        )

@@ -38,6 +38,9 @@ class LogBatch:
     is_exploration: NDArray[np.bool_] | None = None  # [n]
     expected_quality: NDArray[np.float64] | None = None  # [n]; NaN if unknown.
     expected_cost: NDArray[np.float64] | None = None  # [n]; USD, NaN if unknown.
+    is_estimate: NDArray[np.bool_] | None = None  # [n]; such a row has the default cost, or 0 for an unknown one.
+    # [n]; for a cost at list prices, its ratio to that at the registered prices. Otherwise 0.
+    price_factors: NDArray[np.float64] | None = None
     text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
     text_digests: NDArray[np.uint64] | None = None  # [n]; from `compute_text_digest`, or 0 likewise.
     # Only from `read_segments`: ascending row indices, and the hashes of further values that may be their labels.
@@ -62,6 +65,14 @@ def hash_text(text: str) -> int:
 def compute_text_digest(text: str) -> int:
     """Return the nonzero identity of a query's unfiltered `text`. Case and spacing are ignored."""
     return hash_text(" ".join(text.casefold().split())) or 1
+
+
+def restate_list_costs(batch: LogBatch, costs: NDArray[np.float64], pool: Sequence[ModelSpec]) -> NDArray[np.float64]:
+    """Return `costs`, with the rows of `batch` that name their list price at today's price of their model."""
+    if batch.price_factors is None:
+        return costs
+    current_costs = batch.cost * np.array([model.price_factor for model in pool])[batch.model_indices]
+    return np.asarray(np.divide(current_costs, batch.price_factors, costs.copy(), where=batch.price_factors > 0))
 
 
 def list_free_periods(model: ModelSpec) -> list[bool]:

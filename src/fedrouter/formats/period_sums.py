@@ -14,6 +14,8 @@ class SumFlag(IntFlag):
     POOLED = 2
     # The rows have been rotated out of the log.
     EXPIRED = 4
+    # The cost of 0 means that nobody knew the cost, and not that the model is free.
+    UNPRICED = 8
 
 
 # The period of the rows of a firm's first log, and of unrouted rows that were summarized without a table.

@@ -167,6 +167,8 @@ class TextRouter:
         has_cost = fields.get("cost") is not None
         feedback = decode_json(msgspec.json.encode(fields if has_cost else {**fields, "cost": 0}), Feedback)
         parse_decision_id(feedback.decision_id)  # A malformed ID, such as the provider's, has no usage either.
+        with contextlib.suppress(FedRouterError):
+            self.get_models(self.node.table)  # This process may have routed nothing yet.
         record = await asyncio.to_thread(self._find_usage, feedback, has_cost)
         if record is not None and record.is_substituted:
             raise ConflictError(f"the provider let another model than model={record.model} write this answer")
@@ -175,8 +177,17 @@ class TextRouter:
                 raise NotFoundError(
                     "this data directory has no usage for that decision_id and model, so cost is needed"
                 )
-            feedback = add_usage(feedback, record)
+            feedback = self.add_usage(feedback, record)
         return await self.node.record_feedback_async(feedback)
+
+    def add_usage(self, feedback: Feedback, record: UsageRecord) -> Feedback:
+        """The estimate for a model without prices is the table's own, so the row gets 0 for an unknown cost."""
+        cost = 0.0 if record.is_estimate and record.model not in self.tariffs else record.cost
+        return replace(
+            feedback, cost=cost, input_tokens=record.input_tokens, cached_tokens=record.cached_tokens,
+            output_tokens=record.output_tokens, cost_source="estimate" if record.is_estimate else record.cost_source,
+            price_version=record.price_version, price_factor=record.price_factor,
+        )  # fmt: skip
 
     def record_embedder_failure(self, error: FedRouterError) -> None:
         _logger.warning("embedder failed", extra={"cause": str(error)})
@@ -221,10 +232,6 @@ class TextRouter:
             self._open_batches.pop(key, None)
             batch.embeddings = embedder.embed_texts(batch.texts)
         return np.asarray(batch.embeddings[index])
-
-
-def add_usage(feedback: Feedback, record: UsageRecord) -> Feedback:
-    return replace(feedback, cost=record.cost, input_tokens=record.input_tokens, output_tokens=record.output_tokens)
 
 
 def _repair_files(conversations: Conversations, durable_buffer: FileBuffer) -> None:

@@ -8,7 +8,8 @@ import numpy as np
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.erasure_log import ErasureEntry
-from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, Name
+from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, Name, NonNegativeInteger
+from fedrouter.formats.pricing import CostSource
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
@@ -37,6 +38,11 @@ class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_def
     input_tokens: TokenCount | None = None
     output_tokens: TokenCount | None = None
     grader: Name | None = None
+    cached_tokens: TokenCount | None = None
+    cost_source: CostSource | None = None
+    # For a cost at list prices: the table that stated them, and its ratio to the cost at the registered prices.
+    price_version: NonNegativeInteger | None = None
+    price_factor: Annotated[float, msgspec.Meta(gt=0)] | None = None
 
 
 class FeedbackKeywords(TypedDict, total=False):

@@ -151,6 +151,7 @@ def test_feedback_needs_only_a_grade(gateway, upstream, fetch_decision, api, is_
     (row,) = [row for row in read_feedback_rows(gateway.data_directory) if row["matter"] == matter]
     assert (row["client"], row["quality"], row["input_tokens"], row["output_tokens"]) == ("Acme", 0.5, 3, 2)
     assert row["cost"] == pytest.approx((2 * 100 + 1 * 10 + 2 * 1000) / 1e6)
+    assert (row["cached_tokens"], row["cost_source"], row["price_version"]) == (1, "firm_price", None)
     assert b"Acme" not in upstream.requests[0][1]
 
 

@@ -13,8 +13,9 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.identifiers import format_hash, hash_identifier
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
@@ -206,7 +207,7 @@ def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, ch
             with (store := LedgerStore(tmp_path / "state")).hold_lock():
                 store.save_ledger(Ledger(LedgerHeader(erased_hashes=[hash_identifier("client", "Acme")])))
         elif change == "node_erasure":
-            ErasedIdentifiers(tmp_path / "data").add_hashes([hash_identifier("client", "Acme")])
+            open_erasure_log(tmp_path / "data").append_entries([create_erasure_entry({"client": ["Acme"]})])
         elif change == "exclusion":
             (tmp_path / "log.toml").write_text('exclude.clients = ["Walled Off", "Acme"]')
         else:

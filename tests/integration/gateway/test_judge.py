@@ -7,12 +7,13 @@ from types import SimpleNamespace
 
 import pytest
 
-from fedrouter.client.logs.config import Exclusions
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.federation import DEFAULT_RUBRIC
 from fedrouter.integrations.gateway.settings import JudgeSettings
-from fedrouter.integrations.grading.judge import Judge
+from fedrouter.integrations.grading.judge import Judge, load_exclusions
 from fedrouter.integrations.usage.report import create_report
+from fedrouter.router.erasure.log import append_erasures, record_delivery
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
 from tests.support.mock_upstream import create_chat_answer, reply_with_answer, reply_with_events
@@ -170,17 +171,38 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
 
 
-def test_judge_is_not_called_for_an_answer_whose_cost_is_a_guess(services, upstream, tmp_path):
+def test_answer_whose_cost_is_a_guess_is_graded_without_a_cost(services, upstream, tmp_path):
     (model, *_) = (
         spec.name for spec in services.federation.admin.get_status().models if spec.name not in services.models
     )
     config = {"embedder": services.embedder, "judge": {"model": "judge", "sample_rate": 1, "has_exclusions": False}}
     config["upstreams"] = {name: {"base_url": upstream.url} for name in (model, "judge")}
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
     with run_gateway(tmp_path, services.federation, format_toml(config)) as gateway:
         create_completion(gateway)
-        wait_until(lambda: count_outcomes(gateway, "failed"))
-        wait_until(lambda: f"guess for model={model}" in gateway.log_path.read_text(), timeout_seconds=20)
-    assert upstream.requested_models == [model]
+        (row,) = wait_until(lambda: read_feedback_rows(gateway.data_directory))
+    assert (row["model"], row["quality"], row["cost"], row["cost_source"]) == (model, 0.75, 0, "estimate")
+
+
+def test_judge_waits_for_the_clients_erasures_after_a_restore(services, upstream, tmp_path):
+    """The old disk shows that a client delivers erasures, but lacks the latest one."""
+
+    config = {"embedder": services.embedder, "judge": {"model": "judge", "sample_rate": 1, "has_exclusions": False}}
+    config["upstreams"] = {name: {"base_url": upstream.url} for name in (services.models[0], "judge")}
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    (tmp_path / "data").mkdir(0o700)
+    record_delivery(tmp_path / "data")
+    with run_gateway(tmp_path, services.federation, format_toml(config)) as gateway:
+        create_completion(gateway, "The merger of Acme", routing={"client": "Acme"})
+        wait_until(lambda: count_outcomes(gateway, "skipped"))
+        append_erasures(gateway.data_directory, [create_erasure_entry({"client": ["Acme"]})])
+        record_delivery(gateway.data_directory)
+        wait_until(lambda: create_completion(gateway) and count_outcomes(gateway, "graded"))
+        count = count_outcomes(gateway, "skipped")
+        create_completion(gateway, "The merger of Acme", routing={"client": "Acme"})
+        wait_until(lambda: count_outcomes(gateway, "skipped") > count)
+        wait_until(lambda: b"Acme" not in (gateway.data_directory / "usage/usage.sqlite3").read_bytes())
+    assert not any(b"Acme" in body and json.loads(body)["model"] == "judge" for _, body in upstream.requests)
 
 
 def test_judge_outside_the_pool_can_be_blocked(judged_gateway, upstream):
@@ -200,12 +222,12 @@ def test_exclusions_are_hashed_once_for_each_content_of_the_log_config(tmp_path,
         )
         return Judge._may_send_text(judge, SimpleNamespace(request=request))
 
-    calls, list_hashes = [], Exclusions.list_hashes
-    monkeypatch.setattr(Exclusions, "list_hashes", lambda self: calls.append(self) or list_hashes(self))
+    calls, name = [], "fedrouter.integrations.grading.judge.load_exclusions"
+    monkeypatch.setattr(name, lambda settings: calls.append(settings) or load_exclusions(settings))
     judge = SimpleNamespace(
         _settings=JudgeSettings(model="judge", log_config=(path := tmp_path / "log.toml")),
         _block_list=SimpleNamespace(get_models=set),
-        _erased_identifiers=SimpleNamespace(get_hashes=set),
+        _may_be_erased=lambda exchange: False,
     )
     for excluded_client in ("Acme", "Beta"):
         path.write_text(f'exclude.clients = ["{excluded_client}"]')

@@ -323,6 +323,15 @@ def test_feedback_with_a_providers_id_names_the_right_field(gateway, identifier)
     assert response.status_code == 400 and "decision_id" in response.text and "cost" not in response.text
 
 
+def test_feedback_is_counted(gateway, upstream):
+    def count_feedback():
+        return float(re.search(r"^fedrouter_router_feedback_total (\S+)", gateway.http.get("/metrics").text, re.M)[1])
+
+    count, decision_id = count_feedback(), create_completion(gateway).fedrouter["decision_id"]
+    gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1})
+    assert count_feedback() == count + 1
+
+
 def test_config_error_names_its_upstream(tmp_path):
     (path := tmp_path / "gateway.toml").write_text('upstreams = {a = {base_url = "u"}, b = {base_url = 1}}')
     with pytest.raises(InvalidInputError, match=r"\$\.upstreams\.b\.base_url"):

@@ -173,12 +173,12 @@ def test_version_2_ledger_repeats_its_stored_summary(tmp_path):
 
     assert_same_content(summary, expected)
     assert describe_upload(summary.to_bytes()).period_sums == describe_upload(expected.to_bytes()).period_sums
-    assert all(count_evaluations(expected, flag) for flag in SumFlag)
+    assert all(count_evaluations(expected, flag) for flag in ~SumFlag.UNPRICED)
 
 
 @pytest.mark.parametrize(
     ("field", "value"),
-    [("count", 4), ("centroid", 99), ("model", 3), ("flags", 8), ("period", -1), ("quality", np.nan), ("cost", -1)]
+    [("count", 4), ("centroid", 99), ("model", 3), ("flags", 16), ("period", -1), ("quality", np.nan), ("cost", -1)]
     + [(name, np.inf) for name in ("net_cost", "quality_offset", "cost_offset")],
 )
 def test_invalid_entry_is_refused(field, value):

@@ -244,6 +244,6 @@ def test_routed_history_transmits_every_kind_of_sum(tmp_path):
         operation(17 if operation == history.append_queries else 50, rng)
 
     entries = Summary.from_bytes(history.uploads[-1]).period_sums
-    assert all(has_flag(entries, flag).any() for flag in SumFlag)
+    assert all(has_flag(entries, flag).any() for flag in ~SumFlag.UNPRICED)
     assert all(np.nan_to_num(entries[name]).any() for name in ("net_cost", "quality_offset", "cost_offset"))
     assert history.tracer.find_leaks(history.uploads) == []

@@ -28,10 +28,10 @@ def clock(monkeypatch):
 @pytest.mark.parametrize(("load", "has_refusals"), [(0.9, False), (3, True)])
 def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clock, load, has_refusals):
     async def run_iterations():
-        """An iteration of the event loop takes 20 ms, and can start 32 requests."""
+        """An iteration of the event loop takes 20 ms, and can start 16 requests."""
         admission, waiting_tickets = Admission(10**6, 10**9), []
         for _ in range(500):
-            for _ in range(int(32 * load)):
+            for _ in range(int(16 * load)):
                 try:
                     waiting_tickets.append(admission.admit_request(1000))
                 except RetryLaterError:
@@ -46,7 +46,7 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
     delays, refusal_times = [], []
     asyncio.run(run_iterations())
     assert bool(refusal_times) == has_refusals
-    assert len(delays) >= 500 * int(32 * min(load, 1)) and max(delays[-10_000:]) < 0.1
+    assert len(delays) >= 500 * int(16 * min(load, 1)) and max(delays[-5000:]) < 0.1
 
 
 def test_burst_waits_and_a_caller_that_leaves_gives_up_its_turn(clock):

@@ -14,7 +14,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter import summarize_log
-from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.integrations.messages import RoutingSettings
@@ -137,7 +137,8 @@ def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_
 
 def grade_answer(text_router, model, **fields):
     routing, attempt = start_turn(text_router, MESSAGES, allowed_models=(model,))
-    routing.record_usage(attempt, Answer(CHAT_API))
+    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 0})
+    routing.record_usage(attempt, answer)
     asyncio.run(text_router.flush_records())
     asyncio.run(text_router.record_feedback({"decision_id": attempt.decision.decision_id, "quality": 1, **fields}))
 
@@ -148,25 +149,23 @@ def test_guessed_cost_of_a_new_model_becomes_no_evidence(publisher, open_text_ro
     data = change_table(publisher.tables[1].data, version=2, quality_margins=[0, 0, NO_EVIDENCE_MARGIN])
     publisher.publish_bytes(2, data.to_bytes(publisher.private_key))
     wait_until(lambda: text_router.node.table.version == 2)
-    with pytest.raises(InvalidInputError, match="guess for model=c") if price is None else contextlib.nullcontext():
-        grade_answer(text_router, "c")
+    grade_answer(text_router, "c")
     grade_answer(text_router, "c", cost=0.08)
-    grade_answer(text_router, "a")
     rows = read_feedback_rows(text_router.node.data_directory)
-    assert [row["model"] for row in rows] == (["c", "a"] if price is None else ["c", "c", "a"])
+    expected_values = [
+        (pytest.approx(750e-6 * (price or 0)), "estimate" if price is None else "firm_price"),
+        (0.08, None),
+    ]
+    assert [(row["cost"], row["cost_source"]) for row in rows] == expected_values
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a grade cannot be uploaded without a cost")
 def test_feedback_on_a_model_without_prices_does_not_repeat_the_tables_cost(open_text_router):
     grade_answer(text_router := open_text_router(None), "a")
     (row,) = read_feedback_rows(text_router.node.data_directory)
     assert row["cost"] != pytest.approx(row["expected_cost"])
 
 
-_LATE_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row does not name its prices")
-
-
-@pytest.mark.parametrize("is_entered_late", [False, pytest.param(True, marks=_LATE_PRICE_MARK)])
+@pytest.mark.parametrize("is_entered_late", [False, True])
 def test_feedback_at_list_prices_does_not_undo_a_price_change(publisher, open_router, tmp_path, is_entered_late):
     async def embed_request(messages):
         return next(embeddings)
@@ -255,7 +254,7 @@ def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
 
     async def answer_requests():
         requests = [await start_request() for _ in range(20)]
-        with mock.patch("fedrouter.router.audit.writer.FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(os, "fsync"):
+        with mock.patch("fedrouter.router.storage.record_log.FLUSH_TIMEOUT_SECONDS", 0.1), stall_function(os, "fsync"):
             for routing, attempt in requests:
                 costs.append(routing.record_usage(attempt, Answer(CHAT_API)).cost)
                 await text_router.flush_records()

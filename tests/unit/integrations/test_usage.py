@@ -21,7 +21,7 @@ from msgspec.structs import replace
 
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
@@ -29,18 +29,18 @@ from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.usage import spool
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, get_month, update_budget_state
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.erasure import UsageLabels
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import (
     UsageStore,
-    erase_usage,
     find_usage_record,
     open_usage_store,
     read_spend,
 )
 from fedrouter.policy.decision import MAX_COST_WEIGHT
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
@@ -109,21 +109,29 @@ def test_saving_uses_what_the_provider_charged_for_the_baseline(tmp_path):
 
 
 def test_erasure_leaves_no_label_and_keeps_the_total(directory):
-    def is_erased(client, matter):
-        return client == "Acme"
-
-    assert [erase_usage(directory, is_erased, is_dry_run) for is_dry_run in (True, False, False)] == [2, 2, 0]
+    store, entry = UsageLabels(directory), create_erasure_entry({"client": ["acme"], "query_id": ["d-1"]})
+    matches = store.find_records(entry)
+    assert (matches.record_count, len(matches.decision_digests)) == (2, 2)
+    assert [store.redact_records(entry) for _ in range(2)] == [2, 0]
     assert {row.client: row.cost for row in create_report(directory, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
     content = b"".join(path.read_bytes() for path in directory.glob("usage/*"))
     assert b"Beta" in content and b"Acme" not in content and b"lease" not in content
 
 
 def test_answer_that_ends_after_an_erasure_loses_its_labels(tmp_path):
-    ErasedIdentifiers(tmp_path).add_hashes([hash_identifier("client", "ACME")])
+    open_erasure_log(tmp_path).append_entries([create_erasure_entry({"client": ["ACME"]})])
     write_records(tmp_path, RECORDS)
     assert {row.client: row.cost for row in create_report(tmp_path, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
     content = b"".join(path.read_bytes() for path in tmp_path.glob("usage/*"))
     assert b"Acme" not in content and b"lease" not in content
+
+
+def test_running_recorder_applies_an_erasure_that_only_the_log_has(directory):
+    (recorder := UsageRecorder(directory, None)).start_syncing()
+    (log := open_erasure_log(directory)).append_entries([create_erasure_entry({"matter": ["lease"]})])
+    wait_until(lambda: not log.list_incomplete_entries("usage"))
+    recorder.close()
+    assert b"Acme" not in b"".join(path.read_bytes() for path in directory.glob("usage/*"))
 
 
 def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):

@@ -2,11 +2,12 @@
 
 import os
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from fedrouter.client.evaluation.sampling import encode_queries
-from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder, set_model_pool
+from fedrouter.client.log_source import LogBatch, LogSource, restate_list_costs, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders import resolve_embedder
@@ -45,7 +46,7 @@ def create_blend(
     header = BlendHeader(table.models, table.embedding_space, parsed_prices, _get_word_mask(source))
     parts = [_create_empty_columns(table.embedding_space)]
     for batch in source.read_batches(table.models, table.embedding_space):
-        parts.append(_convert_batch(batch))
+        parts.append(_convert_batch(replace(batch, cost=restate_list_costs(batch, batch.cost, table.header.models))))
         if sum(len(part[0]) for part in parts) > 4 * max_row_count:
             parts = [_select_rows(parts, max_row_count)]
     _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)

@@ -8,7 +8,13 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, LogSource, list_free_periods, set_model_pool
+from fedrouter.client.log_source import (
+    UNKNOWN_TIMESTAMP,
+    LogSource,
+    list_free_periods,
+    restate_list_costs,
+    set_model_pool,
+)
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.table import TableData
@@ -62,7 +68,8 @@ def encode_queries(embeddings: NDArray[np.float32]) -> tuple[NDArray[np.int8], N
 def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> Iterator[Rows]:
     """Yield the log's rows. A row without a timestamp counts as being at the latest price.
 
-    A cost of 0 says nothing about the price that followed a free period, so those rows are left out.
+    A cost of 0 says nothing about the price that followed a free period, so those rows are left out, as are
+    those with an estimate.
     """
     set_model_pool(source, pool)
     has_ended_free_period = np.array([any(periods) and not periods[-1] for periods in map(list_free_periods, pool)])
@@ -76,10 +83,12 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 change_times = [change.effective_time_ms for change in model.price_changes]
                 factors = np.array(model.list_paid_factors())[np.searchsorted(change_times, times[is_dated], "right")]
                 cost[is_dated] *= model.price_factor / factors
+        cost = restate_list_costs(batch, cost, pool)
         columns = batch.input_tokens, batch.output_tokens
         lengths = (np.zeros_like(times) if column is None else np.maximum(column, 0) for column in columns)
         rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, batch.cost, times, *lengths)
-        if (is_priced := (cost > 0) | ~has_ended_free_period[batch.model_indices]).any():
+        is_unknown = has_ended_free_period[batch.model_indices] | (batch.is_estimate is not None and batch.is_estimate)
+        if (is_priced := (cost > 0) | ~is_unknown).any():
             yield rows if is_priced.all() else rows.select(is_priced)
 
 

@@ -15,7 +15,7 @@ from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.price_factors import compute_price_bands
-from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger, is_feedback_only
 from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
@@ -26,6 +26,7 @@ OFFSET_STEP = 1 / 16
 _MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
+_UNPRICED_BAND = 127
 
 
 class CurrentValues(NamedTuple):
@@ -94,6 +95,9 @@ class CellCutter:
     def freeze_cells(self, is_cluster_released: NDArray[np.bool_], price_factors: Array) -> None:
         members = self._select_waiting_evaluations()
         bands = compute_price_bands(price_factors[members])
+        # One unknown cost would make the cost of its whole cell unknown.
+        is_unpriced = (self._values.cost[members] == 0) & is_feedback_only(self._ledger.evaluations.values)[members]
+        bands[is_unpriced] = _UNPRICED_BAND
         for band in np.unique(bands):
             self._freeze_members(members[bands == band], is_cluster_released)
 

@@ -11,6 +11,7 @@ from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.scalars import (
     INVALID_TIMESTAMP,
     hash_query_ids,
+    map_cells,
     parse_integers,
     parse_numbers,
     parse_timestamps,
@@ -54,7 +55,18 @@ def convert_optional_columns(
     for name in ("expected_quality", "expected_cost"):
         if name in batch.cells:
             fields[name] = parse_column(name, Problem.INVALID_DECISION)
+    if "cost_source" in batch.cells:
+        fields["is_estimate"] = find_estimates(batch)
+    if "price_factor" in batch.cells:
+        factors = parse_numbers(batch.cells["price_factor"])
+        fields["price_factors"] = np.where((factors > 0) & (factors < np.inf), factors, 0)
     return fields
+
+
+def find_estimates(batch: RawBatch) -> NDArray[np.bool_]:
+    if "cost_source" not in batch.cells:
+        return np.zeros(len(batch.row_numbers), np.bool_)
+    return map_cells(batch.cells["cost_source"], "estimate".__eq__, np.bool_)
 
 
 def find_unpriced_reasoning(batch: RawBatch) -> NDArray[np.bool_]:

@@ -58,8 +58,11 @@ _DECISION_COLUMNS = {
 }
 
 PRESETS = {
-    # `client calibrate` writes this column.
-    None: Preset(_STANDARD_COLUMNS, owner_columns=("possible_labels",)),
+    # `client calibrate` writes `possible_labels`, and nodes write the other two.
+    None: Preset(
+        _STANDARD_COLUMNS | {name: (name,) for name in ("cost_source", "price_factor")},
+        owner_columns=("possible_labels",),
+    ),
     # The table LiteLLM_SpendLogs, then StandardLoggingPayload. `model_group` is an alias, so it is never used.
     "litellm": Preset(
         _STANDARD_COLUMNS

@@ -17,7 +17,7 @@ from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, p
 from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
 from fedrouter.client.logs.model_names import ModelResolver
-from fedrouter.client.logs.optional_columns import convert_optional_columns, find_unpriced_reasoning
+from fedrouter.client.logs.optional_columns import convert_optional_columns, find_estimates, find_unpriced_reasoning
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts, find_python_cells
@@ -276,7 +276,11 @@ class RowConverter:
         cost = scalars.parse_numbers(batch.get_cells("cost")) * self.config.cost_factor
         mark_rows(problems, (cost < 0) | (cost > MAX_COST_USD), Problem.INVALID_COST)
         default_costs = np.array([self.config.default_costs.get(name, np.nan) for name in self.models] or [np.nan])
-        cost = np.where(cost > 0, cost, default_costs[model_indices])
+        default_costs = default_costs[model_indices]
+        if (is_estimate := find_estimates(batch)).any():
+            # The grade of a row with an estimate still counts. Its cost of 0 is unknown to the ledger and the builder.
+            cost, default_costs[is_estimate] = np.where(is_estimate, 0, cost), np.nan_to_num(default_costs[is_estimate])
+        cost = np.where(cost > 0, cost, default_costs)
         mark_rows(problems, np.isnan(cost), Problem.UNKNOWN_COST)
         return cost
 

@@ -277,9 +277,13 @@ class _Ingestion:
     def _append_rows(self, window: Window, query_indices: Array, has_new_key: Array) -> Array:
         ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
         records, is_new = register_rows(ledger, window, query_indices, has_new_key, self._now_ms, self._period)
+        # A row that names the price that produced its cost needs no price history.
+        if (is_stated := window.price_factors > 0).any():
+            costs = window.cost[is_stated] / window.price_factors[is_stated]
+            records["cost"][is_stated] = records["unclipped_cost"][is_stated] = costs
         for model in self._pool:
             if model.price_changes:
-                selected = np.flatnonzero(model_indices == ledger.header.models.index(model.name))
+                selected = np.flatnonzero((model_indices == ledger.header.models.index(model.name)) & ~is_stated)
                 # A row without a timestamp keeps the time at which the ledger first saw it.
                 first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
                 row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])

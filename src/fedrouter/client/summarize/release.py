@@ -6,7 +6,7 @@ import numpy as np
 
 from fedrouter.client.ledger.groups import sum_groups
 from fedrouter.client.ledger.retirement import Liveness
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.state import FIXED_POINT_SCALE, VALUE_FIELDS, Ledger, is_feedback_only
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import (
     INITIAL_PERIOD,
@@ -91,17 +91,15 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
 
 
 def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
-    """Return which cells hold a cost of 0 of a model with a price. No factor restates such a cost.
-
-    List prices count too, because release 0.3.0 replaced those of 0 without a price change.
-    """
+    """Return which cells hold a cost of 0 that is no price: of a model with a price, or in feedback without one."""
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
-    # The spare last entry is for NO_INDEX.
-    is_free = np.zeros(len(cells) + 1, np.bool_)
-    if names := {model.name for model in pool if model.price_changes or any(model.get_list_prices())}:
-        is_free[evaluations["cell"][(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]] = True
-        is_free[:-1] &= np.array([name in names for name in ledger.header.models])[cells["model"]]
-    return is_free[:-1]
+    members = evaluations[(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]
+    priced_names = {model.name for model in pool if model.price_changes or any(model.get_list_prices())}
+    free_names = {model.name for model in pool if model.get_list_prices() == (0, 0)}
+    is_priced, is_listed_free = (
+        np.isin(ledger.header.models, list(names))[members["model"]] for names in (priced_names, free_names)
+    )
+    return np.isin(np.arange(len(cells)), members["cell"][is_priced | (is_feedback_only(members) & ~is_listed_free)])
 
 
 def _replace_free_costs(entries: Array, is_free: Array) -> None:
@@ -117,6 +115,7 @@ def _replace_free_costs(entries: Array, is_free: Array) -> None:
         sums = np.bincount(labels, np.where(is_free, 0, entries[name]))
         means = np.divide(sums, paid_counts, np.full(len(sums), unknown_value), where=paid_counts > 0)
         entries[name][is_free] = (means[labels] * entries["count"])[is_free]
+    entries["flags"][is_free & (paid_counts[labels] == 0)] |= SumFlag.UNPRICED.value
 
 
 def _merge_old_periods(entries: Array, models: Sequence[str], table_header: TableHeader | None) -> Array:

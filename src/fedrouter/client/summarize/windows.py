@@ -27,6 +27,7 @@ class Window(NamedTuple):
     output_tokens: Array
     table_versions: Array
     is_feedback: Array
+    price_factors: Array
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
@@ -82,6 +83,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
         join_column("is_feedback", np.bool_),
+        join_column("price_factors", np.float64),
         join_hashes("query_id_hashes"),
         join_hashes("client_hashes"),
         join_hashes("matter_hashes"),

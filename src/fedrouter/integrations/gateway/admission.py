@@ -10,7 +10,7 @@ import msgspec
 from fedrouter.errors import RetryLaterError
 
 # One iteration of the event loop starts this many requests, so that those in progress always come first.
-_MAX_START_COUNT = 32
+_MAX_START_COUNT = 16
 # Each such part of a body counts as another request.
 _SIZE_PER_START = 64 << 10
 # A burst may queue for this long. From then on the queue is kept short, until no request has been refused for a second.

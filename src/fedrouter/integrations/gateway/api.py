@@ -69,7 +69,9 @@ class GatewayApi:
         connection.reply_from_task(self._record_feedback(decode_json(body, dict[str, Any])))
 
     async def _record_feedback(self, fields: dict[str, Any]) -> bytes:
-        return encode_json_reply(await self._router.record_feedback(fields))
+        receipt = await self._router.record_feedback(fields)
+        self._metrics.request_counters.count_feedback()
+        return encode_json_reply(receipt)
 
     def _list_models(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         connection.write(encode_json_reply(ModelList(list(self._get_models().values()))))

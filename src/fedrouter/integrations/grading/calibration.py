@@ -22,6 +22,7 @@ from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
 from fedrouter.formats.messages import FederationStatus
@@ -35,7 +36,7 @@ from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import ErasureCopies, open_erasure_log
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow, list_feedback_files
 from fedrouter.router.feedback.index import Evaluation
 from fedrouter.router.settings import NodeSettings
@@ -70,7 +71,7 @@ class CalibrationReport(msgspec.Struct, frozen=True):
 
 class _Restrictions(NamedTuple):
     ledger_erased_hashes: frozenset[int]
-    node_erased_hashes: frozenset[int]
+    node_erasures: ErasedSet  # The log returns the same object until it changes.
     exclusions: Exclusions
     blocked_models: frozenset[str]
 
@@ -78,7 +79,7 @@ class _Restrictions(NamedTuple):
 class _CalibrationRow(FeedbackRow):
     """`possible_labels` lets a later exclusion match the tags and user names of the logged query."""
 
-    possible_labels: str
+    possible_labels: str = ""
 
 
 class _FinishedRow(Evaluation):
@@ -104,14 +105,17 @@ class Calibration:
         self._embedder = source.firm_embedder
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
-        self._erased_identifiers, self._block_list = ErasedIdentifiers(node.data_directory), BlockList(node)
+        self._erasure_log, self._block_list = open_erasure_log(node.data_directory), BlockList(node)
+        if not is_dry_run and node.data_directory.exists():
+            # A restored data directory can lack erasures. Those of the client are in `source`.
+            ErasureCopies(node).merge_copies()
         pool, blocked_models = [spec.name for spec in status.models], self._block_list.get_models()
         names = [name for name in pool if name in config.upstreams and name not in blocked_models]
         if self._judge in blocked_models or set(models or ()) - set(names):
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
-        erased_hashes, self._is_outdated = self._erased_identifiers.get_hashes(), False
+        erased_set, self._is_outdated = self._erasure_log.get_erased_set(), False
         self._planned_restrictions = _Restrictions(
-            frozenset(source.erased_hashes), erased_hashes, source.config.exclude, blocked_models
+            frozenset(source.erased_hashes), erased_set, source.config.exclude, blocked_models
         )
         rows, space = list(_read_finished_rows(node.data_directory)), status.embedding_space
         feedback_models = [
@@ -121,7 +125,7 @@ class Calibration:
         # An upload cannot use a row of another space, and withholds its query for good if it was released there.
         used_ids = {row.query_id for row in rows if row.embedding_space != space.name}
         plan = plan_calibration(
-            source.read_queries(pool, space), query_count, names, erased_hashes, used_ids, feedback_models
+            source.read_queries(pool, space), query_count, names, erased_set, used_ids, feedback_models
         )
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         # A dry run sends no text to a hosted embedder.
@@ -185,7 +189,7 @@ class Calibration:
         """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
         try:
             self._is_outdated |= self._planned_restrictions != _Restrictions(
-                frozenset(self._ledger_store.load_header().list_erased_hashes()), self._erased_identifiers.get_hashes(),
+                frozenset(self._ledger_store.load_header().list_erased_hashes()), self._erasure_log.get_erased_set(),
                 load_exclusions(self._judge_settings), self._block_list.get_models(),
             )  # fmt: skip
         except FedRouterError:  # The next run reports the unreadable file.
@@ -249,7 +253,8 @@ class Calibration:
             timestamp=datetime.now(UTC), embedding_space=self._status.embedding_space.name, client=client,
             matter=matter, input_tokens=usage.input_tokens, output_tokens=usage.output_tokens, table_version=None,
             is_exploration=False, expected_quality=None, expected_cost=None, grader=grades.format_grader(self._judge),
-            embedding=base64.b64encode(embedding.data).decode(),
+            cached_tokens=usage.cached_tokens, cost_source=usage.cost_source, price_version=usage.price_version,
+            price_factor=usage.price_factor, embedding=base64.b64encode(embedding.data).decode(),
             possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
         )  # fmt: skip
         day = str(row.timestamp.date())

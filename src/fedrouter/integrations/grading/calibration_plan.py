@@ -6,8 +6,9 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from fedrouter.client.logs.queries import LoggedQuery
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
-from fedrouter.formats.identifiers import format_hash, hash_identifier
+from fedrouter.formats.identifiers import compute_identifier_digest, format_hash
 
 # With fewer graded rows than this, a firm has not tried a model, and the judge's scale is not matched to the firm's.
 MIN_GRADED_COUNT = MIN_CENTROID_SIZE
@@ -61,7 +62,7 @@ def plan_calibration(
     queries: Iterable[LoggedQuery],
     query_count: int,
     models: Collection[str],
-    erased_hashes: frozenset[int],
+    erased_set: ErasedSet,
     used_ids: Collection[str],
     feedback_models: Iterable[str],
 ) -> CalibrationPlan:
@@ -75,8 +76,8 @@ def plan_calibration(
         is_anchor = query.quality is not None and query.model in models
         if is_anchor:
             graded_counts[str(query.model)] += 1
-        if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
-            text_hash = hash_identifier("query_id", query.text)
+        if not _is_erased(query, erased_set):
+            text_hash = compute_identifier_digest("query_id", query.text)
             if format_hash(query.query_id_hash or text_hash) not in used_ids:
                 sample.add_query(text_hash, query)
             if is_anchor:
@@ -91,4 +92,12 @@ def plan_calibration(
         anchors.list_queries(),
         [model for model in models if graded_counts[model] < MIN_GRADED_COUNT],
         has_own_scale,
+    )
+
+
+def _is_erased(query: LoggedQuery, erased_set: ErasedSet) -> bool:
+    return (
+        query.query_id_hash in erased_set.get_digests("query_id")
+        or not erased_set.get_digests("client").isdisjoint(query.client_hashes)
+        or not erased_set.get_digests("matter").isdisjoint(query.matter_hashes)
     )

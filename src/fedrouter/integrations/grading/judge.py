@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 import math
 import random
@@ -13,12 +14,13 @@ from msgspec.structs import replace
 from fedrouter.client.logs.config import Exclusions, load_log_config
 from fedrouter.client.logs.scalars import NULL_SPELLINGS
 from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import (
     IdentifierKind,
-    hash_label_entries,
-    list_identifier_hashes,
     list_possible_labels,
     normalize_label,
+    parse_labels,
+    remove_number_format,
     split_label,
 )
 from fedrouter.formats.messages import FederationStatus
@@ -33,13 +35,12 @@ from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
-from fedrouter.integrations.text_router import TextRouter, add_usage
+from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage
 from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX
+from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, compute_decision_digest
 from fedrouter.policy.decision import MAX_COST_WEIGHT
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
-from fedrouter.router.feedback.recorder import check_cost
+from fedrouter.router.erasure.log import ErasureCopies
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList
@@ -58,10 +59,11 @@ def load_exclusions(settings: JudgeSettings) -> Exclusions:
 
 
 @functools.lru_cache(maxsize=1)
-def _load_hashed_exclusions(settings: JudgeSettings, content: bytes) -> tuple[Exclusions, frozenset[int]]:
+def _load_hashed_exclusions(settings: JudgeSettings, content: bytes) -> tuple[Exclusions, ErasedSet]:
     """`content`, that of the log config, is the cache's key. Thousands of exclusions would block the event loop."""
     exclusions = load_exclusions(settings)
-    return exclusions, frozenset(exclusions.list_hashes())
+    labels = {kind: [*values, *map(remove_number_format, values)] for kind, values in exclusions.get_labels().items()}
+    return exclusions, ErasedSet([create_erasure_entry(labels)])
 
 
 class Judge:
@@ -73,7 +75,7 @@ class Judge:
         self._caller = ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
         self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
         self._reload_credentials = node_settings.reload_credentials
-        self._erased_identifiers = ErasedIdentifiers(node_settings.data_directory)
+        self._erasures, self._has_warned = ErasureCopies(node_settings), False
         self._tasks: set[asyncio.Task[None]] = set()
         self._rubric, self._rubric_time = "", -math.inf
         self._has_reply = False
@@ -120,17 +122,11 @@ class Judge:
         """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
         model, options, path = self._settings.model, exchange.request.options, self._settings.log_config
         try:
-            exclusions, excluded_hashes = _load_hashed_exclusions(self._settings, path.read_bytes() if path else b"")
+            exclusions, excluded_set = _load_hashed_exclusions(self._settings, path.read_bytes() if path else b"")
         except OSError as error:
             raise InvalidInputError(f"cannot read log config: {error}") from error
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
-        hashes = {kind: hash_label_entries(kind, label) for kind, label in labels.items()}
-        possible_hashes = (
-            value
-            for kind, label in labels.items()
-            for entry in list_possible_labels(label or "")
-            for value in list_identifier_hashes(kind, entry)
-        )
+        possible_labels = itertools.zip_longest(*(list_possible_labels(label or "") for label in labels.values()))
         labeled_kinds = {
             kind
             for kind, label in labels.items()
@@ -140,15 +136,23 @@ class Judge:
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
             and model not in self._block_list.get_models()
-            and all(map(self._erased_identifiers.get_hashes().isdisjoint, hashes.values()))
-            and excluded_hashes.isdisjoint(possible_hashes)
+            and not self._may_be_erased(exchange)
+            and not any(excluded_set.has_labels(parse_labels(*pair)) for pair in possible_labels)
             and (exclusions.unlabeled_rows == "keep" or labeled_kinds.issuperset(exclusions.get_labels()))
         )
 
+    def _may_be_erased(self, exchange: FinishedExchange) -> bool:
+        if not self._erasures.is_log_current():
+            if not self._has_warned:
+                _logger.warning("the judge waits until the client has delivered its erasures, which a restore can lose")
+            self._has_warned = True
+            return True
+        erased_set, usage = self._erasures.log.get_erased_set(), exchange.usage
+        is_id_erased = compute_decision_digest(usage.decision_id) in erased_set.get_digests("query_id")
+        return is_id_erased or erased_set.has_labels(parse_labels(usage.client, usage.matter))
+
     async def _grade_exchange(self, exchange: FinishedExchange) -> None:
         request, usage, model = exchange.request, exchange.usage, self._settings.model
-        # The node would refuse the grade after it has been paid for.
-        check_cost(usage.cost, exchange.decision.expected_cost, usage.model, lambda: self._router.node.table)
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: msgspec.json.decode(request.document[name]) for name in names if name in request.document}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
@@ -180,7 +184,7 @@ class Judge:
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(exchange.decision.decision_id, quality, usage.cost, grader=grades.format_grader(model))
-        await self._router.node.record_feedback_async(add_usage(feedback, usage))
+        await self._router.node.record_feedback_async(self._router.add_usage(feedback, usage))
 
     async def _get_rubric(self) -> str:
         """While the coordinator is down, the last rubric stays in use."""

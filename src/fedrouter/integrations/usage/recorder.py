@@ -16,10 +16,12 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.disk_timeout import write_with_timeout
 from fedrouter.integrations.shared_call import SharedCall
+from fedrouter.integrations.usage.erasure import list_erasable_stores
 from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
 from fedrouter.integrations.usage.store import (
     DIRECTORY_NAME,
@@ -32,7 +34,7 @@ from fedrouter.integrations.usage.store import (
     remove_erased_labels,
 )
 from fedrouter.policy.decision import MAX_COST_WEIGHT
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.retention_clock import get_retention_time
 
 _Result = TypeVar("_Result")
@@ -58,7 +60,8 @@ class UsageRecorder:
 
     def __init__(self, data_directory: Path, monthly_budget: float | None) -> None:
         self._data_directory, self._monthly_budget = data_directory, monthly_budget
-        self._erased_identifiers = ErasedIdentifiers(data_directory)
+        self._erasure_log = open_erasure_log(data_directory)
+        self._applied_erasures: ErasedSet | None = None
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
         self.highest_costs: dict[str, float] = {}
@@ -202,18 +205,27 @@ class UsageRecorder:
         while not is_stopped:
             is_stopped = self._stop_event.wait(SYNC_INTERVAL_SECONDS)
             self.periodic_callback()
+            if not is_stopped:
+                self._finish_erasures()
             has_entries = self._spools or self._rotated_spools or self._unwritten_records
             if has_entries or self._monthly_budget is not None or time.monotonic() >= self._expiry_time:
                 self._sync_store(LOCK_TIMEOUT_SECONDS if is_stopped else _SYNC_TIMEOUT_SECONDS)
 
+    def _finish_erasures(self) -> None:
+        """Apply what a killed command has left, or a client has delivered. The node logs a damaged erasure log."""
+        with contextlib.suppress(FedRouterError, OSError):
+            if (erased_set := self._erasure_log.get_erased_set()) and erased_set is not self._applied_erasures:
+                self._erasure_log.finish_entries(list_erasable_stores(self._data_directory))
+                self._applied_erasures = erased_set
+
     def _rotate_spools(self) -> None:
         """The new file starts with the open calls."""
-        erased_hashes = self._erased_identifiers.get_hashes()
+        erased_set = self._erasure_log.get_erased_set()
         with self._mutex:
             if not self._rotated_spools:
                 self._rotated_spools, self._spools = self._spools, []
                 for start in self._open_calls.values():
-                    self._write_entry(replace(start, estimate=remove_erased_labels(start.estimate, erased_hashes)))
+                    self._write_entry(replace(start, estimate=remove_erased_labels(start.estimate, erased_set)))
 
     def _sync_store(self, timeout_seconds: float = _SYNC_TIMEOUT_SECONDS) -> None:
         with self._mutex:

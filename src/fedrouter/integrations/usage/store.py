@@ -8,7 +8,7 @@ Before each commit, it saves a snapshot of the spend, which readers use while th
 import contextlib
 import io
 import sqlite3
-from collections.abc import Callable, Iterator, Mapping, Set
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,14 +16,15 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
+from fedrouter.formats.identifiers import compute_identifier_digest, parse_labels
 from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
 from fedrouter.integrations.usage.migration import migrate_database
 from fedrouter.integrations.usage.spool import UsageRecord, read_spools
-from fedrouter.router.feedback.erased_identifiers import ErasedIdentifiers
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import get_retention_time
 
@@ -100,6 +101,7 @@ _SUM_NEW_COSTS = (
     f"SELECT total(json_extract(value, '$[{UsageRecord.__struct_fields__.index('cost')}]')) FROM json_each(?) "
     "WHERE NOT EXISTS (SELECT 1 FROM requests WHERE decision_id = json_extract(value, '$[0]'))"
 )
+_HAS_LABELS = "(client, matter) IN (SELECT json_extract(value, '$[0]'), json_extract(value, '$[1]') FROM json_each(?))"
 # One statement for all rows: `executemany` would wait for the interpreter's lock after each row.
 _INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".format(
     ", ".join(f"json_extract(value, '$[{index}]')" for index in range(len(UsageRecord.__struct_fields__)))
@@ -111,7 +113,7 @@ class UsageStore:
 
     def __init__(self, connection: sqlite3.Connection, data_directory: Path) -> None:
         self._execute, self._data_directory = connection.execute, data_directory
-        self._erased_hashes = ErasedIdentifiers(data_directory).get_hashes()
+        self._erased_set = open_erasure_log(data_directory).get_erased_set()
 
     def list_totals(self, month: str) -> list[UsageTotal]:
         return [UsageTotal(*row[1:]) for row in self._execute("SELECT * FROM totals WHERE month = ?", (month,))]
@@ -133,38 +135,41 @@ class UsageStore:
             self._set_document("budget", state)
         return state
 
-    def erase_labels(self, is_erased: Callable[[str | None, str | None], bool], is_dry_run: bool) -> int:
-        sums = ", ".join(f"sum({name})" for name in _SUM_COLUMNS)
-        rows = self._execute("SELECT client, matter, sum(request_count) FROM totals GROUP BY 1, 2").fetchall()
-        rows = [row for row in rows if (row[0] or row[1]) and is_erased(row[0] or None, row[1] or None)]
-        if rows and not is_dry_run:
-            labels = "SELECT json_extract(value, '$[0]'), json_extract(value, '$[1]') FROM json_each(?)"
-            for statement in (
-                "UPDATE requests SET client = '', matter = '' WHERE {}",
-                f"INSERT INTO totals SELECT month, model, '', '', {sums} FROM totals WHERE {{}} GROUP BY 1, 2 "
-                + _ADD_TO_TOTALS,
-                "DELETE FROM totals WHERE {}",
-            ):
-                self._execute(statement.format(f"(client, matter) IN ({labels})"), (_encode_json(rows),))
-        return sum(row[2] for row in rows)
+    def count_labeled_requests(self) -> dict[tuple[str, str], int]:
+        """Return the number of requests of all months by client and matter."""
+        rows = self._execute("SELECT client, matter, sum(request_count) FROM totals GROUP BY 1, 2")
+        return {(client, matter): count for client, matter, count in rows if client or matter}
 
-    def erase_request_labels(self, decision_hashes: Set[int], is_dry_run: bool) -> int:
-        """Move the requests with these decision IDs to the totals without labels, and return their number."""
-        cursor = self._execute("SELECT decision_id FROM requests WHERE client != '' OR matter != ''")
-        rows = [row for row in cursor if _hash_decision_id(row[0]) in decision_hashes]
+    def list_decision_ids(self, labels: list[tuple[str, str]]) -> list[str]:
+        statement = f"SELECT decision_id FROM requests WHERE {_HAS_LABELS}"
+        return [row[0] for row in self._execute(statement, (_encode_json(labels),))] if labels else []
+
+    def remove_labels(self, labels: list[tuple[str, str]]) -> None:
+        """Move the requests and the totals of these pairs of client and matter to those without labels."""
+        sums = ", ".join(f"sum({name})" for name in _SUM_COLUMNS)
+        statements = (
+            f"UPDATE requests SET client = '', matter = '' WHERE {_HAS_LABELS}",
+            f"INSERT INTO totals SELECT month, model, '', '', {sums} FROM totals WHERE {_HAS_LABELS} GROUP BY 1, 2 "
+            + _ADD_TO_TOTALS,
+            f"DELETE FROM totals WHERE {_HAS_LABELS}",
+        )
+        for statement in statements if labels else ():
+            self._execute(statement, (_encode_json(labels),))
+
+    def remove_request_labels(self, decision_ids: list[str]) -> None:
+        """Move these requests to the totals without labels."""
         sums = ("1", "is_estimate", *_SUM_COLUMNS[2:])
-        for row in () if is_dry_run else rows:
+        for row in zip(decision_ids):
             for values in (("'', ''", *sums), ("client, matter", *(f"-{name}" for name in sums))):
                 selection = f"SELECT {_MONTH}, model, {', '.join(values)} FROM requests AS new WHERE decision_id = ?"
                 self._execute(f"INSERT INTO totals {selection} {_ADD_TO_TOTALS}", row)
             self._execute("UPDATE requests SET client = '', matter = '' WHERE decision_id = ?", row)
         self._execute("DELETE FROM totals WHERE request_count = 0")
-        return len(rows)
 
     def insert_records(self, records: list[UsageRecord]) -> None:
         """Also delete expired requests, at a higher rate than new ones arrive."""
-        if self._erased_hashes:
-            records = [remove_erased_labels(record, self._erased_hashes) for record in records]
+        if self._erased_set:
+            records = [remove_erased_labels(record, self._erased_set) for record in records]
         self._execute(_INSERT_RECORDS, (_encode_json(records),))
         self.delete_expired_requests(records[0].time, 2 * len(records))
 
@@ -276,16 +281,16 @@ def list_spool_directories(data_directory: PathLike) -> list[Path]:
     return [Path(data_directory, DIRECTORY_NAME), *([volatile_path] if volatile_path else [])]
 
 
-def remove_erased_labels(record: UsageRecord, erased_hashes: frozenset[int]) -> UsageRecord:
+def remove_erased_labels(record: UsageRecord, erased_set: ErasedSet) -> UsageRecord:
     """An answer can end after the erasure of its client, matter or decision."""
-    hashes = hash_label_entries("client", record.client) + hash_label_entries("matter", record.matter)
-    is_kept = erased_hashes.isdisjoint([*hashes, _hash_decision_id(record.decision_id)])
-    return record if is_kept else replace(record, client="", matter="")
+    is_erased = compute_decision_digest(record.decision_id) in erased_set.get_digests("query_id")
+    is_erased |= erased_set.has_labels(parse_labels(record.client, record.matter))
+    return replace(record, client="", matter="") if is_erased else record
 
 
-def _hash_decision_id(record_id: str) -> int:
+def compute_decision_digest(record_id: str) -> int:
     """`record_id` can have a suffix, such as `-judge`."""
-    return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
+    return compute_identifier_digest("query_id", "-".join(record_id.split("-")[:2]))
 
 
 def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord | None:
@@ -296,20 +301,6 @@ def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord
                 return record
         row = connection.execute("SELECT * FROM requests WHERE decision_id = ?", (decision_id,)).fetchone()
     return None if row is None else msgspec.convert(row, UsageRecord, strict=False)
-
-
-def erase_usage(
-    data_directory: PathLike,
-    is_erased: Callable[[str | None, str | None], bool],
-    is_dry_run: bool = False,
-    decision_hashes: Set[int] = frozenset(),
-) -> int:
-    """Remove both labels of each request with `is_erased(client, matter)` or in `decision_hashes`, and count them."""
-    if not (Path(data_directory) / DIRECTORY_NAME).exists():
-        return 0
-    with open_usage_store(data_directory, is_read_only=is_dry_run) as store:
-        request_count = store.erase_request_labels(decision_hashes, is_dry_run) if decision_hashes else 0
-        return request_count + store.erase_labels(is_erased, is_dry_run)
 
 
 @contextlib.contextmanager

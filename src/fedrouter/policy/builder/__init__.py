@@ -114,11 +114,12 @@ def _fit_table(
     regions = fit_regions(evidence, initial_centers, settings, executor)
     evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
-    is_inverted, input_costs = find_inverted_firms(design), separate_input_costs(design, pool, update.changes)
+    is_inverted = find_inverted_firms(design)
+    input_costs = separate_input_costs(design, pool, update.changes, evidence.unpriced_models)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
-    screening = fit_regressions(quality, cost, input_costs.list_prices, executor)
+    screening = fit_regressions(quality, cost, input_costs.list_prices.values, executor)
     arrays, is_provisional = assemble_arrays(
         evidence.centroids, regions, input_costs, (quality, cost), screening, executor
     )

@@ -49,6 +49,7 @@ class Evidence:
     cell_cost_offsets: NDArray[np.float64]  # [C]; log of the cost without the input's
     cell_is_routed: NDArray[np.bool_]  # [C]
     cell_periods: NDArray[np.int64]  # [C]
+    unpriced_models: frozenset[str] = frozenset()  # Some firm has stated that it does not know their cost.
 
 
 def compute_evidence_strengths(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> NDArray[np.float64]:
@@ -91,6 +92,11 @@ def stack_summaries(
         centroids=centroids,
         sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
+        unpriced_models=frozenset(
+            summary.models[index]
+            for summary in ordered
+            for index in np.unique(summary.period_sums["model"][has_flag(summary.period_sums, SumFlag.UNPRICED)])
+        ),
         **cells,
     )
 

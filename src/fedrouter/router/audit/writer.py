@@ -23,7 +23,6 @@ from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader,
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import hold_lock, open_private_file
 from fedrouter.router.storage.log_files import append_content, flush_file
-from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS as FLUSH_TIMEOUT_SECONDS
 from fedrouter.router.storage.record_log import RecordLog
 
 _SEGMENTS_PER_LOG = 64

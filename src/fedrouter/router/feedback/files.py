@@ -15,6 +15,7 @@ from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.identifiers import compute_identifier_digest, parse_labels
+from fedrouter.formats.pricing import CostSource
 from fedrouter.router.audit.label_sets import get_label_value
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
@@ -41,7 +42,11 @@ class FeedbackRow(Evaluation):
     is_exploration: bool
     expected_quality: float | None
     expected_cost: float | None
-    embedding: str
+    cached_tokens: int | None = None
+    cost_source: CostSource | None = None
+    price_version: int | None = None
+    price_factor: float | None = None
+    embedding: str = ""
 
 
 _encode_into = msgspec.json.Encoder().encode_into

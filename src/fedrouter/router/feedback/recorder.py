@@ -1,9 +1,8 @@
 """Turns feedback on decisions into rows of the feedback log."""
 
 import functools
-import math
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from datetime import UTC, date, datetime
 
 import numpy as np
@@ -18,10 +17,9 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableHeader
+from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
-from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.label_sets import get_label_value, parse_label
 from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
@@ -90,16 +88,14 @@ class FeedbackLog:
         quality, cost = (
             (record.expected_quality, record.expected_cost) if is_chosen else self._estimate_fallback(record, model)
         )
-        check_cost(
-            feedback.cost, cost, model, lambda: self._loader.find_table(record.table_version, record.blend_prefix)
-        )
         return FeedbackRow(
             query_id, model, feedback.quality, feedback.cost, datetime.fromtimestamp(record.time_ms / 1000, UTC),
             record.embedding_space, _merge_labels("client", record.client, feedback.client),
             _merge_labels("matter", record.matter, feedback.matter),
             (record.input_tokens or None) if feedback.input_tokens is None else feedback.input_tokens,
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
-            cost, "", grader=feedback.grader,
+            cost, feedback.cached_tokens, feedback.cost_source, feedback.price_version, feedback.price_factor,
+            grader=feedback.grader,
         ), record.query  # fmt: skip
 
     def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
@@ -153,19 +149,6 @@ class FeedbackLog:
             return self._store.load_table(version)[0].header
         except InvalidInputError as error:
             raise RetryLaterError(f"the node's table file is unusable: {error}", "feedback_failed") from error
-
-
-def check_cost(
-    cost: float, expected_cost: float | None, model: str, find_table: Callable[[], RoutingTable | None]
-) -> None:
-    """Refuse the table's guess as a cost. A gateway without the model's prices passes that."""
-    if expected_cost and math.isclose(cost, expected_cost) and (table := find_table()) is not None:
-        estimate = table.estimate_models(None).get(model)
-        if estimate is not None and estimate.margin >= NO_EVIDENCE_MARGIN:
-            raise InvalidInputError(
-                f"cost is the table's guess for model={model}, which has no evidence; pass the answer's real cost, "
-                "or give the model list prices, or input_price and output_price in the gateway or the plug-in"
-            )
 
 
 def _decode_queries(content: bytes, dimension: int) -> Array:

@@ -1,6 +1,6 @@
 """List prices in the builder: the prompt's part of each cost, and the cost of a model whose uploads show no price."""
 
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -27,23 +27,31 @@ _MIN_DISCOUNT_FACTOR = 1.1
 _MAX_CUT_FACTOR = 0.8
 
 
+class ListPrices(NamedTuple):
+    values: Floats  # [M]; proportional to the net costs at list prices, after detected cuts. Negative if unknown.
+    is_unpriced: NDArray[np.bool_]  # [M]; a firm has stated that its costs of 0 are unknown ones.
+
+
 class InputCosts(NamedTuple):
     """Without token counts, `token_costs` and `typical_tokens` are 0."""
 
     token_costs: Floats  # [M]; 0 for a model without a list price.
     typical_tokens: Floats  # [K]
     net_costs: NDArray[np.float32]  # [C]; each cell's mean cost without the part that `token_costs` cover.
-    list_prices: Floats  # [M]; proportional to the net costs at list prices, after detected cuts. Negative if unknown.
+    list_prices: ListPrices
 
 
-def separate_input_costs(design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> InputCosts:
+def separate_input_costs(
+    design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange], unpriced_models: Container[str]
+) -> InputCosts:
+    is_unpriced = np.array([model.name in unpriced_models for model in pool])
     cut_factors = _compute_cut_factors(pool, changes)
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
     firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
     suspect_count = min(SUSPECT_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
     if np.count_nonzero(firm_sums) <= suspect_count:
         token_costs = np.zeros(design.model_count)
-        list_prices = cut_factors * compute_list_prices(pool, token_costs)
+        list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced)
         return InputCosts(token_costs, np.zeros(design.region_count), design.costs, list_prices)
     firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
     # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
@@ -61,7 +69,7 @@ def separate_input_costs(design: Design, pool: Sequence[ModelSpec], changes: Seq
         net_shares[model] = np.median(shares[models == model] if model in models else shares)
     net_costs = np.where(counts > 0, net_costs, design.costs * net_shares[design.models])
     typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
-    list_prices = cut_factors * compute_list_prices(pool, token_costs)
+    list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced)
     return InputCosts(token_costs, typical_tokens, net_costs.astype(np.float32), list_prices)
 
 
@@ -110,7 +118,7 @@ def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Float
 
 
 def complete_costs(
-    costs: Floats, design: Design, list_prices: Floats, discounts: Floats
+    costs: Floats, design: Design, prices: ListPrices, discounts: Floats
 ) -> tuple[Floats, NDArray[np.bool_]]:
     """Return the fitted `costs` [K, M] with a price for every model, and the models [M] whose price was replaced.
 
@@ -118,6 +126,7 @@ def complete_costs(
     Otherwise the model costs what its list price implies, or as much as the most expensive model.
     On the same condition, the log `discounts` [M] of a model's sources are undone, up to what its list price implies.
     """
+    list_prices = prices.values
     is_reference = (list_prices > 0) & costs.any(axis=0)
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
     is_replaced, factors = ~costs.any(axis=0), np.exp(np.minimum(discounts, -np.log(_MIN_LIST_PRICE_SHARE)))
@@ -129,7 +138,8 @@ def complete_costs(
         factors = np.where(list_prices < 0, factors, np.minimum(factors, max_factors))
     expected_costs = np.where(is_replaced, expected_costs, costs * factors)
     is_replaced |= factors > _MIN_DISCOUNT_FACTOR
-    is_replaced &= expected_costs.any(axis=0) & (2 * design.firm_counts[-1] < design.firm_count)
+    is_unknown = prices.is_unpriced & ~costs.any(axis=0)
+    is_replaced &= expected_costs.any(axis=0) & (is_unknown | (2 * design.firm_counts[-1] < design.firm_count))
     return np.where(is_replaced, expected_costs, costs), is_replaced
 
 

@@ -1,0 +1,44 @@
+# An overloaded gateway refuses requests
+
+**Problem.** A worker started every request as it arrived. Above its capacity, each iteration of its event loop grew to seconds. Nothing was refused, and the worker took its own
+lag for providers' silence: in one test, 25% of requests went to other models. In `benchmarks.gateway.overload`, at three times the closed-loop capacity, the median answer
+took 4.3 s for streams and 13.5 s for prompts of 300 KB, and the worker grew to 1,464 MiB. 300 open streams with bodies of 2 MB held 1,120 MiB.
+
+The figures on this page are from a machine with a load average of about 50 on 32 cores. A run's capacity varied by half, so only medians mean much.
+
+## Admission
+
+| Option | Result |
+|---|---|
+| A limit on open requests alone | Not tried as the main rule. A worker holds thousands of waiting calls at no cost, so no one number fits both slow and fast providers. It stays as a bound on memory |
+| Refuse while the event loop's lag is high | Not built. It refuses a harmless burst, and reacts one long iteration late |
+| Start a fixed number of requests per iteration, and queue the rest (chosen) | Work in progress comes first without any measurement. The start rate falls by itself as iterations get longer |
+
+A request waits undecoded, so a refusal costs no parsing. Each 64 KB of a body counts as one more start. A first draft refused whenever the oldest request had waited 0.1 s, after a second's grace.
+On paper that oscillates: it refuses everything while two seconds of backlog drain, and then grants the grace again. So after a first refusal, the queue is limited by its length, until a second passes without one.
+
+Three alternating runs of each setting, at three times the capacity. The share is the answers per CPU second over those of the closed loop.
+
+| Starts per iteration | Share, 1 KB | Share, streams | Median answer, 1 KB | p99 of a refusal, 1 KB |
+|---|---|---|---|---|
+| 8 | 0.86 (0.69 to 0.95) | 0.96 (0.81 to 1.33) | 54 to 104 ms | 9 to 80 ms |
+| 16 (chosen) | 0.94 (0.91 to 0.97) | 0.94 (0.90 to 1.53) | 95 to 107 ms | 13 to 84 ms |
+| 32 | 0.91 (0.78 to 1.44) | 0.88 (0.87 to 1.01) | 212 to 336 ms | 173 to 742 ms |
+
+A share above 1 means that the capacity was measured in a slow moment. The answers' p99 is about 1.7 s in all three, from the half second in which the overload still passes for a burst.
+
+## The providers' clock
+
+Skipping one check after a late timer, as before, fails when every timer is late. `LoopClock` stands still while a tick is overdue, and times stalls, hedges and `timeout_seconds`.
+Subtracting the lag only at each tick was wrong: the clock then jumped back, and a call that began during the lag had a negative age. The connect timeout counts ticks instead of seconds.
+A lack of descriptors had opened the provider's circuit for 5 s, and is now the gateway's own 503.
+
+## Memory
+
+A request held its body, its decoded prompt and the provider's copy until its stream ended. It now drops the decoded prompt after the decision, and the body at the first content, after which no fallback
+needs it. The judge therefore samples at the first content. The 300 streams now add 1 to 2 MiB, and the worker had 367 MiB in the run with prompts of 300 KB.
+
+## The budget with long calls
+
+An open call counted at its expected cost, so concurrent long answers ended 14% to 18% above a small budget. It now reserves the price of its output limit. Recording that amount for a killed call too
+was rejected, because it would overstate the report many times over; the spool has both numbers. The cost is less concurrency within the last reservations of a budget.
