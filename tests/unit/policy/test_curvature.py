@@ -73,7 +73,7 @@ def test_spread_of_queries_does_not_flatten_the_estimate_for_an_average_query():
 
 def test_constant_quality_gets_no_curvature():
     arrays = build_table(create_summaries([0, 0, 0]), MODELS).data.arrays
-    assert arrays.feature_vectors.size > 0
+    assert arrays.feature_vectors.size == 0
     assert arrays.quality_curvatures.size == 0
 
 

@@ -79,7 +79,7 @@ def build_table_data(
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
-    `previous` supplies the warm start and the known changes; one from another embedding space is ignored.
+    `previous` supplies the known changes; one from another embedding space is ignored.
     `sample_weights` are the firms' registered weights, by firm ID.
     """
     pool: Sequence[ModelSpec] = parse_model_pool(models)
@@ -110,8 +110,7 @@ def _fit_table(
     pool, fit_first = header.models, partial(_fit_table, evidence, None, header, settings, executor)
     update = IncrementalUpdate(evidence, previous, pool, header.version, lambda: fit_first().data, executor)
     evidence = update.evidence
-    initial_centers = previous.arrays.region_centers.astype(np.float32) if previous else evidence.centroids[:0]
-    regions = fit_regions(evidence, initial_centers, settings, executor)
+    regions = fit_regions(evidence, settings, executor)
     evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
     is_inverted = find_inverted_firms(design)

@@ -16,6 +16,7 @@ from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.regions import Metric, Regions
 from fedrouter.policy.builder.screening import SUSPECT_COUNT, Screening, estimate_common_discounts
 from fedrouter.policy.builder.screening.prices import InputCosts, complete_costs
+from fedrouter.policy.builder.slope_arrays import create_slope_arrays
 from fedrouter.policy.table.reference import invert_quality_link
 
 # A query is unfamiliar if its score is below this share of the mean score of its region's queries.
@@ -70,23 +71,15 @@ def assemble_arrays(
     is_provisional = is_price_provisional | bounds.is_limited | (grader_counts < min_source_count)
     is_provisional &= firm_counts[-1] > 0
 
-    scales = 127 / np.abs(design.feature_directions).max(axis=1, keepdims=True, initial=0)
-    feature_vectors = np.rint(design.feature_directions * scales)
+    slope_arrays = create_slope_arrays(regions.spectrum, quality, cost, curvatures.directions)
     region_vectors, min_region_scores = quantize_regions(regions.centers, regions.metric)
-
-    def convert_slopes(regression: Regression) -> NDArray[np.float32]:
-        return _append_zero_group((regression.slopes.slopes * design.feature_gains).mT / scales)
-
     arrays = TableArrays(
         region_vectors=region_vectors,
         min_region_scores=min_region_scores,
-        feature_vectors=feature_vectors.astype(np.int8),
-        feature_means=_append_mean_row(regions.centers @ feature_vectors.T, weights),
+        **slope_arrays._asdict(),
+        feature_means=_append_mean_row(regions.centers @ slope_arrays.feature_vectors.T, weights),
         slope_groups=np.append(design.region_groups, design.region_groups.max() + 1).astype(np.int32),
-        quality_slopes=convert_slopes(quality),
-        cost_slopes=convert_slopes(cost),
-        curvature_directions=_append_zero_group(curvatures.directions / scales),
-        quality_curvatures=_append_zero_group(curvatures.coefficients),
+        quality_curvatures=np.pad(curvatures.coefficients, ((0, 1), (0, 0), (0, 0))).astype(np.float32),
         quality_scores=invert_quality_link(_append_mean_row(qualities, weights).astype(np.float64)).astype(np.float32),
         quality_margins=margins,
         costs=_append_mean_row(costs, weights),
@@ -107,11 +100,6 @@ def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.
     return np.concatenate([values, [weights @ values]]).astype(np.float32)
 
 
-def _append_zero_group(values: Floats) -> NDArray[np.float32]:
-    """Add the slope group that serves unfamiliar queries."""
-    return np.concatenate([values, np.zeros_like(values[:1])]).astype(np.float32)
-
-
 def _fit_firm_covariance(quality: Regression) -> Floats:
     """Return the covariance [M, M] of a firm's source effects, with which a blend predicts an untried model."""
     (means, precisions), variances = quality.get_included_sources(), quality.firms.variances
@@ -127,4 +115,4 @@ def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
     """Return scores [K, M] averaged over the trees, and their variances."""
     fit = regression.joint_fit
     scores, variances = regression.regions.average_trees(fit.precisions, fit.weighted_sums)
-    return scores + regression.initial_scores + regression.trend, variances
+    return scores + regression.initial_scores + regression.trend, variances + fit.trend_variances

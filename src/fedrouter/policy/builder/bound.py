@@ -8,12 +8,12 @@ from concurrent.futures import Executor
 from typing import NamedTuple
 
 import numpy as np
-from numpy.typing import ArrayLike, NDArray
+from numpy.typing import NDArray
 
 from fedrouter.policy.builder.evidence import MIN_EVIDENCE_STRENGTH, compute_evidence_strengths
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit, fit_jointly
+from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit
 from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
@@ -89,14 +89,10 @@ def compute_bounds(
     strengths, threshold = _measure_evidence(design, quality.is_excluded)
     trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
 
-    def fit_shares(shares: ArrayLike) -> JointFit:
-        remaining, firms = Contributions(*(np.multiply(values, shares) for values in contributions)), quality.firms
-        return fit_jointly(design, quality.regions, firms.get_prior(), remaining, firms.source_effects)
-
-    other_sources = ~is_dominant.ravel()[design.contribution_firm_models]
-    trusted_evidence = trusted_shares.ravel()[design.contribution_region_models]
-    full_fit, other_fit, trusted_fit = executor.map(fit_shares, (1.0, other_sources, trusted_evidence))
-    source_gains = full_fit.posterior.means - other_fit.posterior.means
+    other_sources = 1.0 - is_dominant.ravel()[design.contribution_firm_models]
+    shares = np.ones_like(other_sources), other_sources, trusted_shares.ravel()[design.contribution_region_models]
+    full_fit, other_fit, trusted_fit = executor.map(quality.fit_shares, shares)
+    source_gains = full_fit.posterior.means + full_fit.trend_step - other_fit.posterior.means - other_fit.trend_step
     without_thin, trusted_variances = _refit_regions(quality, trusted_fit)
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
@@ -163,7 +159,7 @@ def _refit_regions(quality: QualityRegression, fit: JointFit) -> tuple[Floats, F
         posterior = regions.create_solver(fit.precisions).compute_posterior(fit.weighted_sums)
         regions.update(posterior, fit.precisions, fit.weighted_sums, quality.is_excluded)
     scores, variances = regions.average_trees(fit.precisions, fit.weighted_sums)
-    return scores + quality.initial_scores + quality.trend, variances
+    return scores + quality.initial_scores + quality.trend + fit.trend_step, variances + fit.trend_variances
 
 
 def _limit_sources(

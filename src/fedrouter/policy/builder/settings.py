@@ -53,6 +53,14 @@ class PolicySettings:
     # Quadratic terms per slope group. Validation on held-out firms chooses from 0 to this count.
     max_curvature_count: int = 4
 
+    # The linear term. Each band's prior variance is fitted with `linear_prior_count` more coefficients of 0.
+    max_linear_dimension: int = 256
+    linear_prior_count: float = 15.0
+    # Within a region, it is halved where centroids have this multiple of the variance of single queries.
+    min_linear_penalty: float = 0.01
+    # The rank at which the table stores the slopes and the linear term together.
+    max_table_feature_count: int = 32
+
     # Regression. It ends when an iteration changes the scores by less than `tolerance` standard deviations.
     tolerance: float = 0.05
     max_iteration_count: int = 30
@@ -61,7 +69,6 @@ class PolicySettings:
     # Degrees of freedom of the Student t priors on firm effects.
     firm_freedom: float = 5.0
     has_query_variance: bool = True
-    has_trend: bool = True
     has_grader_scale: bool = True
     has_selection_term: bool = True
 

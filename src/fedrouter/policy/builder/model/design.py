@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.model.directions import compute_linear_directions, select_features
 from fedrouter.policy.builder.model.query_spread import QuerySpread, estimate_query_spread
 from fedrouter.policy.builder.model.shrinkage import Tree, create_tree
 from fedrouter.policy.builder.regions import Regions, compute_spreads
@@ -33,6 +34,9 @@ class Design:
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
     region_features: NDArray[np.float32]  # [K, F]; relative to the mean region.
+    linear_directions: NDArray[np.float32]  # [L, D]
+    region_coordinates: NDArray[np.float64]  # [K, L]; relative to the mean region.
+    centroid_coordinates: NDArray[np.float32]  # [N, L]; relative to the region's center.
     centroid_firms: NDArray[np.intp]  # [N]
     centroid_regions: NDArray[np.intp]  # [N]
     centroid_firm_regions: NDArray[np.intp]  # [N]; one index per firm and region.
@@ -93,7 +97,10 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
     group_count = int(np.clip(region_count // _REGIONS_PER_GROUP, 1, settings.max_group_count))
     region_groups = fit_clusters(points, group_count, seed=settings.seed).labels
 
-    spreads, (directions, deviations, gains) = compute_spreads(evidence.centroids), regions.features
+    spreads, (deviations, gains) = compute_spreads(evidence.centroids), select_features(regions.spectrum, settings)
+    directions = regions.spectrum.directions[: len(gains)]
+    linear_directions = compute_linear_directions(evidence, regions.spectrum, settings)
+    coordinates = np.empty((len(spreads), len(linear_directions)), np.float32)
     features, distances = np.empty((len(spreads), len(directions)), np.float32), np.empty_like(spreads)
     offsets, is_in_topic = regions.centers - regions.centers.mean(axis=0), np.empty(len(spreads), bool)
     min_products = (_MIN_PROJECTION_SHARE - 1) * compute_squared_norms(offsets)
@@ -102,7 +109,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         labels = regions.labels[rows]
         residuals = evidence.centroids[rows] - regions.centers[labels]
         is_in_topic[rows] = np.einsum("ij,ij->i", residuals, offsets[labels]) >= min_products[labels]
-        features[rows] = residuals @ directions.T
+        features[rows], coordinates[rows] = residuals @ directions.T, residuals @ linear_directions.T
         distances[rows] = compute_squared_norms(residuals) - compute_squared_norms(features[rows])
 
     run_on_chunks(project_centroids, len(spreads), executor)
@@ -132,6 +139,9 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
         region_features=offsets @ directions.T / deviations,
+        linear_directions=linear_directions,
+        region_coordinates=(offsets @ linear_directions.T).astype(np.float64),
+        centroid_coordinates=coordinates,
         centroid_firms=evidence.firms,
         centroid_regions=regions.labels,
         centroid_firm_regions=firm_regions,

@@ -121,13 +121,13 @@ class SlopeEffects:
         self._scales = np.ones((2, feature_count))
         self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)
-        # The variance of the term over each cell's queries. A routed cell's offset already accounts for it.
+        # The variance of this and the linear term over each cell's queries. A routed cell's offset includes it.
         self.query_variances: Cells = np.zeros_like(design.counts)
         self._within_shares = (
             design.spread.within_shares[design.centroids] * ~design.is_routed * settings.has_query_variance
         )
 
-    def update(self, residuals: Cells, weights: Cells) -> None:
+    def update(self, residuals: Cells, weights: Cells, linear_coefficients: Floats) -> None:
         """Make one Gauss-Seidel pass over the features, which are nearly uncorrelated."""
         features, (group_count, _, feature_count) = self._design.features, self.slopes.shape
         if feature_count == 0:
@@ -159,8 +159,10 @@ class SlopeEffects:
             scales[:] = (squares + self._settings.slope_freedom) / (counts + self._settings.slope_freedom)
             total = Deviations(np.concatenate(gradients / np.sqrt(scales)[:, None, None]), informations.sum(axis=0))
             self._covariances[level] = update_covariance(covariance, total, self._settings.covariance_prior_count)
-        query_covariance = self._design.spread.covariance
-        for slopes, block in zip(self.slopes.astype(np.float32).reshape(-1, feature_count), self._blocks, strict=True):
-            self.values[block] = features[block] @ slopes
-            leading = slopes[: len(query_covariance)]
-            self.query_variances[block] = self._within_shares[block] * float(leading @ query_covariance @ leading)
+        directions, query_covariance = self._design.feature_directions, self._design.spread.covariance
+        linear_slopes = linear_coefficients.T @ self._design.linear_directions @ np.linalg.pinv(directions)
+        leading = (self.slopes + linear_slopes)[:, :, : len(query_covariance)]
+        variances = ((leading @ query_covariance) * leading).sum(axis=2)
+        for index, block in zip(np.ndindex(self.slopes.shape[:2]), self._blocks, strict=True):
+            self.values[block] = features[block] @ self.slopes[index].astype(np.float32)
+            self.query_variances[block] = self._within_shares[block] * float(variances[index])

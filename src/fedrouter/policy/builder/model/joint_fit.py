@@ -1,6 +1,7 @@
-"""The exact joint solution for the regions' scores and the sources' effects. A source is one firm and one model.
+"""The joint solution for the regions' scores, the linear term and the sources' effects.
 
-Firms specialize, so the two are confounded, and updating them in turn would take hundreds of iterations.
+A source is one firm and one model. Firms specialize and regions have positions, so all three are confounded, and
+updating them in turn would take hundreds of iterations.
 """
 
 from typing import NamedTuple
@@ -11,6 +12,7 @@ from scipy.sparse.linalg import LinearOperator, cg
 
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
+from fedrouter.policy.builder.model.linear import LinearSystem
 from fedrouter.policy.builder.model.shrinkage import Floats, TreePosterior, TreeSolver
 
 _MAX_ITERATION_COUNT, _RELATIVE_TOLERANCE = 15, 1e-5
@@ -29,19 +31,24 @@ class Contributions(NamedTuple):
 
 
 class JointFit(NamedTuple):
-    """`precisions` and `weighted_sums` [K, M] are the regions' observations, net of the source effects."""
+    """`precisions` and `weighted_sums` [K, M] are the regions' observations, net of the other two terms."""
 
     solver: TreeSolver
     posterior: TreePosterior
     precisions: Floats
     weighted_sums: Floats
     source_effects: Floats  # [firm_count, M]
+    linear_step: Floats  # [L, M]
+    linear_posteriors: Floats  # [L, M, M]
+    trend_step: Floats  # [K, M]; `linear_step` at the regions' centers.
+    trend_variances: Floats  # [K, M]; what the linear term's error adds to the variances of `posterior`.
 
 
 def fit_jointly(
-    design: Design, regions: RegionEffects, prior: SourcePrior, contributions: Contributions, initial_effects: Floats
-) -> JointFit:
-    """Eliminate the regions, and solve for the source effects by preconditioned conjugate gradients.
+    design: Design, regions: RegionEffects, prior: SourcePrior, contributions: Contributions,
+    initial_effects: Floats, linear: LinearSystem,
+) -> JointFit:  # fmt: skip
+    """Eliminate the regions, and solve for the source effects and a linear step by preconditioned conjugate gradients.
 
     The unknowns have one more row, a mean effect per model. It takes the slowest direction, a model's level, out of
     the iteration, and is then left to the regions.
@@ -62,6 +69,14 @@ def fit_jointly(
     level_information -= marginal_precisions.T @ (marginal_precisions / marginal_totals)
     level_covariance = np.linalg.inv(level_information)
 
+    coordinates, initial_posterior = design.region_coordinates, solver.compute_posterior(region_sums)
+    # The share of an error in the trend that a region's own evidence does not correct.
+    prior_shares = np.maximum(1 - precisions * initial_posterior.variances, 0)
+    linear_posteriors = linear.compute_posteriors(coordinates.T**2 @ (precisions * prior_shares))
+
+    def split_unknowns(vector: Floats) -> list[Floats]:
+        return np.split(vector.reshape(-1, model_count), [firm_count, firm_count + 1])
+
     def apply_prior(effects: Floats) -> Floats:
         return np.asarray(diagonal * (effects - (diagonal * effects).sum(axis=1, keepdims=True) / totals))
 
@@ -75,24 +90,36 @@ def fit_jointly(
     def sum_by_source(scores: Floats) -> Floats:
         return np.asarray(transposed_coupling @ scores.ravel()).reshape(initial_effects.shape)
 
-    def append_total(sums: Floats) -> Floats:
-        return np.vstack([sums, sums.sum(axis=0)]).ravel()
+    def project_sums(region_totals: Floats, source_totals: Floats) -> Floats:
+        """Return each unknown's weighted sum of the observations with these totals, less what the regions absorb."""
+        scores = solver.compute_means(region_totals)
+        sums = source_totals - sum_by_source(scores)
+        return np.vstack([sums, sums.sum(axis=0), coordinates.T @ (region_totals - precisions * scores)]).ravel()
 
     def multiply(vector: Floats) -> Floats:
-        deviations, means = np.split(vector.reshape(-1, model_count), [firm_count])
-        effects = deviations + means
-        sums = source_precisions * effects - sum_by_source(solver.compute_means(sum_by_region(effects)))
-        return np.asarray(append_total(sums) + np.vstack([apply_prior(deviations), means / ROOT_VARIANCE]).ravel())
+        deviations, means, step = split_unknowns(vector)
+        effects, trend = deviations + means, coordinates @ step
+        totals = sum_by_region(effects) + precisions * trend, source_precisions * effects + sum_by_source(trend)
+        penalties = np.vstack([apply_prior(deviations), means / ROOT_VARIANCE, linear.multiply_step(step)])
+        return np.asarray(project_sums(*totals) + penalties.ravel())
 
     def precondition(vector: Floats) -> Floats:
-        sums, total = np.split(vector.reshape(-1, model_count), [firm_count])
+        sums, total, linear_sums = split_unknowns(vector)
         means = (total - (source_precisions * solve_firms(sums)).sum(axis=0)) @ level_covariance
-        return np.vstack([solve_firms(sums - source_precisions * means), means]).ravel()
+        step = np.einsum("lij,lj->li", linear_posteriors, linear_sums)
+        return np.vstack([solve_firms(sums - source_precisions * means), means, step]).ravel()
 
-    start = np.append(initial_effects, np.zeros(model_count))
-    residuals = append_total(source_sums - sum_by_source(solver.compute_means(region_sums))) - multiply(start)
+    start = np.append(initial_effects, np.zeros(model_count + linear.gradient.size))
+    residuals = project_sums(region_sums, source_sums) - multiply(start)
+    residuals[len(residuals) - linear.gradient.size :] += linear.gradient.ravel()
     matrix, inverse = (LinearOperator((len(start),) * 2, entry, dtype=float) for entry in (multiply, precondition))
-    step = cg(matrix, residuals, rtol=_RELATIVE_TOLERANCE, maxiter=_MAX_ITERATION_COUNT, M=inverse)[0]
-    effects = initial_effects + step.reshape(-1, model_count)[:-1]
-    weighted_sums = region_sums - sum_by_region(effects)
-    return JointFit(solver, solver.compute_posterior(weighted_sums), precisions, weighted_sums, effects)
+    steps = cg(matrix, residuals, rtol=_RELATIVE_TOLERANCE, maxiter=_MAX_ITERATION_COUNT, M=inverse)[0]
+    effects, _, linear_step = split_unknowns(start + steps)
+    trend_step = coordinates @ linear_step
+    weighted_sums = region_sums - sum_by_region(effects) - precisions * trend_step
+    trend_variances = coordinates**2 @ np.einsum("lmm->lm", linear_posteriors) * prior_shares
+    trend_variances *= prior_shares / (1 + precisions * trend_variances)
+    return JointFit(
+        solver, solver.compute_posterior(weighted_sums), precisions, weighted_sums, effects, linear_step,
+        linear_posteriors, trend_step, trend_variances,
+    )  # fmt: skip

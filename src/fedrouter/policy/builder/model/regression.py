@@ -11,6 +11,7 @@ from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.effects import Cells, RegionEffects, SlopeEffects
 from fedrouter.policy.builder.model.firm_effects import FirmEffects
 from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit, fit_jointly
+from fedrouter.policy.builder.model.linear import LinearEffects
 from fedrouter.policy.builder.model.noise import NoiseModel
 from fedrouter.policy.builder.model.selection import SelectionModel
 from fedrouter.policy.builder.model.shrinkage import Floats
@@ -37,9 +38,10 @@ _MAX_LOGIT_STEP, _MAX_LOG_RATIO = 3.5, 1.25
 
 
 class Regression(ABC):
-    """Iteratively reweighted least squares for `score = offset + region effect + slopes . features + firm effect`.
+    """Iteratively reweighted least squares for `score = offset + linear term + region + slopes + firm effect`.
 
     After `fit`, `residuals` and `weights` are each cell's residual on the scale of the scores and its precision.
+    `trend` [K, M] is the part of the regions' scores that is linear in their centers.
     """
 
     max_noise_variances: tuple[float, float, float]
@@ -57,6 +59,7 @@ class Regression(ABC):
     ) -> None:
         self.design, self.settings, self.initial_scores = design, settings, initial_scores
         self.regions, self.slopes = RegionEffects(design, initial_scores, settings), SlopeEffects(design, settings)
+        self.linear = LinearEffects(design, settings)
         self.firms = FirmEffects(design, *self.basis_counts, settings)
         self.noise = NoiseModel(design, self.max_noise_variances)
         self._offsets, self._is_fitted = offsets + initial_scores.astype(np.float32)[design.models], is_fitted
@@ -65,6 +68,7 @@ class Regression(ABC):
         self.is_excluded = np.zeros(design.source_counts.shape, bool)
         self.iteration_count, self.is_converged = 0, False
         self.trend: Floats = np.zeros_like(self.regions.scores)
+        self._slope_trend: Floats = np.zeros_like(self.trend)
 
     def iterate(self) -> None:
         """Update every term once, unless the regions' scores and the spread of the sources have stopped changing."""
@@ -76,8 +80,7 @@ class Regression(ABC):
         self.iteration_count += 1
         scores, variance = self.regions.scores + self.trend, self.firms.variances[-1]
         self._update_effects()
-        if self.settings.has_trend:
-            self._update_trend()
+        self._extend_slopes()
         self._update_residuals()
         self._update_noise()
         self._update_weights()
@@ -119,6 +122,15 @@ class Regression(ABC):
         indices, weights = self.design.contributions, self.capped_weights
         return Contributions(*(np.bincount(indices, weights * values).astype(np.float64) for values in (1, responses)))
 
+    def fit_shares(self, shares: Floats) -> JointFit:
+        """Solve for the regions, the linear term and the sources, with `shares` of each contribution's weight."""
+        design, firms = self.design, self.firms
+        contributions = Contributions(*(values * shares for values in self.compute_contributions()))
+        # Before the regions have a first fit, their differences would pass for variation within them.
+        weights = self.capped_weights * shares[design.contributions] * (self.iteration_count > 1)
+        system = self.linear.create_system(self.residuals, weights)
+        return fit_jointly(design, self.regions, firms.get_prior(), contributions, firms.source_effects, system)
+
     @abstractmethod
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
         """Return each cell's residual on the scale of `scores`, and its sampling variance up to a constant."""
@@ -128,7 +140,7 @@ class Regression(ABC):
         """Return the covariates on which each firm has a coefficient, besides the constant."""
 
     def _update_residuals(self) -> None:
-        self._shared_scores = self._offsets + self.regions.values + self.slopes.values
+        self._shared_scores = self._offsets + self.regions.values + self.slopes.values + self.linear.values
         scores = self._shared_scores + self.firms.covariate_values + self._source_values
         self.residuals, self._sampling_variances = self._linearize(scores)
 
@@ -156,31 +168,39 @@ class Regression(ABC):
         if self.iteration_count > 1:
             firms.update(self.residuals + self._source_values, self.capped_weights, self._compute_firm_bases())
         self.residuals -= firms.covariate_values
-        fit = fit_jointly(self.design, regions, firms.get_prior(), self.compute_contributions(), firms.source_effects)
+        fit = self.fit_shares(np.ones(len(self.design.contribution_counts)))
+        self.residuals += self.linear.values - self._add_trend(fit.trend_step)
+        self.linear.apply_step(fit.linear_step, fit.linear_posteriors)
+        self.residuals -= self.linear.values
         self.residuals += regions.values + self._source_values
         self.joint_fit, firms.source_effects = fit, np.where(self.is_excluded, self.sources.means, fit.source_effects)
-        regions.update(fit.posterior, fit.precisions, fit.weighted_sums, self.is_excluded)
+        posterior = fit.posterior._replace(variances=fit.posterior.variances + fit.trend_variances)
+        regions.update(posterior, fit.precisions, fit.weighted_sums, self.is_excluded)
         self._source_values = firms.source_effects.astype(np.float32).ravel()[self.design.firm_models]
         self.residuals += self.slopes.values - regions.values - self._source_values
-        self.slopes.update(self.residuals, self.weights)
+        self.slopes.update(self.residuals, self.weights, self.linear.coefficients)
         self.residuals -= self.slopes.values
 
-    def _update_trend(self) -> None:
+    def _extend_slopes(self) -> None:
         """Move the share of the regions' differences that the global slopes explain into `trend`, which is not shrunk.
 
         The share is near 1 if regions are parts of one topic, and near 0 if they are separate topics. It is fitted by
         generalized least squares, with a prior of 0.5 +/- 0.5.
         """
-        fit, regions = self.joint_fit, self.regions
-        basis = self.design.region_features @ self.slopes.global_slopes.T
+        fit, basis = self.joint_fit, self.design.region_features @ self.slopes.global_slopes.T
         residuals = basis - fit.solver.compute_means(fit.precisions * basis)
-        moment = np.vdot(residuals, fit.weighted_sums + fit.precisions * self.trend)
-        step = np.clip((moment + 2) / (np.vdot(residuals, fit.precisions * basis) + 4), 0, 1) * basis - self.trend
-        self.trend, regions.scores = self.trend + step, regions.scores - step
+        moment = np.vdot(residuals, fit.weighted_sums + fit.precisions * self._slope_trend)
+        share = np.clip((moment + 2) / (np.vdot(residuals, fit.precisions * basis) + 4), 0, 1)
+        step, self._slope_trend = share * basis - self._slope_trend, share * basis
         self.joint_fit = fit._replace(weighted_sums=fit.weighted_sums - fit.precisions * step)
+        self.regions.scores = self.regions.scores - step
+        self.regions.values -= self._add_trend(step)
+
+    def _add_trend(self, step: Floats) -> Cells:
+        """Add `step` [K, M] to `trend`, and return its value for each cell."""
         cell_steps = step.astype(np.float32).ravel()[self.design.region_models]
-        self._offsets += cell_steps
-        regions.values -= cell_steps
+        self.trend, self._offsets = self.trend + step, self._offsets + cell_steps
+        return cell_steps
 
     def _update_noise(self) -> None:
         """Differences within a region and model are noise. The cells' common residual is due to shrinkage.
@@ -191,7 +211,8 @@ class Regression(ABC):
         shares = weights / (np.bincount(indices, weights) + 1e-30).astype(np.float32)[indices]
         means, is_alone = np.bincount(indices, shares * self.residuals).astype(np.float32)[indices], shares == 1
         leverages = np.where(is_alone, weights * self.regions.variances.astype(np.float32).ravel()[indices], shares)
-        absorbed_share = min((self.slopes.parameter_count + self.firms.parameter_count) / len(shares), 0.5)
+        parameter_count = self.slopes.parameter_count + self.linear.parameter_count + self.firms.parameter_count
+        absorbed_share = min(parameter_count / len(shares), 0.5)
         freedoms = np.maximum(1 - leverages, 0) * self._is_fitted * (1 - absorbed_share)
         # Such cells show only an upper limit of the noise, so they are used only if there are too few others.
         if freedoms @ ~is_alone >= _MIN_NOISE_FREEDOM:
@@ -231,6 +252,7 @@ class QualityRegression(Regression):
         slopes = np.einsum("gmf,m->gf", self.slopes.slopes, shares).astype(np.float32)[design.region_groups]
         scores = region_scores.astype(np.float32)[design.centroid_regions]
         scores += np.einsum("nf,nf->n", design.centroid_features, slopes[design.centroid_regions])
+        scores += design.centroid_coordinates @ (self.linear.coefficients @ shares).astype(np.float32)
         # Selection biases a model in proportion to how much its quality depends on difficulty.
         centered = region_scores - region_scores.mean()
         loadings = ((centered @ model_scores + 1) / (centered @ centered + 1)).astype(np.float32)

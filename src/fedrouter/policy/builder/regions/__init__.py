@@ -27,8 +27,8 @@ _MIN_SEED_COUNT = 32
 # Smaller squared distances are rounding errors.
 _MIN_DISTANCE = 1e-6
 _MAX_WHITENED_COUNT = 64
-_MIN_FEATURE_GAIN = 0.3
-# Centroids of more queries than this weigh the same in the choice of features.
+_MAX_SPECTRUM_SIZE = 512
+# Centroids of more queries than this weigh the same in the spectrum.
 _MAX_FEATURE_WEIGHT = 500
 # Fewer centroids do not determine slopes, so the metric stays Euclidean.
 _MIN_CENTROIDS_PER_DIMENSION = 8
@@ -47,12 +47,12 @@ class Metric(NamedTuple):
         return normalize_rows(self.transform(vectors))
 
 
-class Features(NamedTuple):
-    """The directions in which centroids vary within regions."""
+class Spectrum(NamedTuple):
+    """The principal directions of the centroids within their regions."""
 
-    directions: NDArray[np.float32]  # [F, D]
-    deviations: NDArray[np.float32]  # [F]; of the centroids.
-    gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
+    directions: NDArray[np.float32]  # [B, D]; orthonormal.
+    variances: NDArray[np.float32]  # [B]; descending.
+    query_variance: float  # Of single queries around their centroid, as a mean over all D directions.
 
 
 class Regions(NamedTuple):
@@ -60,7 +60,7 @@ class Regions(NamedTuple):
 
     centers: NDArray[np.float32]
     labels: NDArray[np.intp]
-    features: Features
+    spectrum: Spectrum
     metric: Metric
 
 
@@ -106,13 +106,8 @@ def _compute_residual_spectrum(
     return np.maximum(variances[::-1], 0), np.ascontiguousarray(directions.T[::-1])
 
 
-def fit_regions(
-    evidence: Evidence, initial_centers: NDArray[np.float32], settings: PolicySettings, executor: Executor
-) -> Regions:
-    """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer.
-
-    `initial_centers` [k, D] are the warm start, and may be empty.
-    """
+def fit_regions(evidence: Evidence, settings: PolicySettings, executor: Executor) -> Regions:
+    """Fit regions that each draw on at least MIN_REGION_FIRM_COUNT firms, or on all if there are fewer."""
     firm_sizes = np.bincount(evidence.firms, evidence.sizes)[evidence.firms]
     weights = (
         evidence.sizes / firm_sizes * np.minimum(firm_sizes, np.quantile(firm_sizes, 0.9)) ** settings.size_exponent
@@ -123,7 +118,7 @@ def fit_regions(
     if len(weights) > _MAX_FIT_ROW_COUNT:
         rows = np.sort(np.random.default_rng(settings.seed).choice(len(weights), _MAX_FIT_ROW_COUNT, replace=False))
     metric = _fit_metric(evidence.centroids, weights, region_count, settings, executor)
-    unit_centers = metric.compute_unit_points(initial_centers[:region_count])
+    unit_centers = evidence.centroids[:0]
     sample_centroids, sample_weights = evidence.centroids[rows], weights[rows]
     sample = np.empty_like(sample_centroids)
     run_on_chunks(
@@ -169,7 +164,10 @@ def fit_regions(
     weights = _equalize_firms(weights * typicalities, labels, typicalities > 0.5, evidence)
     clustering = compute_cluster_means(evidence.centroids, labels, weights)
     weights = np.minimum(evidence.sizes, _MAX_FEATURE_WEIGHT) * typicalities
-    return Regions(*clustering, _select_features(evidence.centroids, clustering, weights, settings), metric)
+    variances, directions = _compute_residual_spectrum(evidence.centroids, clustering, weights)
+    query_variance = float(np.average(compute_spreads(evidence.centroids), weights=weights)) / directions.shape[1]
+    spectrum = Spectrum(directions[:_MAX_SPECTRUM_SIZE], variances[:_MAX_SPECTRUM_SIZE], query_variance)
+    return Regions(*clustering, spectrum, metric)
 
 
 def coarsen_evidence(evidence: Evidence, regions: Regions, settings: PolicySettings) -> tuple[Evidence, Regions]:
@@ -185,20 +183,6 @@ def coarsen_evidence(evidence: Evidence, regions: Regions, settings: PolicySetti
     is_merged = draws * np.bincount(regions.labels)[regions.labels] > settings.max_region_centroid_count
     rows, labels = np.unique(np.where(is_merged, first_rows[firm_regions], np.arange(len(keys))), return_inverse=True)
     return merge_centroids(evidence, labels), regions._replace(labels=regions.labels[rows])
-
-
-def _select_features(
-    centroids: NDArray[np.float32], clustering: Clustering, weights: NDArray[Any], settings: PolicySettings
-) -> Features:
-    """A slope fitted where centroids barely vary would amplify the much larger noise of single queries.
-
-    Validation on centroids cannot detect that, so the gain falls with the ratio of centroid variance to query variance.
-    """
-    variances, directions = _compute_residual_spectrum(centroids, clustering, weights)
-    query_variance = float(np.average(compute_spreads(centroids), weights=weights)) / centroids.shape[1]
-    gains = variances**2 / (variances**2 + (settings.slope_floor * query_variance) ** 2 + 1e-20)
-    kept = slice(min(int(np.count_nonzero(gains >= _MIN_FEATURE_GAIN)), settings.max_feature_count))
-    return Features(directions[kept], np.sqrt(variances[kept]), gains[kept].astype(np.float32))
 
 
 def _equalize_firms(
