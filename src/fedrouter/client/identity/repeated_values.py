@@ -15,6 +15,8 @@ from fedrouter.numerics.arrays import Array
 # The probability of a chance match in one pass, for each form of the values.
 _MAX_CHANCE_PROBABILITY = 1e-3
 _MAX_RUN_LENGTH = 128
+# That two random float32 values of one magnitude are equal.
+FLOAT32_COLLISION_PROBABILITY = 2.0**-23
 # Rounding moves some values to another bin, which ends a run. Gaps of up to this many run lengths count too.
 _MAX_GAP_RATIO = 4
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
@@ -32,27 +34,25 @@ def list_value_keys(quality: Array, cost: Array) -> Iterator[NDArray[np.uint64]]
         yield from (extend_keys(*columns), *columns)
 
 
-def find_repeated_runs(new_keys: Array, old_sequences: list[Array], original_keys: Array) -> NDArray[np.bool_]:
-    """Return which `new_keys` are in or beside a run that one of `old_sequences` has too.
+def find_repeated_runs(
+    new_keys: Array, old_keys: Array, original_keys: Array, min_probability: float
+) -> NDArray[np.bool_]:
+    """Return which `new_keys` are in or beside a run of `old_keys`, so long that `original_keys` repeats none.
 
-    The run is so long that no two runs of `original_keys` are equal.
+    Two keys are equal by chance with at least `min_probability`.
     """
     is_match = np.zeros(len(new_keys), np.bool_)
-    max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * max(map(len, old_sequences)))
-    probability = max(map(compute_collision_probability, (new_keys, original_keys)))
-    if probability == 1:
+    probability = max(min_probability, *map(compute_collision_probability, (new_keys, original_keys)))
+    if probability == 1 or not len(old_keys):
         return is_match
-    # A sample without a collision only shows that the probability is below 1 / its number of pairs.
-    length = math.ceil(math.log(max_probability, max(probability, _MAX_CHANCE_PROBABILITY * max_probability)))
+    max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * len(old_keys))
+    length, max_length = math.ceil(math.log(max_probability, probability)), min(_MAX_RUN_LENGTH, len(new_keys))
     # Neighbors are not independent, as in a log that is sorted by model.
-    while (
-        length <= _MAX_RUN_LENGTH and compute_collision_probability(_hash_runs(original_keys, length)) > max_probability
-    ):
+    while length <= max_length and compute_collision_probability(_hash_runs(original_keys, length)) > max_probability:
         length *= 2
-    if length > _MAX_RUN_LENGTH:
+    if length > max_length:
         return is_match
-    old_runs = np.concatenate([_hash_runs(keys, length) for keys in old_sequences])
-    if len(starts := np.flatnonzero(np.isin(_hash_runs(new_keys, length), old_runs))):
+    if len(starts := np.flatnonzero(np.isin(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))):
         for offset in range(length):
             is_match[starts + offset] = True
         gap_sizes = np.diff(np.flatnonzero(np.pad(is_match, 1, constant_values=True))) - 1

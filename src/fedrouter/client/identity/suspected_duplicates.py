@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.key_index import extend_keys
 from fedrouter.client.identity.repeated_values import (
+    FLOAT32_COLLISION_PROBABILITY,
     exceeds_chance,
     find_repeated_rare_values,
     find_repeated_runs,
@@ -64,11 +65,14 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
         return _list_first_causes(new_rows, {"reused_key": is_reused, "departed_rows": is_replacement})
     value_keys = list(list_value_keys(evaluations["logged_quality"], evaluations["logged_cost"]))
     is_repeat, is_reused = np.zeros((2, len(new_rows)), np.bool_)
-    for keys in value_keys:
-        is_repeat |= find_repeated_runs(keys[new_rows], [keys[is_old], keys[is_absent]], keys[is_original])
+    for index, keys in enumerate([extend_keys(value_keys[0], evaluations["model"]), *value_keys]):
+        # The first two keys hold both exact values.
+        arguments = keys[is_original], FLOAT32_COLLISION_PROBABILITY ** (1 + (index < 2))
+        for is_source in (is_old, is_absent):
+            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], *arguments)
+    is_later = times[new_rows] > times[is_old].max()
     for keys in value_keys[1:3]:
         is_repeat |= find_repeated_rare_values(keys[new_rows], keys[is_original])
-    is_later = times[new_rows] > times[is_old].max()
     for column in columns.values():
         keys = _clear_shared_keys(column, queries, is_original)
         if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
@@ -112,12 +116,13 @@ def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: 
     """Return whether `rows` have the values of the old evaluations with their keys, unlike shifted row numbers."""
     # The previous row of the same model has the same default cost.
     rows = rows[np.argsort(models[rows], kind="stable")]
-    for values in value_keys:
+    for index, values in enumerate(value_keys):
         old_pairs = extend_keys(keys[is_old], values[is_old])
         is_match, is_chance_match = (
             np.isin(extend_keys(keys[rows], values[value_rows]), old_pairs) for value_rows in (rows, np.roll(rows, 1))
         )
-        if exceeds_chance(is_match, float(is_chance_match.mean())):
+        # A few rows show nothing significant, unless each has both values.
+        if exceeds_chance(is_match, float(is_chance_match.mean())) or (index % 3 == 0 and is_match.all()):
             return True
     return False
 
