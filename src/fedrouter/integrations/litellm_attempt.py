@@ -22,6 +22,7 @@ from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECON
 from fedrouter.integrations.rules.provider_errors import (
     ErrorKind,
     classify_error,
+    find_error_status,
     find_retry_delay,
     refuses_stream_options,
 )
@@ -42,6 +43,7 @@ class PendingAttempt:
     # `is_retried` means that `model_group` was asked again after this attempt.
     model_group, is_retried = "", False
     litellm_router: Any = None
+    _error_event = b""
     fallbacks: Sequence[Any] = ()
     # That of the innermost call, if LiteLLM translates the request.
     call_type: object = None
@@ -67,6 +69,8 @@ class PendingAttempt:
             self.has_content = True
             self.owner.usage.start_answer(self.attempt.estimate)
             self.owner.stalls.record_answer(self.attempt.call, self.owner.clock.get_time())
+        if kind is EventKind.ERROR:
+            self._error_event = data
         if identifiers := self.answer.identifiers[self._recorded_count :]:
             self.routing.record_turn(self.attempt, identifiers)
             self._recorded_count += len(identifiers)
@@ -97,6 +101,13 @@ class PendingAttempt:
         self.routing.record_usage(self.attempt, answer)
         self.routing.record_success(self.attempt)
 
+    def record_filtered_answer(self, answer: Answer) -> None:
+        """A content filter has left `answer` empty, so another model may be tried."""
+        if not self.has_ended:
+            self.has_ended = self.has_failed = True
+            self.routing.record_failure(self.attempt, ErrorKind.CONTENT_FILTER)
+            self.routing.end_attempt(self.attempt, not self.is_cached, None if self.is_cached else answer)
+
     def record_failure(self, error: Any, partial_usage: object = None) -> None:
         """`error` is None if it is unknown. `partial_usage` is LiteLLM's count for a stream that had begun."""
         if self.has_ended:
@@ -107,12 +118,12 @@ class PendingAttempt:
         self.has_failed, status = True, getattr(error, "status_code", None)
         if error is not None and self._should_skip_cooldown():
             mark_advisor_orchestration_failure(error)  # LiteLLM's only public way to skip a cooldown.
-        status = status if isinstance(status, int) else 502
+        status = status if isinstance(status, int) else find_error_status(self._error_event)
         self.is_not_found = status == 404
         body = " ".join(f"{cause} {getattr(cause, 'body', '')}" for cause in _iterate_causes(error)).encode(
             errors="replace"
         )
-        kind = classify_error(status, body)
+        kind = classify_error(status, body or self._error_event)
         if self.hides_usage and refuses_stream_options(status, body):
             self.may_refuse_stream_options = True  # The error may merely quote the request.
             del self.routing.refusals_by_model[self.attempt.decision.model]
@@ -123,7 +134,7 @@ class PendingAttempt:
             self.has_content, self.answer.usage.output_tokens = True, output_tokens
         self._end_call(error is None or partial_usage is not None or _may_be_billed(error))
         can_retry = self.routing.has_untried_model() and self.routing.count_attempts() < DEFAULT_MAX_ATTEMPTS
-        if kind is not ErrorKind.PROVIDER and can_retry and not self.has_content:
+        if error is not None and kind is not ErrorKind.PROVIDER and can_retry and not self.has_content:
             self.retried_refusal = error, status, type(error)
             if isinstance(error, ContextWindowExceededError | NotFoundError):  # LiteLLM never retries these types.
                 error.__class__ = BadRequestError  # type: ignore[assignment]

@@ -325,6 +325,10 @@ class _StreamReader:
             self._call.attempts[-1].record_failure(None)
             self.has_failed_early = not self._has_content
         elif attempt is not None and (EventKind.LAST in kinds or EventKind.USAGE in kinds):
+            if attempt.answer.is_filtered() and not self._has_content:
+                attempt.record_filtered_answer(attempt.answer)
+                self.has_failed_early = True
+                return
             # Without the provider's usage, LiteLLM counts the visible text.
             provider_chunks = getattr(self._stream, "chunks", None) if self._call.api is CHAT_API else None
             if provider_chunks and not any(getattr(entry, "usage", None) for entry in provider_chunks):

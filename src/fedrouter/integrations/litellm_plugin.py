@@ -37,6 +37,7 @@ from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy,
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
+from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.restrictions import (
     FIELD_NAME,
     has_options,
@@ -231,7 +232,11 @@ class RoutingPlugin(CustomLogger):
                 router_call.has_failed_reply = True  # LiteLLM ignores an exception here, so the wrapper retries.
                 return
             pending.is_cached |= call_type != pending.call_type and not pending.has_ended
-            pending.record_answer(answer)
+            if router_call is not None and answer.is_filtered():
+                pending.record_filtered_answer(answer)
+                router_call.has_failed_reply = True
+            else:
+                pending.record_answer(answer)
 
     async def async_log_success_event(self, kwargs: Any, response_obj: Any, start_time: Any, end_time: Any) -> None:
         """LiteLLM also calls this for a stream that its caller has left."""
@@ -293,6 +298,8 @@ class RoutingPlugin(CustomLogger):
         if has_restriction(options := read_options(fields)):
             refuse_upstream_fallbacks({"models": fields.get("models"), **(fields.get("extra_body") or {})})
         routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
+        headers = (fields.get("proxy_server_request") or {}).get("headers") or {}
+        routing.is_retry = headers.get(RETRY_COUNT_HEADER, "0") != "0"
         if previous is not None:
             previous.record_failure(None)
             previous.is_retried |= previous.model_group == model_group

@@ -52,6 +52,8 @@ from fedrouter.router.options import DecisionReason, RouteOptions, annotate_opti
 _NO_REASON = DecisionReason(0)
 # The budget reserves this for an answer whose request sets no limit.
 _RESERVED_OUTPUT_TOKENS = 8192
+# Some clients send a huge limit to mean none. Reserving that would make every other request wait.
+_MAX_RESERVED_OUTPUT_TOKENS = 131_072
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -229,6 +231,7 @@ class RoutedRequest:
         if tariff is None or self._owner.settings.monthly_budget is None:
             return highest_cost
         output_tokens = profile.answer_count * (profile.max_output_tokens or _RESERVED_OUTPUT_TOKENS)
+        output_tokens = min(output_tokens, _MAX_RESERVED_OUTPUT_TOKENS)
         cost = compute_call_cost(TokenUsage(profile.input_tokens, 0, output_tokens), tariff.prices).amount
         return cost if profile.max_output_tokens else max(cost, highest_cost)
 

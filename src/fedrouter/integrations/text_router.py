@@ -43,7 +43,7 @@ from fedrouter.integrations.shared_memory import FileBuffer, open_shared_map
 from fedrouter.integrations.usage.costs import Tariff, create_tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
+from fedrouter.integrations.usage.store import LOCK_TIMEOUT_SECONDS, OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.in_process import Router
@@ -52,6 +52,8 @@ from fedrouter.router.serving.request_decoding import decode_json
 from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS
 
 _EMBEDDER_NAME = "embedder"
+# Feedback that states its cost does not wait longer for a locked usage record.
+_OPTIONAL_USAGE_TIMEOUT_SECONDS = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -194,8 +196,10 @@ class TextRouter:
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
     def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
+        decision_id = get_short_decision_id(feedback.decision_id)
+        timeout_seconds = _OPTIONAL_USAGE_TIMEOUT_SECONDS if is_optional else LOCK_TIMEOUT_SECONDS
         try:
-            record = find_usage_record(self.node.data_directory, get_short_decision_id(feedback.decision_id))
+            record = find_usage_record(self.node.data_directory, decision_id, timeout_seconds)
         except FedRouterError:
             if is_optional:
                 return None

@@ -29,6 +29,7 @@ from tests.support.logs import MARKER
 from tests.support.mock_upstream import (
     DONE_EVENT,
     USAGE,
+    create_chat_answer,
     create_messages_answer,
     create_responses_answer,
     encode_chunk,
@@ -821,3 +822,35 @@ def test_request_after_a_404_reaches_the_same_model_in_a_fallback_group(create_r
     upstream.handlers[services.models[0]] = lambda *arguments: next(handlers)(*arguments)
     runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models[:1]}))
     assert upstream.requested_models == [services.models[0]] * 2
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_filtered_empty_answer_falls_back_and_teaches_nothing(create_caller, upstream, services, is_stream):
+    reply = create_chat_answer("mock")[0]
+    reply["choices"] = [{"index": 0, "message": {"role": "assistant"}, "finish_reason": "content_filter"}]
+    events = encode_chunk("mock", "", "content_filter"), encode_chunk("mock", usage=USAGE), DONE_EVENT
+    upstream.handlers[services.models[0]] = reply_with_events(*events) if is_stream else reply_with_json(reply)
+    call_router = create_caller()
+    assert [call_router(stream=is_stream)[1].model for _ in range(4)] == [services.models[1]] * 4
+    assert upstream.requested_models == list(services.models[:2]) * 4
+    reply, decision = call_router(stream=is_stream, allowed_models=services.models[:1])
+    assert "content_filter" in str(reply) and upstream.requested_models[8:] == [decision.model]
+
+
+def test_error_event_about_the_request_costs_its_model_no_traffic(create_router, runner, upstream, services):
+    async def read_stream():
+        with contextlib.suppress(Exception):
+            _ = [chunk async for chunk in await router.aanthropic_messages(model="auto", stream=True, **arguments)]
+
+    router, arguments = create_router(provider="anthropic")[0], CALL_ARGUMENTS["aanthropic_messages"]
+    error_event = encode_typed_event("error", error={"type": "invalid_request_error", "message": "content filtering"})
+    upstream.handlers[services.models[0]] = reply_with_events(*create_messages_answer("mock")[1][:4], error_event)
+    for _ in range(4):
+        runner.run(read_stream())
+    assert upstream.requested_models == [services.models[0]] * 4
+
+
+@pytest.mark.parametrize("models", [{"small": ["openai/a", "azure/a"]}, ["openai/a"]])
+def test_list_of_providers_is_refused_with_its_cause(node, models):
+    with pytest.raises(InvalidInputError, match="one LiteLLM model for each pool name"):
+        RoutingPlugin(node, models=models)

@@ -27,6 +27,7 @@ from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import Api
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
+    RETRY_COUNT_HEADER,
     ErrorKind,
     classify_error,
     find_error_status,
@@ -105,8 +106,7 @@ class CompletionService:
             try:
                 if ticket.turn is not None:
                     await ticket.turn
-                # The official clients number their retries.
-                is_retry = head.headers.get(b"x-stainless-retry-count", b"0") != b"0"
+                is_retry = head.headers.get(RETRY_COUNT_HEADER.encode(), b"0") != b"0"
                 request, body = decode_request(api, header_lines, body, is_retry), b""
                 return await self._answer_request(connection, head, request, ticket)
             finally:

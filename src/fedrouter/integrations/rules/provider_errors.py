@@ -9,6 +9,8 @@ import msgspec
 
 from fedrouter.embedders.service import parse_retry_after
 
+# The official clients number their retries in this header.
+RETRY_COUNT_HEADER = "x-stainless-retry-count"
 # These say that an upstream lacks the API or the model, and nothing about the request.
 MISSING_ENDPOINT_STATUSES = frozenset((404, 405, 501))
 # These concern the key, the account or the provider's load. Groq uses 498 and 499.

@@ -293,9 +293,11 @@ def compute_decision_digest(record_id: str) -> int:
     return compute_identifier_digest("query_id", "-".join(record_id.split("-")[:2]))
 
 
-def find_usage_record(data_directory: PathLike, decision_id: str) -> UsageRecord | None:
+def find_usage_record(
+    data_directory: PathLike, decision_id: str, timeout_seconds: float = LOCK_TIMEOUT_SECONDS
+) -> UsageRecord | None:
     """This writes nothing. It reads the spool files first, because a record leaves them only after its commit."""
-    with _connect_database(data_directory) as connection:
+    with _connect_database(data_directory, timeout_seconds) as connection:
         for record in read_spools(list_spool_directories(data_directory)).records:
             if record.decision_id == decision_id:
                 return record
