@@ -7,7 +7,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from fedrouter.embedders import Embedder, fetch_embedder_files, load_embedder, resolve_embedder
-from fedrouter.embedders.decoding import WordDecoder, normalize_rows
+from fedrouter.embedders.decoding import WordDecoder, normalize_rows, remove_word_filter
 
 # The first two are blind: a guess is one of about 24,000 words from which they choose.
 BLIND_DECODERS = ("pursuit", "pursuit less background")
@@ -25,9 +25,7 @@ _LASSO_WORD_COUNT, _LASSO_PENALTY, _LASSO_STEP_SIZE, _LASSO_ITERATION_COUNT = 12
 @cache
 def load_unfiltered_embedder(name: str) -> Embedder:
     """Return the model without its allowlist, which embeds a text as release 0.3.4 does."""
-    embedder = load_embedder(resolve_embedder(name))
-    embedder.word_filter = None
-    return embedder
+    return remove_word_filter(load_embedder(resolve_embedder(name)))
 
 
 class PublicModel:

@@ -18,9 +18,9 @@ def measure_win_rate(row_count: int, run_firm=regret.run_firm) -> float:
     """Return how often a logged query outscores a held-out one, by its whitened correlation with its centroid."""
     world, rates = LegalWorld(301, _FIRM_COUNT, row_count, row_count, matter_share=0), []
     for firm_index in range(_FIRM_COUNT):
-        summary, _, other_vectors = run_firm(world, firm_index)
-        texts = world.get_firm(firm_index).generate_log()["query"].to_pylist()[: len(other_vectors)]
-        vectors = np.vstack([regret.load_default_embedder().embed_texts(texts), other_vectors])
+        summary, queries, _ = run_firm(world, firm_index)
+        texts = world.get_firm(firm_index).generate_log()["query"].to_pylist()[: len(queries.texts)]
+        vectors = regret.load_default_embedder().embed_texts(texts + queries.texts)
         decoder = WordDecoder(vectors - vectors.mean(axis=0), summary.centroids)
         centroids = decoder.whiten_vectors(summary.centroids)[assign_clusters(vectors, summary.centroids)]
         scores = (decoder.atoms * centroids).sum(axis=1)

@@ -15,6 +15,7 @@ import pyarrow.parquet
 
 import fedrouter
 from benchmarks.privacy.decoders import load_unfiltered_embedder
+from fedrouter.client.logs import open_log
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.simulation.legal import LegalWorld, score_legal_table
 from fedrouter.simulation.scoring import concatenate_scores
@@ -28,25 +29,29 @@ def load_default_embedder():
     return load_embedder(resolve_embedder("default"))
 
 
+def embed_log(log: pa.Table) -> pa.Table:
+    """Replace the texts by their vectors without any filter."""
+    vectors = load_unfiltered_embedder("default").embed_texts(log["query"].to_pylist())
+    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
+    return log.drop(["query"]).append_column("embedding", column)
+
+
 def run_firm(world: LegalWorld, firm_index: int, is_filtered: bool = True):
     """Return the firm's summary, its held-out queries, and the vectors on which its nodes would route those."""
     logging.getLogger("fedrouter").setLevel(logging.ERROR)
     firm = world.get_firm(firm_index)
     log, queries = firm.generate_log(), firm.sample_queries(_QUERY_COUNT)
-    embedder = load_default_embedder() if is_filtered else load_unfiltered_embedder("default")
-    if not is_filtered:
-        vectors = embedder.embed_texts(log["query"].to_pylist())
-        column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
-        log = log.drop(["query"]).append_column("embedding", column)
     with tempfile.TemporaryDirectory() as directory:
-        pyarrow.parquet.write_table(log, path := Path(directory, "log.parquet"))
+        pyarrow.parquet.write_table(log if is_filtered else embed_log(log), path := Path(directory, "log.parquet"))
         summary = fedrouter.summarize_log(
             path,
             firm_id=firm.firm_id,
             models=world.model_specs,
             state_directory=Path(directory, "state"),
-            **{"embedder": "default"} if is_filtered else {},
+            embedder="default" if is_filtered else None,
         )
+        (source := open_log(path)).set_default_embedder(resolve_embedder("default"))
+        embedder = source.firm_embedder if is_filtered else load_unfiltered_embedder("default")
     return summary, queries, embedder.embed_texts(queries.texts)
 
 

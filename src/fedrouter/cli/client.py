@@ -7,7 +7,7 @@ import threading
 import time
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import msgspec
 import typer
@@ -17,15 +17,13 @@ from fedrouter.cli.client_calibration import calibrate_models
 from fedrouter.cli.client_erasure import erase_queries, format_release
 from fedrouter.cli.client_holds import StateOption
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
+from fedrouter.cli.client_preview import format_preview
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.logging_setup import configure_logging
-
-if TYPE_CHECKING:
-    from fedrouter.client.upload.preview import Preview
 
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
 
@@ -134,6 +132,7 @@ def preview_summary(
     state_directory: StateOption,
     credentials: OptionalCredentials = None,
     models: Annotated[str | None, typer.Option(help="Comma-separated pool, to preview without a coordinator.")] = None,
+    embedder: Annotated[str | None, typer.Option(help="With --models: the federation's, such as `default`.")] = None,
     log_config: LogConfigOption = None,
     max_age_days: MaxAgeOption = None,
     expired_rounds: ExpiredRoundsOption = None,
@@ -141,38 +140,23 @@ def preview_summary(
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     as_json: JsonOption = False,
 ) -> None:
-    """Show exactly what an upload would send. Nothing is sent or recorded."""
+    """Show the words that an upload would disclose, and then all of it. Nothing is sent or recorded."""
     from fedrouter.client.upload.preview import preview_offline, preview_upload
 
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     if models is not None:
         names = [name.strip() for name in models.split(",")]
-        preview = preview_offline(log, names, state_directory, log_config=log_config, settings=settings)
+        preview = preview_offline(
+            log, names, state_directory, log_config=log_config, embedder=embedder, settings=settings
+        )
+    elif embedder is not None:
+        raise typer.BadParameter("--embedder needs --models; with --credentials, the federation's embedder applies")
     elif credentials is not None:
         member = load_credentials(credentials)
         preview = preview_upload(log, member, state_directory, log_config=log_config, settings=settings)
     else:
         raise typer.BadParameter("give --credentials or --models")
-    print_result(preview, as_json, _format_preview(preview))
-
-
-def _format_preview(preview: "Preview") -> str:
-    fields = msgspec.to_builtins(preview)
-    centroids, statistics = fields.pop("centroids"), fields.pop("statistics")
-    local_fields = {name: fields.pop(name) for name in ("byte_count", "upload_digest", "content_digest")}
-    rows, period_sums = [], fields.pop("period_sums")
-    period_text = f"And these sums by period:\n{format_value(period_sums)}\n\n" if period_sums else ""
-    for index, entry in enumerate(centroids):
-        start = " ".join(f"{value:+.3f}" for value in entry["centroid"][:3])
-        leading = {"centroid": index, "queries": entry["size"], "mean_embedding": f"{start} ..."}
-        for sums in entry["sums"] or [dict.fromkeys(("model", "count", "quality_sum", "cost_sum"))]:
-            rows.append({**leading, **sums})
-            leading = dict.fromkeys(leading, "")
-    return (
-        f"These {len(centroids)} centroids would leave the firm (--json prints every coordinate):\n"
-        f"{format_value(rows)}\n\n{period_text}With these identifiers, and nothing else:\n{format_value(fields)}\n\n"
-        f"Not transmitted:\n{format_value({**local_fields, **(statistics or {})})}"
-    )
+    print_result(preview, as_json, format_preview(preview))
 
 
 @app.command("run")

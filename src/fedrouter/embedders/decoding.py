@@ -1,10 +1,12 @@
 """Recovers words from mean embeddings, as anyone with the public model can. See journal/disclosure-measurement.md."""
 
+import copy
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.embedders.base import Embedder
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.numerics.clustering import assign_clusters
 
@@ -35,6 +37,13 @@ def subtract_uploads(later: Means, earlier: Means) -> Means:
     return Means((sums[is_changed] / sizes[is_changed, None]).astype(np.float32), np.abs(sizes[is_changed]))
 
 
+def remove_word_filter(embedder: Embedder) -> Embedder:
+    """Return an embedder that shares the model, and embeds every word."""
+    unfiltered_embedder = copy.copy(embedder)
+    unfiltered_embedder.word_filter = None
+    return unfiltered_embedder
+
+
 class WordDecoder:
     """Orthogonal matching pursuit for positive weights of `word_vectors` [word_count, dimension], after whitening.
 
@@ -43,10 +52,11 @@ class WordDecoder:
 
     def __init__(self, word_vectors: Vectors, background: Vectors | None = None) -> None:
         self._origin = np.zeros(word_vectors.shape[1], np.float32) if background is None else background.mean(axis=0)
-        samples = (word_vectors if background is None else background - self._origin)[:, :-_LENGTH_COLUMN_COUNT]
+        column_count = max(len(self._origin) - _LENGTH_COLUMN_COUNT, 1)
+        samples = (word_vectors if background is None else background - self._origin)[:, :column_count]
         variances, axes = np.linalg.eigh((samples.T @ samples).astype(np.float64))
         whitening = axes / np.sqrt(variances + _WHITENING_RIDGE * variances.mean())
-        self._whitening = np.pad(whitening, ((0, _LENGTH_COLUMN_COUNT), (0, 0))).astype(np.float32)
+        self._whitening = np.pad(whitening, ((0, len(self._origin) - column_count), (0, 0))).astype(np.float32)
         self.atoms = normalize_rows(word_vectors @ self._whitening)
 
     def whiten_vectors(self, vectors: Vectors) -> Vectors:

@@ -2,11 +2,13 @@
 
 import math
 from collections.abc import Iterable
+from contextlib import suppress
 
 import msgspec
 
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import LogSource
+from fedrouter.client.log_source import LogSource, set_default_embedder
+from fedrouter.client.logs.source import FileLog
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import (
     DEFAULT_SETTINGS,
@@ -16,12 +18,15 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
 )
 from fedrouter.client.upload.session import open_session
+from fedrouter.client.upload.word_review import WordReview, review_words
 from fedrouter.client.uploader import (
     apply_federation_floors,
     compute_content_digest,
     create_round_summary,
     load_pending_upload,
 )
+from fedrouter.embedders import resolve_embedder
+from fedrouter.errors import InvalidSummaryError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.files import PathLike
@@ -71,6 +76,7 @@ class Preview(msgspec.Struct, frozen=True, kw_only=True):
     upload_digest: str
     content_digest: str
     statistics: ReleaseStatistics | None
+    words: WordReview | None = None
 
 
 def preview_upload(
@@ -88,9 +94,10 @@ def preview_upload(
         settings = apply_federation_floors(session, settings)
         pending = load_pending_upload(session, header, source, settings)
         if pending and not session.store.load_receipt(pending.sequence):
-            return describe_upload(pending.content)
+            set_default_embedder(source, session.status.embedder, connection.fetch_file)
+            return _add_words(describe_upload(pending.content), pending.content, source, session.store)
         summary, statistics = create_round_summary(session, session.store.load_ledger(), source, settings)
-    return describe_upload(summary.to_bytes(), statistics)
+        return _add_words(describe_upload(content := summary.to_bytes(), statistics), content, source, session.store)
 
 
 def preview_offline(
@@ -99,15 +106,29 @@ def preview_offline(
     state_directory: PathLike,
     *,
     log_config: PathLike | None = None,
+    embedder: str | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
 ) -> Preview:
-    """Preview without a coordinator, for a firm that has not enrolled yet."""
+    """Preview without a coordinator, for a firm that has not enrolled yet. `embedder` is the federation's."""
     store = LedgerStore(state_directory)
     with store.hold_lock():
         ledger, source = store.load_ledger(), open_source(log, log_config, store)
+        set_default_embedder(source, resolve_embedder(embedder) if embedder else None)
         firm_id, space = ledger.header.firm_id or "not-enrolled", detect_embedding_space(source)
         summary, statistics = create_summary(ledger, source, firm_id, parse_model_pool(models), space, settings)
-    return describe_upload(summary.to_bytes(), statistics)
+        return _add_words(describe_upload(content := summary.to_bytes(), statistics), content, source, store)
+
+
+def _add_words(preview: Preview, content: bytes, source: LogSource, store: LedgerStore) -> Preview:
+    """The operator also has the firm's previous upload, so its difference from `content` is decoded too."""
+    if not isinstance(source, FileLog):
+        return preview
+    previous_summary = None
+    for sequence in range(min(store.get_last_upload_sequence(), preview.ledger_sequence - 1), 0, -1):
+        with suppress(FileNotFoundError, InvalidSummaryError):
+            previous_summary = Summary.from_bytes(store.get_upload_path(sequence).read_bytes())
+            break
+    return msgspec.structs.replace(preview, words=review_words(source, Summary.from_bytes(content), previous_summary))
 
 
 def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None) -> Preview:

@@ -1,0 +1,119 @@
+"""The words that an upload's centroids decode to, and those that were removed from the log's texts."""
+
+from collections import Counter
+
+import msgspec
+import numpy as np
+
+from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.source import FileLog
+from fedrouter.embedders import Embedder
+from fedrouter.embedders.decoding import MIN_WORD_SCORE, Means, WordDecoder, remove_word_filter, subtract_uploads
+from fedrouter.embedders.question import sample_text
+from fedrouter.embedders.word_filter import fold_word, split_words
+from fedrouter.formats.summary import Summary
+from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means
+
+# The key in `WordReview.removed_words` for the words that the allowlist lacks. The others are `RemovalReason` values.
+UNLISTED_REASON = "unlisted"
+_MAX_TEXT_COUNT, _MAX_DICTIONARY_SIZE, _MAX_REMOVED_WORD_COUNT = 100_000, 10_000, 1000
+# The texts that a model which is not inline embeds again, and how far a removed word must outscore their means.
+_SLOW_TEXT_COUNT, _MIN_CONTROL_RATIO = 5000, 2
+# These are in most texts, so the decoder needs them to explain a centroid.
+_SYMBOLS = tuple(".,?!:;'\"-/$@()0")
+
+
+class WordReview(msgspec.Struct, frozen=True, kw_only=True):
+    """Words are in lower case. `decoded_words` is None if the model cannot be run in this process.
+
+    `decoded_words` begins with those that the fewest texts have. Each list of `removed_words` begins with the most
+    frequent names, and holds at most 1,000 of its `removed_word_counts`. `decoded_removed_words` are in both, because
+    an earlier upload or a ready vector holds them. The row counts are those of the log, without feedback.
+    """
+
+    decoded_words: list[str] | None
+    decoded_removed_words: list[str]
+    removed_words: dict[str, list[str]]
+    removed_word_counts: dict[str, int]
+    has_filter: bool
+    text_row_count: int
+    unlabeled_row_count: int
+    vector_row_count: int
+
+
+def review_words(source: FileLog, summary: Summary, previous_summary: Summary | None) -> WordReview | None:
+    """Decode `summary`, and its difference from `previous_summary`. Return None if no embedder is known."""
+    if source.embedder is None:
+        return None
+    texts, row_counts = _sample_texts(source, summary)
+    text_counts = Counter(word for text in texts for word in set(split_words(sample_text(text))))
+    removed_words = _list_removed_words(source, text_counts)
+    folded_counts: Counter[str] = Counter()
+    for word, count in text_counts.items():
+        folded_counts[fold_word(word)] += 0 if word[0].isdigit() else count
+    decoded_words, all_removed_words = None, set().union(*removed_words.values())
+    if source.embedder_spec and source.firm_embedder:
+        means = [Means(summary.centroids, summary.sizes)]
+        if previous_summary and previous_summary.embedding_space == summary.embedding_space:
+            means.append(subtract_uploads(means[0], Means(previous_summary.centroids, previous_summary.sizes)))
+        dictionary = [word for word, _ in reversed((+folded_counts).most_common(_MAX_DICTIONARY_SIZE))]
+        decoded_words = _decode_words(source.firm_embedder, dictionary, all_removed_words, means, texts)
+    return WordReview(
+        decoded_words=decoded_words,
+        decoded_removed_words=sorted(all_removed_words.intersection(decoded_words or ())),
+        removed_words={reason: words[:_MAX_REMOVED_WORD_COUNT] for reason, words in removed_words.items()},
+        removed_word_counts={reason: len(words) for reason, words in removed_words.items()},
+        has_filter=source.embedder.word_filter is not None,
+        text_row_count=row_counts["text"],
+        unlabeled_row_count=row_counts["unlabeled"],
+        vector_row_count=row_counts["vector"],
+    )
+
+
+def _sample_texts(source: FileLog, summary: Summary) -> tuple[list[str], Counter[str]]:
+    """Return about _MAX_TEXT_COUNT texts of usable rows, and the numbers of rows by kind."""
+    texts, row_counts = [], Counter[str]()
+    step = int(summary.sizes.sum()) // _MAX_TEXT_COUNT + 1
+    for index, batch in source.convert_batches(summary.models, summary.embedding_space):
+        if source.is_feedback_segment(index):
+            continue
+        is_usable = batch.problems == Problem.NONE
+        rows = [row for row in batch.texts if is_usable[row]]
+        labeled_rows = np.concatenate([labels.rows for labels in batch.labels.values()])
+        unlabeled_count = int(np.count_nonzero(~np.isin(rows, labeled_rows)))
+        row_counts.update(text=len(rows), unlabeled=unlabeled_count, vector=int(is_usable.sum()) - len(rows))
+        texts += [batch.texts[row] for row in rows[::step]]
+    return texts, row_counts
+
+
+def _list_removed_words(source: FileLog, text_counts: Counter[str]) -> dict[str, list[str]]:
+    """Return the words by reason. One that passes in another case, as "bank" does beside "Bank", is not listed."""
+    if not (source.embedder and (word_filter := source.embedder.word_filter)):
+        return {}
+    uses = source.word_list.uses
+    unlisted_words = dict.fromkeys(
+        fold_word(word)
+        for word in sorted(text_counts, key=lambda word: (not word.istitle(), -text_counts[word], word))
+        if word not in word_filter.allowed_words and not word[0].isdigit()
+    )
+    removed_words = {UNLISTED_REASON: [word for word in unlisted_words if word not in uses]}
+    for word, use in sorted(uses.items(), key=lambda entry: -entry[1].text_count):
+        if use.removal_reason:
+            removed_words.setdefault(use.removal_reason.value, []).append(word)
+    return removed_words
+
+
+def _decode_words(
+    embedder: Embedder, dictionary: list[str], removed_words: set[str], means: list[Means], texts: list[str]
+) -> list[str]:
+    """Return the words of `dictionary` that one of `means` decodes to, in their order."""
+    decoder = WordDecoder(remove_word_filter(embedder).embed_texts([*dictionary, *_SYMBOLS]))
+    scores = decoder.score_words(np.concatenate([entry.centroids for entry in means])).max(axis=0)
+    is_removed = np.array([word in removed_words for word in (*dictionary, *_SYMBOLS)])
+    if (scores[is_removed] >= MIN_WORD_SCORE).any():
+        # A removed "mention" can be decoded for a kept "mentions". Means without removed words show such errors.
+        vectors = embedder.embed_texts(texts if embedder.is_inline else texts[:: len(texts) // _SLOW_TEXT_COUNT + 1])
+        labels = np.unique(assign_clusters(vectors, means[0].centroids), return_inverse=True)[1]
+        control_scores = decoder.score_words(compute_cluster_means(vectors, labels, np.ones(len(labels))).centers)
+        scores[is_removed & (scores < _MIN_CONTROL_RATIO * control_scores.max(axis=0))] = 0
+    return [word for word, score in zip(dictionary, scores, strict=False) if score >= MIN_WORD_SCORE]

@@ -1,0 +1,73 @@
+import json
+
+import pyarrow as pa
+import pyarrow.parquet
+
+from benchmarks.privacy.regret import embed_log
+from fedrouter import summarize_log
+from fedrouter.cli.client_preview import format_preview
+from fedrouter.client.upload.preview import preview_offline
+from fedrouter.embedders.loading import DEFAULT_EMBEDDER
+from fedrouter.simulation.legal import LegalWorld
+from tests.support.cluster import run_command
+
+WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=1500, max_row_count=1500)
+FIRM, MODELS = WORLD.get_firm(0), [model.name for model in WORLD.model_specs]
+(MATTER,) = FIRM.create_probes([400], ["proper"])
+LOG = FIRM.generate_log(0, [MATTER])
+UNLABELED_LOG = LOG.drop(["client", "matter"])
+
+
+def preview_table(table, directory, embedder="default", log_config=None):
+    pyarrow.parquet.write_table(table, directory / "log.parquet")
+    return preview_offline(
+        directory / "log.parquet", MODELS, directory / "state", embedder=embedder, log_config=log_config
+    )
+
+
+def get_first_page(preview):
+    return " ".join(format_preview(preview).partition("=====")[0].split())
+
+
+def test_command_starts_with_one_page_of_decoded_and_removed_words(tmp_path):
+    pyarrow.parquet.write_table(LOG, log_path := tmp_path / "log.parquet")
+    options = "--models", ",".join(MODELS), "--embedder", "default", "--state-directory", tmp_path / "state"
+    page, _, fields = run_command("client", "preview", log_path, *options).stdout.partition("=" * 100)
+    decoded_part, removed_part = page.split("WORDS THAT WERE REMOVED")
+    assert len(page.splitlines()) <= 60 and "WARNING" not in page and "content_digest" in fields
+    words = json.loads(run_command("client", "preview", log_path, *options, "--json").stdout)["words"]
+    assert len(words["decoded_words"]) > 50 and words["decoded_words"][0] in decoded_part
+    for word in (MATTER.surname.lower(), *MATTER.facts):
+        assert word in removed_part and word not in words["decoded_words"]
+    assert set(MATTER.facts) <= set(words["removed_words"]["concentrated"])
+
+
+def test_facts_of_an_unlabeled_matter_are_shown_until_the_party_list_has_them(tmp_path):
+    preview = preview_table(UNLABELED_LOG, tmp_path)
+    assert set(MATTER.facts) <= set(preview.words.decoded_words)
+    assert "WARNING: 1,900 of 1,900 rows name no client or matter" in get_first_page(preview)
+    (tmp_path / "parties.txt").write_text("\n".join(MATTER.facts))
+    (config := tmp_path / "log.toml").write_text('party_list = "parties.txt"')
+    words = preview_table(UNLABELED_LOG, tmp_path, log_config=config).words
+    assert set(MATTER.facts) <= set(words.removed_words["party"]) - set(words.decoded_words)
+
+
+def test_removed_words_that_released_groups_hold_get_a_warning(tmp_path):
+    pyarrow.parquet.write_table(UNLABELED_LOG, log_path := tmp_path / "log.parquet")
+    summarize_log(log_path, firm_id="f", models=MODELS, state_directory=tmp_path / "state", embedder="default")
+    preview = preview_table(LOG, tmp_path)
+    assert set(MATTER.facts) <= set(preview.words.decoded_removed_words)
+    assert "WARNING: these words are removed now" in get_first_page(preview)
+
+
+def test_log_of_ready_vectors_gets_a_warning(tmp_path):
+    assert "WARNING: your log holds ready vectors" in get_first_page(preview_table(embed_log(LOG), tmp_path, None))
+
+
+def test_ready_vectors_among_texts_get_a_warning_with_their_names(tmp_path):
+    table = pa.concat_tables([LOG.slice(0, 100), embed_log(LOG.slice(100))], promote_options="default")
+    table = table.drop(["query"]).append_column("query", LOG["query"])
+    (config := tmp_path / "log.toml").write_text(f'embedding_space = "{DEFAULT_EMBEDDER.embedding_space.name}"')
+    preview = preview_table(table, tmp_path, log_config=config)
+    assert "WARNING: 1,800 rows hold ready vectors" in get_first_page(preview)
+    assert MATTER.surname.lower() in preview.words.decoded_removed_words
