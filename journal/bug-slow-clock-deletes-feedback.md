@@ -6,11 +6,18 @@
 
 **Cause.** A file expires by its name and its modification time, which both came from the slow clock. The [earlier fix](bug-clock-step-deletes-feedback.md) covers only a clock that is ahead.
 
-**Fix.** If the coordinator's last stated time is over an hour later than a written file's modification time, the node sets that to the coordinator's, before it acknowledges the row.
+**First fix.** If the coordinator's time was over an hour later than a written file's modification time, the node set that to the coordinator's. It
+thereby lost its own clock's reading, so rows that it wrote while the *coordinator* was 42 days ahead stayed 42 days too long.
 
-**Cost.** One small read for each group of rows. A node cannot tell its slow clock from a coordinator's fast one, so rows that it writes while the coordinator is ahead stay longer by that difference.
-Usage records still carry the node's time, which also decides their month.
+**Fix.** Keep both readings, and compare each clock only with itself. The modification time stays the node's. While the coordinator is over an hour
+ahead, a small file beside it holds the difference. A file expires once both clocks have advanced by the retention. If the coordinator's clock is set back to
+the node's, it was the wrong one, and the differences are dropped.
 
-**Test.** `test_feedback_from_a_clock_that_was_behind_is_kept_for_the_whole_retention`. `test_clock_step_expires_feedback_only_once_it_has_lasted_a_day` had set the coordinator 42 days ahead from
-the start, which is this bug's trigger. Its coordinator now takes each step with the node, and its expected counts are unchanged.
-An independent reviewer (a model) called that narrower, so the longer retention has the strict `xfail` test `test_feedback_expires_on_time_while_the_coordinators_clock_is_ahead`.
+**Rejected.** One age counter that runs with the uptime would need no wall clock, but downtime must count too, and only these two clocks can state it.
+The inode's change time could hold the second reading, but an erasure and a restore reset it.
+
+**Cost.** Two small reads for each group of rows. If the coordinator is corrected while the node is down, and the node returns after the wrong time has
+really come, it cannot tell that from a correction of its own clock, and keeps the file longer by the difference. Usage records carry only the node's time.
+
+**Tests.** `test_feedback_from_a_clock_that_was_behind_is_kept_for_the_whole_retention`, `test_feedback_expires_on_time_while_the_coordinators_clock_is_ahead`
+and `test_coordinators_clock_prolongs_no_retention`.

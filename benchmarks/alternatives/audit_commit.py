@@ -1,7 +1,8 @@
 """Compares the node's flush of the audit log before each reply with two designs that it does not use.
 
 `no_flush` replies at once, so a power loss takes records. `blocking` holds the event loop during each flush, as nodes
-did up to release 0.3.4. `--flush-ms` simulates a slower disk. See journal/record-log.md.
+did up to release 0.3.4. `no_delay` starts the next group right after a slow flush.
+`--flush-ms` simulates a slower disk. See journal/record-log.md.
 """
 
 import argparse
@@ -16,7 +17,7 @@ from benchmarks.routing.load import BUILD_DIRECTORY, run_load
 from benchmarks.routing.suite import REQUIRED_RATE
 from benchmarks.routing.traffic import Traffic, sample_embeddings
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.storage import log_files
+from fedrouter.router.storage import log_files, record_log
 from fedrouter.router.storage.record_log import RecordLog
 
 
@@ -29,19 +30,28 @@ def block_event_loop():
     RecordLog.add_callback = lambda log, position, callback: callback()
 
 
+def disable_commit_delay():
+    record_log._MAX_COMMIT_DELAY_SECONDS = 0
+
+
 def delay_flushes(seconds):
     flush_file = log_files.flush_file
     log_files.flush_file = lambda file: (flush_file(file), time.sleep(seconds))
 
 
-VARIANTS = {"default": lambda: None, "no_flush": disable_flush, "blocking": block_event_loop}
+VARIANTS = {
+    "default": lambda: None,
+    "no_flush": disable_flush,
+    "blocking": block_event_loop,
+    "no_delay": disable_commit_delay,
+}
 
 
 def measure_server(federation, traffic, variant, seconds, flush_ms):
     command = sys.executable, "-m", __spec__.name, variant, str(flush_ms)
     federation.get_node_command = lambda *options: [*command, *Federation.get_node_command(federation, *options)[3:]]
     with federation.run_node() as node:
-        for rate, connection_count in ((0, 2), (0, 128), (REQUIRED_RATE // 2, 128)):
+        for rate, connection_count in ((0, 2), (0, 128), (0, 1024), (REQUIRED_RATE // 2, 128)):
             options = {"rate": rate, "connection_count": connection_count}
             figures = run_load(node, traffic, seconds=seconds, get_table_data=federation.get_table_data, **options)
             print("server", variant, options, figures, flush=True)

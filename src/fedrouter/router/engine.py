@@ -6,7 +6,7 @@ import operator
 import threading
 import time
 from collections.abc import Callable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -37,12 +37,12 @@ from fedrouter.router.state.counters import (
     assign_model_counters,
     load_decision_counting,
 )
+from fedrouter.router.state.file_watcher import FileWatcher, Snapshot
 from fedrouter.router.state.identity import load_identity
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 
 _LOAD_RETRY_SECONDS = 0.25
-_FILE_CHECK_INTERVAL_SECONDS = 0.1
 # After a refused write. A load balancer then sends requests again, and they show whether the disk has space.
 _UNREADY_NS = 5_000_000_000
 _MAX_CACHED_OPTIONS_COUNT = 1024
@@ -58,6 +58,14 @@ _get_options_key = operator.attrgetter(
 )
 
 _logger = logging.getLogger(__name__)
+
+
+class _Controls(NamedTuple):
+    """What the node's files say. `outdated_table` is the table in force if its blend has changed."""
+
+    blocked_models: frozenset[str]
+    has_feedback: bool
+    outdated_table: RoutingTable | None
 
 
 class DecisionEngine:
@@ -84,9 +92,11 @@ class DecisionEngine:
         self._key_writer = KeyWriter(settings.data_directory, self._key)
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
-        self._load_retry_time = self._file_check_time = 0.0
+        self._load_retry_time = self._feedback_time = 0.0
         self._block_list = BlockList(settings)
-        self._blocked_models: frozenset[str] | None = None
+        self._blocked_models = frozenset[str]()
+        self._watcher = FileWatcher(self._read_controls, state.get_block_changes, self._block_list.max_age_seconds)
+        self._snapshot: Snapshot[_Controls] | None = None
         self._node_mask = self._retired_mask = 0
         self._is_space_ambiguous = False
         self._parameters_by_key: dict[Any, bytes] = {}
@@ -99,18 +109,16 @@ class DecisionEngine:
         Call this after receiving a request. Then no process of the node has served a higher version before.
         A change of the blocked models gives a new object, so that callers drop the parameters that they packed.
         """
-        if (now := time.monotonic()) >= self._file_check_time:
-            self._file_check_time = now + _FILE_CHECK_INTERVAL_SECONDS
-            self._check_files()
+        if (snapshot := self._watcher.get_snapshot()) is not self._snapshot:
+            self._apply_controls(snapshot)
         table, version = self._table, self._state.get_word(ACTIVE_VERSION)
-        blocked_models = self._block_list.get_models()
-        if table is not None and table.version >= version and blocked_models is self._blocked_models:
+        if table is not None and table.version >= version:
             return table
         if version == 0:
             raise RetryLaterError("the node has no table that it may serve yet", "no_table")
-        if now >= self._load_retry_time:
+        if time.monotonic() >= self._load_retry_time:
             try:
-                return self._switch_table(self._loader.load_table(version), blocked_models)
+                return self._switch_table(self._loader.load_table(version))
             except FedRouterError as error:
                 _logger.error("active table cannot be loaded", extra={"table_version": version, "error": str(error)})
                 self._load_retry_time = time.monotonic() + _LOAD_RETRY_SECONDS
@@ -123,7 +131,7 @@ class DecisionEngine:
 
     def note_feedback(self) -> None:
         """Start the default exploration at once. Other processes of the node follow at their next file check."""
-        self._is_exploring = self._settings.exploration_rate > 0
+        self._is_exploring, self._feedback_time = self._settings.exploration_rate > 0, time.monotonic()
 
     def describe_table(self) -> TableInfo:
         table = self.get_table()
@@ -236,6 +244,7 @@ class DecisionEngine:
     def close(self) -> None:
         self.audit_writer.close()
         self._key_writer.close()
+        self._watcher.close()
 
     def _run_audit_step(self, step: Callable[[], bool], row_count: int) -> None:
         """`step` returns False for a failed write, to which `on_audit_failure` applies. A stalled disk raises."""
@@ -250,15 +259,29 @@ class DecisionEngine:
             self._counters[REFUSAL_END_NS] = time.monotonic_ns() + _UNREADY_NS
             raise RetryLaterError("the audit log cannot be written, and on_audit_failure=block", "audit_failed")
 
-    def _check_files(self) -> None:
-        rate = self._settings.exploration_rate
-        needs_feedback = isinstance(rate, RateWithFeedback)
-        self._is_exploring = rate > 0 and (not needs_feedback or has_recent_feedback(self._settings.data_directory))
+    def _read_controls(self) -> _Controls:
+        """This runs in the watcher's thread."""
+        table = self._table
+        return _Controls(
+            self._block_list.read_models(),
+            has_recent_feedback(self._settings.data_directory),
+            table if table is not None and self._loader.has_new_blend(table.version) else None,
+        )
+
+    def _apply_controls(self, snapshot: Snapshot[_Controls]) -> None:
+        if isinstance(controls := snapshot.value, Exception):
+            raise controls.with_traceback(None)
+        rate, has_feedback = self._settings.exploration_rate, self._feedback_time >= snapshot.start_time
+        self._is_exploring = rate > 0 and (
+            has_feedback or controls.has_feedback or not isinstance(rate, RateWithFeedback)
+        )
         if (table := self._table) is not None and (
-            self._loader.has_new_blend(table.version)
+            controls.blocked_models != self._blocked_models
+            or controls.outdated_table is table
             or self._state.get_retired_mask(table.version) != self._retired_mask
         ):
             self._table = None
+        self._snapshot, self._blocked_models = snapshot, controls.blocked_models
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
         options.check_version(table.version)
@@ -270,21 +293,20 @@ class DecisionEngine:
             raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
         return create_parameters(*limits, allowed_mask & self._node_mask, False)
 
-    def _switch_table(self, table: RoutingTable, blocked_models: frozenset[str]) -> RoutingTable:
+    def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self.embedder = self._loader.embedders.get_embedder(table.header)
         self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
         self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         self._retired_mask = self._state.get_retired_mask(table.version)
-        self._node_mask &= ~(table.get_allowed_mask(blocked_models) | self._retired_mask)
+        self._node_mask &= ~(table.get_allowed_mask(self._blocked_models) | self._retired_mask)
         self.excluded_models = frozenset(
             name for index, name in enumerate(table.models) if not self._node_mask >> index & 1
         )
         identity = load_identity(self._settings.data_directory)
-        # A coordinator of release 0.3.0 names no earlier space.
+        # A coordinator on a restored store may not name every space that this node has served.
         spaces = table.header.earlier_embedding_spaces + (identity.embedding_spaces if identity else ())
         self._is_space_ambiguous = table.embedding_space.is_ambiguous(spaces)
-        self._blocked_models = blocked_models
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
         self._buffers = table.allocate_buffers(MAX_TOKEN_ROW_COUNT)

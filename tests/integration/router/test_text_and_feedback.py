@@ -4,6 +4,7 @@ import asyncio
 import concurrent.futures
 import json
 import threading
+import time
 
 import msgspec
 import numpy as np
@@ -152,3 +153,16 @@ def test_node_on_another_machine_takes_the_clients_erasures_but_not_a_callers(pu
             client.send_feedback(decision_ids[0], 1, 0, grader="late")
     wait_until(lambda: not ErasureLog(node.data_directory).list_incomplete_entries("feedback"))
     assert [row["client"] for row in read_feedback_rows(node.data_directory)] == ["Beta"]
+
+
+def test_metric_shows_how_far_the_audit_log_reaches(publisher, start_node):
+    publisher.publish_table(5)
+    node = start_node("--audit-size-mib", 1).wait_for_version(5)
+    with fedrouter.RouterClient(node.url, TOKEN) as client:
+        start_time = time.time() - 0.001
+        client.route([1.0] * 256)
+        assert start_time <= wait_until(lambda: node.get_metric("audit_start_timestamp_seconds")) <= time.time()
+        start_time = time.time()
+        for _ in range(8):
+            client.route_batch([[1.0] * 256] * 1000)
+    wait_until(lambda: node.get_metric("audit_start_timestamp_seconds") > start_time)

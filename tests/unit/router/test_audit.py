@@ -545,7 +545,6 @@ def test_batches_of_a_server_share_flushes_and_are_durable_before_their_replies(
     assert all(reply_sizes[index] >= HEADER_SIZE + (5 + 4 * index) * RECORD_SIZE for index in range(20))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="a decision reads the block list without a timeout")
 def test_node_serves_while_its_disk_blocks_reads(open_router, directory, monkeypatch):
     monkeypatch.setattr(block_list, "_CHECK_INTERVAL_SECONDS", 0)
     router = open_router()

@@ -5,16 +5,17 @@ import json
 import shutil
 import socket
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
 from fedrouter.errors import RetryLaterError
-from fedrouter.router.state import block_list
+from fedrouter.router.state import block_list, file_watcher
 from fedrouter.router.state.block_list import change_blocked_models
 from fedrouter.router.state.identity import load_identity
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_embeddings, stall_function
 from tests.unit.router.test_stored_formats import FIXTURE_DIRECTORY
 
 
@@ -106,3 +107,18 @@ def test_decision_waits_for_a_block_list_that_cannot_be_read_yet(open_router, di
         wait([future := executor.submit(get_models, router)], timeout=4)
         resume_event.set()
         assert future.result() == {"b", "c"}
+
+
+def test_decision_is_refused_in_time_while_a_changed_block_list_cannot_be_read(open_router, directory, monkeypatch):
+    monkeypatch.setattr(file_watcher, "_TICK_SECONDS", 0.005)
+    router = open_router()
+    with stall_function(block_list.BlockList, "read_models"):
+        time.sleep(0.15)
+        assert get_models(router) == {"a", "b", "c"}
+        change_blocked_models(directory, added_models=["a"])
+        for _ in range(200):  # Only the first waits.
+            with pytest.raises(RetryLaterError, match="disk has stalled"):
+                get_models(router)
+    wait_until(lambda: not router._member.engine._watcher._waited_tick_count)
+    monkeypatch.undo()
+    assert get_models(router) == {"b", "c"}

@@ -12,6 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 import msgspec
+import numpy as np
 import pytest
 
 from fedrouter.errors import RetryLaterError
@@ -28,6 +29,7 @@ from fedrouter.router.feedback import files as feedback_files
 from fedrouter.router.feedback.keys import load_keys
 from fedrouter.router.messages import Feedback
 from fedrouter.router.state import block_list, shared_state, synchronizer
+from fedrouter.router.state.table_store import read_model_pool
 from tests.support.cluster import wait_until
 from tests.support.erasure import erase_label
 from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows, stall_function
@@ -229,7 +231,6 @@ def test_node_resumes_after_a_full_disk_has_refused_a_table(publisher, open_rout
     wait_until(lambda: router.table.version == 6)
 
 
-@pytest.mark.xfail(strict=True, raises=RetryLaterError, reason="a table needs its floor in the data directory")
 def test_node_that_reboots_on_a_full_disk_serves_the_latest_table_from_the_floor_directory(
     publisher, open_router, directory
 ):
@@ -272,3 +273,32 @@ def test_store_waits_for_a_frozen_disk_before_it_takes_a_page_fault(tmp_path):
             assert not wait([future], timeout=0.3).done
         future.result()
         assert file.words[shared_state.LAST_CONTACT_MS] == 7
+
+
+def test_table_that_only_the_floor_directory_holds_is_a_floor_for_every_process(publisher, open_router, directory):
+    other_floor = directory.with_name("other-floor")
+    open_router(floor_directory=other_floor).close()
+    publisher.publish_table(6, models=("a", "b", "d"))
+    with refuse_new_files(directory):
+        router = open_router(timeout_seconds=10)
+        assert get_models(router) == {"a", "b", "d"}
+        publisher.set_available(False)
+        for _ in ("beside it", "after it"):
+            with pytest.raises(RetryLaterError, match="no table"):
+                open_router(floor_directory=other_floor, timeout_seconds=1)
+            router.close()
+
+
+def test_model_of_a_table_that_only_the_floor_directory_holds_can_be_blocked(publisher, open_router, directory):
+    open_router().close()
+    shutil.rmtree(directory.with_name("floor"))
+    publisher.publish_table(6, models=("a", "b", "d"))
+    with refuse_new_files(directory):
+        open_router(timeout_seconds=10)
+        assert read_model_pool(directory) == ["a", "b", "d"]
+
+
+def test_state_file_of_release_0_3_4_keeps_its_words(open_router, directory):
+    directory.mkdir()
+    (directory / "state").write_bytes(np.array([9, 0, 0, 0, 5, 1, 0, 0], np.uint64).tobytes())
+    assert get_models(open_router()) == {"b", "c"}

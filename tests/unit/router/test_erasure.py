@@ -241,7 +241,6 @@ def test_clock_step_expires_feedback_only_once_it_has_lasted_a_day(open_router, 
     assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == [1, 2, 3, 4, 5, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node cannot tell which of the two clocks is wrong")
 def test_feedback_expires_on_time_while_the_coordinators_clock_is_ahead(open_router, publisher, monkeypatch):
     publisher.publish_table(5)
     router, steps = open_router(feedback_retention_days=7), [(42, 0, 0), (10, 10, 10)]
@@ -379,3 +378,17 @@ def test_erasure_discards_the_damaged_blends_of_a_data_directory(erase_client, o
     # A count would pass for a match, and an empty file would keep the node from storing an intact blend again.
     assert erase_client()["served_blend_count"] == 0
     assert (own_path.exists(), stored_path.exists()) == (False, False)
+
+
+@pytest.mark.parametrize(
+    ("steps", "expected_counts"),
+    [
+        ([(42, 0, 0), (47, 5, 5), (52, 10, 10)], [1, 2, 2]),
+        ([(5, 0, 0), (9, 4, 4), (4, 4, 4), (8.5, 8.5, 8.5)], [1, 2, 3, 3]),
+    ],
+    ids=["stays_ahead", "is_corrected"],
+)
+def test_coordinators_clock_prolongs_no_retention(open_router, publisher, monkeypatch, steps, expected_counts):
+    publisher.publish_table(5)
+    router = open_router(feedback_retention_days=7)
+    assert list(send_grades_with_both_clocks(publisher, router, monkeypatch, steps)) == expected_counts

@@ -3,6 +3,9 @@
 import errno
 import multiprocessing
 import shutil
+import signal
+import threading
+import time
 from pathlib import Path
 
 import msgspec
@@ -15,9 +18,9 @@ from fedrouter.formats.signatures import generate_private_key, generate_successo
 from fedrouter.formats.table import TableData
 from fedrouter.http.server.messages import encode_error_reply
 from fedrouter.router.state import table_store, table_sync
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, REFUSED_MS
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, LAST_CONTACT_MS, REFUSED_MS, SharedState
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings, fail_writing
+from tests.support.routing import RouterProcess, create_embeddings, fail_writing
 from tests.support.samples import create_table_data
 
 EMBEDDING = create_embeddings(1)[0]
@@ -308,7 +311,6 @@ def test_routers_of_one_directory_share_the_version_and_hand_over_the_sync(publi
         first.route(EMBEDDING)
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="only the holder of the lock follows the coordinator")
 def test_router_follows_new_tables_while_another_of_its_directory_is_paused(publisher, open_router):
     publisher.publish_table(5)
     first, second = open_router(), open_router()
@@ -365,3 +367,60 @@ def test_sync_state_follows_the_latest_poll_after_the_clock_is_set_back(
     router._member.state.set_word(index, get_time_ms() + 86_400_000)
     run_polls(status)
     assert router.get_sync_state() == {401: "refused", 204: "current"}[status]
+
+
+def test_follower_that_resumes_just_before_a_store_lowers_no_version(publisher, open_router, tmp_path, monkeypatch):
+    def pause_first_call(function, is_pause):
+        def call_after_pause(*arguments):
+            if is_pause(*arguments) and not pause_event.is_set():
+                pause_event.set()
+                resume_event.wait(60)
+            return function(*arguments)
+
+        return call_after_pause
+
+    monkeypatch.setattr(table_sync, "_TAKEOVER_INTERVAL_COUNT", 4)
+    publisher.publish_table(version := 5)
+    routers = [open_router()]
+    pause_points = (
+        (Path, "replace", lambda path, target: path.suffix == ".next"),
+        (SharedState, "set_word", lambda state, index, value: index == ACTIVE_VERSION),
+    )
+    for owner, name, is_pause in pause_points:
+        pause_event, resume_event = threading.Event(), threading.Event()
+        with monkeypatch.context() as patch:
+            patch.setattr(owner, name, pause_first_call(getattr(owner, name), is_pause))
+            publisher.publish_table(version + 1)
+            assert pause_event.wait(60)
+            routers.append(open_router())
+            publisher.publish_table(version := version + 2)
+            wait_until(lambda expected=version: get_version(routers[-1]) == expected)
+            publisher.set_available(False)
+            resume_event.set()
+            for _ in range(20):
+                floor_paths = tmp_path / "data/floor.json", *tmp_path.glob("floor/*.json")
+                floor_versions = {msgspec.json.decode(path.read_bytes())["table"]["version"] for path in floor_paths}
+                assert floor_versions | set(map(get_version, routers)) == {version}
+                time.sleep(0.02)
+        publisher.set_available(True)
+    for router in routers:
+        router.close()
+    publisher.set_available(False)
+    assert get_version(open_router()) == version
+
+
+def test_router_takes_a_retirement_while_the_follower_process_is_stopped(publisher, open_router, tmp_path, monkeypatch):
+    monkeypatch.setattr(table_sync, "_TAKEOVER_INTERVAL_COUNT", 4)
+    publisher.publish_table(5)
+    node = RouterProcess(publisher, tmp_path)
+    try:
+        node.start().wait_for_version(5)
+        router = open_router()
+        node.send_signal(signal.SIGSTOP)
+        publisher.publish_table(6, models=("a", "b"))
+        wait_until(lambda: router.table.models == ("a", "b"))
+        publisher.set_available(False)
+        node.send_signal(signal.SIGCONT)
+        assert node.route(EMBEDDING).json()["table_version"] == 6
+    finally:
+        node.kill()

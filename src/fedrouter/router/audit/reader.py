@@ -1,5 +1,6 @@
 """Reads records of the audit log, while its writers may be running."""
 
+import contextlib
 import os
 from io import FileIO
 from pathlib import Path
@@ -14,7 +15,7 @@ from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE, STATUS_NOT_FINITE, STATUS_ZERO_VECTOR
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
-from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, list_segments, read_header
+from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, list_segments, read_header
 from fedrouter.router.context import CONTEXT_DTYPE
 
 
@@ -109,3 +110,15 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
         raise NotFoundError(f"the query of decision_id={decision_id} was erased", "erased")
     context, query = get_contexts(records)[0], get_queries(records, header.dimension)[0]
     return AuditRecord(header, int(record["time_ms"]), get_parameters(records)[0], record["decision"], context, query)
+
+
+def find_start_time_ms(data_directory: Path, segments: list[Segment]) -> int:
+    """Return the time of the first record in `segments`, which start with the least recently written, or 0."""
+    for segment in segments:
+        with contextlib.suppress(InvalidAuditLogError, OSError), FileIO(segment.get_path(data_directory)) as file:
+            header = read_header(file)
+            dtype = get_record_dtype(header.dimension, header.format_version)
+            if len(content := os.pread(file.fileno(), dtype.itemsize, HEADER_SIZE)) == dtype.itemsize:
+                return int(np.frombuffer(content, dtype)["time_ms"][0])
+            return int(os.fstat(file.fileno()).st_mtime_ns // 1_000_000)
+    return 0

@@ -113,7 +113,7 @@ def list_segments(data_directory: Path, stream_id: str = "") -> list[Segment]:
 
 
 def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
-    """Delete the least recently written segments until the log fits in `max_size` bytes, and return the others."""
+    """Delete the least recently written segments until `max_size` bytes are left. Return the others in that order."""
     statuses = {}
     for segment in list_segments(data_directory):
         with contextlib.suppress(FileNotFoundError):
@@ -139,7 +139,7 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
             segment.get_path(data_directory), partial(_record_deletion, data_directory, segment, is_last)
         ):
             total_size -= statuses.pop(segment).st_size
-    return list(statuses)
+    return [segment for segment in segments if segment in statuses]
 
 
 def list_rotated_streams(data_directory: Path) -> set[str]:

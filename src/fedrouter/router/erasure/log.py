@@ -52,16 +52,17 @@ def open_erasure_log(data_directory: Path) -> ErasureLog:
 
 def copy_erasures(log: ErasureLog, floor_path: Path) -> None:
     """Give the copy beside `floor_path` the entries of `log`."""
-    if entries := log.read_entries():
-        directory = create_private_directory(floor_path.with_suffix(_COPY_SUFFIX))
-        ErasureLog(directory).append_entries(entries)
+    copy = ErasureLog(floor_path.with_suffix(_COPY_SUFFIX))
+    if entries := set(log.read_entries()).difference(copy.read_entries()):
+        create_private_directory(copy.path.parent)
+        copy.append_entries(entries)
 
 
 def append_erasures(data_directory: Path, entries: Iterable[ErasureEntry]) -> None:
     """Durably append `entries`. The node's follower repeats a copy that fails, or that this process cannot reach."""
     log = open_erasure_log(data_directory)
     if log.append_entries(entries) and (floor_path := find_floor_path(data_directory)):
-        with suppress(OSError):
+        with suppress(InvalidInputError, OSError):
             copy_erasures(log, floor_path)
 
 
@@ -90,7 +91,9 @@ class ErasureCopies:
         """Give each file the entries of the other. Return whether either has changed since the last successful call."""
         signatures = self._get_signatures()
         if has_changed := signatures != self._merged_signatures:
-            self.log.append_entries(self._read_copy())
+            # Appending takes a lock, which a paused process may hold.
+            if missing_entries := set(self._read_copy()).difference(self.log.read_entries()):
+                self.log.append_entries(missing_entries)
             copy_erasures(self.log, self._floor_path)
             self._merged_signatures = signatures
         return has_changed

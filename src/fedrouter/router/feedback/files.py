@@ -1,11 +1,12 @@
 """The feedback log: one JSON Lines file per day of decisions, in the data directory's `feedback/`."""
 
 import contextlib
+import functools
 import os
 import sqlite3
 import threading
 import time
-from datetime import UTC, datetime, timedelta
+from datetime import UTC, datetime
 from io import FileIO
 from pathlib import Path
 
@@ -21,7 +22,12 @@ from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.index import Evaluation, FeedbackIndex, StoredEvaluation
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS
 from fedrouter.router.state.locks import hold_lock, open_private_file
-from fedrouter.router.state.retention_clock import get_retention_time, raise_modification_time
+from fedrouter.router.state.retention_clock import (
+    delete_clock_offset,
+    get_retention_time,
+    is_file_expired,
+    record_clock_offset,
+)
 from fedrouter.router.storage.log_files import append_content, delete_expired_file
 
 _MAX_OPEN_INDEX_COUNT = 40
@@ -128,21 +134,22 @@ class FeedbackFiles:
             elif not _is_repeat(row, stored_row):
                 message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
                 errors[row_index] = ConflictError(message)
-        try:
-            append_content(file, size, memoryview(content))
-        finally:
-            raise_modification_time(file, self._directory.parent)
+        record_clock_offset(self._directory.parent, os.path.basename(path))
+        append_content(file, size, memoryview(content))
         index.add_offsets(file, offsets, size + len(content))
         return errors
 
+    def _is_expired(self, path: Path, status: os.stat_result) -> bool:
+        """A file is named after the day of its decisions, and can hold a later grade."""
+        data_directory, retention_seconds = self._directory.parent, 86400 * (self._retention_days or 0)
+        first_kept_day = datetime.fromtimestamp(get_retention_time(data_directory) - retention_seconds, UTC).date()
+        is_unchanged = is_file_expired(data_directory, path.name, status.st_mtime, retention_seconds)
+        return is_unchanged and path.stem < str(first_kept_day)
+
     def _delete_expired_files(self, new_path: Path) -> None:
-        if self._retention_days is not None:
-            now = datetime.fromtimestamp(get_retention_time(self._directory.parent), UTC)
-            first_kept_time = now - timedelta(days=self._retention_days)
-            for path in self._directory.glob("????-??-??.jsonl"):
-                if path.stem < str(first_kept_time.date()) and path != new_path:
-                    # A file that holds a late grade stays.
-                    delete_expired_file(path, lambda status: status.st_mtime < first_kept_time.timestamp())
+        for path in set(self._directory.glob("????-??-??.jsonl")) - {new_path} if self._retention_days else ():
+            if delete_expired_file(path, functools.partial(self._is_expired, path)):
+                delete_clock_offset(self._directory.parent, path.name)
         for index_path in self._index_directory.glob("*.sqlite"):
             path = self._directory / f"{index_path.name[:10]}.jsonl"
             if not path.exists() or (path != new_path and path.stat().st_mtime < time.time() - FEEDBACK_WINDOW_SECONDS):

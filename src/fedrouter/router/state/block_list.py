@@ -6,8 +6,10 @@ no block of a list that it has yet to confirm. A change writes both files on the
 other one.
 """
 
+import secrets
 import time
 from collections.abc import Collection, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -20,8 +22,8 @@ from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.identity import find_floor_path
 from fedrouter.router.state.locks import is_file_locked
-from fedrouter.router.state.release_lock import check_release
-from fedrouter.router.state.shared_state import FOLLOWER_LOCK_NAME
+from fedrouter.router.state.release_lock import STATE_FILE_NAME, check_release
+from fedrouter.router.state.shared_state import BLOCK_CHANGE, FOLLOWER_LOCK_NAME, write_stored_word
 from fedrouter.router.state.version_floor import open_floors
 
 _FILE_NAME = "blocked-models.json"
@@ -46,16 +48,20 @@ class BlockList:
     def __init__(self, settings: NodeSettings) -> None:
         self._paths = settings.data_directory / _FILE_NAME, open_floors(settings)[1].path.with_suffix(".blocked")
         self.copy_path = self._paths[1]
+        self.max_age_seconds = _CHECK_INTERVAL_SECONDS  # Of a list on which a decision may rest.
         self._models: frozenset[str] = frozenset()
         self._check_time = -_CHECK_INTERVAL_SECONDS
 
     def get_models(self) -> frozenset[str]:
         """Return the same object until the set changes."""
         if (now := time.monotonic()) >= self._check_time:
-            models = _get_blocked_models(self.read_blocks())
+            models = self.read_models()
             self._models = self._models if models == self._models else models
             self._check_time = now + _CHECK_INTERVAL_SECONDS
         return self._models
+
+    def read_models(self) -> frozenset[str]:
+        return _get_blocked_models(self.read_blocks())
 
     def read_blocks(self) -> Blocks:
         return merge_blocks(*(file.blocks for file in _read_files(self._paths) if file))
@@ -79,6 +85,7 @@ class BlockList:
             if len(errors := _write_files(paths, new_file)) == len(self._paths):
                 raise errors[paths[0]]
         if blocks != local_blocks:
+            _mark_change(self._paths)
             time.sleep(_CHECK_INTERVAL_SECONDS)
         return new_file.is_backed_up
 
@@ -115,6 +122,7 @@ def change_blocked_models(
             errors = _write_files(paths[1:], file)
         elif len(errors := _write_files(paths, file)) == len(paths):
             raise errors[path]
+    _mark_change(paths)
     deadline = time.monotonic() + (_BACKUP_TIMEOUT_SECONDS if has_follower else 0.0)
     time.sleep(_CHECK_INTERVAL_SECONDS)
     written_path = next(entry for entry in paths if entry not in errors)
@@ -127,6 +135,13 @@ def change_blocked_models(
             f"can be written: {error}"
         ) from error
     return sorted(models)
+
+
+def _mark_change(paths: Sequence[Path]) -> None:
+    """Tell the node's processes, which may be unable to read the files. The state file is beside each of `paths`."""
+    for path in (paths[0].with_name(STATE_FILE_NAME), *(path.with_suffix(".state") for path in paths[1:])):
+        with suppress(OSError):
+            write_stored_word(path, BLOCK_CHANGE, secrets.randbits(64))
 
 
 def _get_blocked_models(blocks: Blocks) -> frozenset[str]:

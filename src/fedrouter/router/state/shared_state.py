@@ -10,6 +10,7 @@ import mmap
 import os
 import sys
 from contextlib import suppress
+from io import FileIO
 from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
@@ -17,7 +18,7 @@ from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.release_lock import STATE_FILE_NAME, lock_release, lock_state_file
 from fedrouter.router.state.version_floor import open_floors
 
-# Indices of the words. Only the holder of the follower lock changes them, and the version never falls.
+# Indices of the words. Followers change them, and the version never falls.
 ACTIVE_VERSION = 0  # The version that every process must serve, or 0 while the node may not answer.
 LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
@@ -28,7 +29,15 @@ RETIREMENT_VERSION, RETIRED_MASK = 4, 5
 _INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
 # A lower bound of the time: that of a coordinator's last reply, plus the follower's running time since. It can fall.
 COORDINATOR_TIME_MS = 7
-_SIZE = 64
+HEARTBEAT = 8  # Each follower changes it several times a second.
+BLOCK_CHANGE = 9  # Whoever changes the block list changes it afterwards.
+AUDIT_START_MS = 10  # The time of the oldest audit record.
+# The version floor while the disk has no space for `floor.json`, or 0. It is overwritten in place, and flushed.
+UNSAVED_FLOOR = 11
+# A follower that takes over from a paused one has its own word for ACTIVE_VERSION, and the highest of them applies.
+# So the paused one cannot lower the version with a store that it was about to make.
+_FIRST_STANDBY_VERSION, FOLLOWER_SLOT_COUNT = 16, 8
+_SIZE = 8 * (_FIRST_STANDBY_VERSION + FOLLOWER_SLOT_COUNT - 1)
 FOLLOWER_LOCK_NAME = "sync.lock"
 
 
@@ -44,9 +53,9 @@ class _WordFile:
             self.status = os.fstat(self._file.fileno())
             if try_lock_file(self._file):
                 # The file may come from a backup. An overwrite needs free space only on a copy-on-write file system.
-                size = 8 * RETIREMENT_VERSION if os.fstat(self._file.fileno()).st_size >= _SIZE else _SIZE
+                kept_words = os.pread(self._file.fileno(), 8 * _FIRST_STANDBY_VERSION, 0)[8 * RETIREMENT_VERSION :]
                 try:
-                    os.pwrite(self._file.fileno(), bytes(size), 0)
+                    os.pwrite(self._file.fileno(), (bytes(8 * RETIREMENT_VERSION) + kept_words).ljust(_SIZE, b"\0"), 0)
                 except OSError:
                     if not is_in_data_directory:
                         self._file.close()
@@ -55,6 +64,10 @@ class _WordFile:
             fcntl.flock(self._file, fcntl.LOCK_SH if self._is_mapped else fcntl.LOCK_UN)
         self._mapping = mmap.mmap(self._file.fileno() if self._is_mapped else -1, _SIZE)
         self.words = memoryview(self._mapping).cast("Q")
+        self._standby_versions = self.words[_FIRST_STANDBY_VERSION:]
+
+    def get_version(self) -> int:
+        return max(self.words[ACTIVE_VERSION], *self._standby_versions)
 
     def prepare_store(self) -> None:
         """Raise OSError if a store to `words` would raise SIGBUS, as on a read-only or full copy-on-write disk.
@@ -85,6 +98,7 @@ class _WordFile:
             return True
 
     def close(self) -> None:
+        self._standby_versions.release()
         self.words.release()
         self._mapping.close()
         self._file.close()
@@ -100,6 +114,13 @@ def read_stored_word(data_directory: Path, index: int) -> int | None:
         return None
 
 
+def write_stored_word(path: Path, index: int, value: int) -> None:
+    """Durably overwrite a word of a state file without joining the node."""
+    with FileIO(path, "r+") as file:
+        os.pwrite(file.fileno(), value.to_bytes(8, sys.byteorder), 8 * index)
+        os.fsync(file.fileno())
+
+
 class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
@@ -109,9 +130,18 @@ class SharedState:
         ]
         self._highest_version = 0
         self._first_words, self._second_words = (file.words for file in self._files)
-        self.follower_lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")
+        self._lock_paths = settings.data_directory / FOLLOWER_LOCK_NAME, floor_path.with_suffix(".sync.lock")
+        self.follower_slot = 0  # That of this process's follower, once it holds the slot's locks.
+
+    def list_follower_locks(self, slot: int) -> list[Path]:
+        return [path.with_suffix(f".{slot}.lock") if slot else path for path in self._lock_paths]
+
+    def get_block_changes(self) -> tuple[int, int]:
+        return self._first_words[BLOCK_CHANGE], self._second_words[BLOCK_CHANGE]
 
     def get_word(self, index: int) -> int:
+        if index == ACTIVE_VERSION:
+            return max(self._files[0].get_version(), self._files[-1].get_version())
         first, second = self._first_words[index], self._second_words[index]
         return first if first > second else second
 
@@ -119,8 +149,10 @@ class SharedState:
         """Skip a file that its disk refuses. Raise OSError if that would leave processes on an earlier version."""
         files = self._files[-1], self._files[0]
         for file in files:
-            if index == ACTIVE_VERSION and file.words[index]:
+            if index == ACTIVE_VERSION and file.get_version():
                 file.prepare_store()
+        if index == ACTIVE_VERSION and self.follower_slot:
+            index = _FIRST_STANDBY_VERSION + self.follower_slot - 1
         for file in files:
             file.try_set_word(index, value)
 
@@ -136,7 +168,7 @@ class SharedState:
         if self._files[0].is_replaced() and (file := self._files[-1]).is_replaced() and file.path.parent.exists():
             self._files.append(_WordFile(file.path))
             self._second_words = self._files[-1].words
-        if self._second_words[ACTIVE_VERSION] < self._highest_version:
+        if self._files[-1].get_version() < self._highest_version:
             self._files[-1].try_set_word(ACTIVE_VERSION, self._highest_version)
 
     def is_floor_directory_copied(self) -> bool:

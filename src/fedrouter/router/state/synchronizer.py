@@ -24,6 +24,8 @@ from fedrouter.router.settings import NodeSettings, get_default_name
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.identity import NodeIdentity, load_identity
+from fedrouter.router.state.release_lock import STATE_FILE_NAME
+from fedrouter.router.state.retention_clock import discard_clock_offsets
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
     COORDINATOR_TIME_MS,
@@ -31,7 +33,10 @@ from fedrouter.router.state.shared_state import (
     REFUSED_MS,
     RETIRED_MASK,
     RETIREMENT_VERSION,
+    UNSAVED_FLOOR,
     SharedState,
+    read_stored_word,
+    write_stored_word,
 )
 from fedrouter.router.state.table_store import SignedTable, TableStore, save_changed_file
 from fedrouter.router.state.version_floor import open_floors, open_volatile_floor, raise_floors
@@ -75,7 +80,8 @@ class Synchronizer:
         self._trusted = TrustedVersion()
         self._table: SignedTable | None = None
         self._has_delta_failed = False
-        self._poll_uptime: float | None = None
+        # The coordinator's last stated time, and this machine's uptime then.
+        self._coordinator_clock: tuple[int, float] | None = None
 
     def load_stored_state(self) -> None:
         """Read the floors and the change log, and take the newest intact table that is at or above the floors."""
@@ -89,7 +95,8 @@ class Synchronizer:
             third = self._volatile_floor.read_proof() if self._volatile_floor else None
             if third is not None and (second is None or third.version > second.version):
                 second, is_copied = third, True
-            self._trusted = derive_trusted_version(first, second, versions, active_version, is_copied)
+            unsaved_floor = read_stored_word(self._settings.data_directory, UNSAVED_FLOOR) or 0
+            self._trusted = derive_trusted_version(first, second, versions, active_version, is_copied, unsaved_floor)
             if (identity := load_identity(self._settings.data_directory)) is not None:
                 self._embedding_spaces = identity.embedding_spaces
                 # A host name can change, and the coordinator has the blocks under the earlier ID.
@@ -110,6 +117,8 @@ class Synchronizer:
     def poll_coordinator(self, wait_seconds: float) -> None:
         """Send one poll and act on its reply."""
         self._update_coordinator_time(None)
+        if self._table is not None and self._table.proof.version < self._state.get_word(ACTIVE_VERSION):
+            self.load_stored_state()  # Another follower has worked while this one was paused.
         if (
             credentials := self._settings.reload_credentials(self.connection.credentials)
         ) != self.connection.credentials:
@@ -144,10 +153,14 @@ class Synchronizer:
     def _update_coordinator_time(self, response: httpx.Response | None) -> None:
         """Without `response`, add the time since the last call, so that rows also expire during an outage."""
         uptime = time.clock_gettime(time.CLOCK_BOOTTIME)
-        elapsed_ms, self._poll_uptime = max(int(1000 * (uptime - (self._poll_uptime or uptime))), 0), uptime
         with self._lock_changes():
-            time_ms = self._state.get_word(COORDINATOR_TIME_MS) + elapsed_ms
-            self._state.set_word(COORDINATOR_TIME_MS, time_ms if response is None else _parse_time_ms(response))
+            last_time_ms, last_uptime = self._coordinator_clock or (self._state.get_word(COORDINATOR_TIME_MS), uptime)
+            time_ms = last_time_ms + max(int(1000 * (uptime - last_uptime)), 0)
+            self._coordinator_clock = last_time_ms, last_uptime
+            if response is not None:
+                self._coordinator_clock = (time_ms := _parse_time_ms(response)), uptime
+                discard_clock_offsets(self._settings.data_directory, last_time_ms / 1000, time_ms / 1000)
+            self._state.set_word(COORDINATOR_TIME_MS, time_ms)
 
     def _load_table_copy(self) -> SignedTable | None:
         path = self._table_copy_path
@@ -228,26 +241,50 @@ class Synchronizer:
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
         # Persist first: otherwise a restart could load a version below one already served.
-        self.store.save_table(version, table.table.to_bytes())
-        if table is not self._table or not self._trusted.is_confirmed:
-            self._prepare_table(table.table)
-            register_external_file(self._table_copy_path, self._settings.data_directory)
-        self._save_identity(table.table.embedding_space)
-        # It stands in for a lost or damaged table file during an outage, and is not needed otherwise.
-        with suppress(OSError):
-            save_changed_file(self._table_copy_path, table.table.to_bytes())
-        raise_floors(self._floors, table.proof)
-        if (floor := self._volatile_floor) is not None:
+        try:
+            self.store.save_table(version, table.table.to_bytes())
+            self._prepare_serving(table)
+            # It stands in for a lost or damaged table file during an outage, and is not needed otherwise.
             with suppress(OSError):
+                save_changed_file(self._table_copy_path, table.table.to_bytes())
+            raise_floors(self._floors, table.proof)
+        except OSError:
+            if self._trusted.is_confirmed and version > self._trusted.min_version:
+                raise
+            self._persist_without_space(table)
+        else:
+            if 0 < (read_stored_word(self._settings.data_directory, UNSAVED_FLOOR) or 0) <= version:
+                with suppress(OSError):
+                    write_stored_word(self._settings.data_directory / STATE_FILE_NAME, UNSAVED_FLOOR, 0)
+        if (floor := self._volatile_floor) is not None:
+            with suppress(FedRouterError, OSError):
                 if not floor.path.exists():
                     register_external_file(floor.path, self._settings.data_directory)
-                floor.raise_to(table.proof)
+                raise_floors([floor], table.proof)
         self._trusted = TrustedVersion(version, table.proof, is_confirmed=True)
         self._state.repair_words()
         self._state.confirm_floor_directory()
         if version > self._state.get_word(ACTIVE_VERSION):
             self._state.set_word(ACTIVE_VERSION, version)
             _logger.info("table activated", extra={"table_version": version})
+
+    def _prepare_serving(self, table: SignedTable) -> None:
+        if table is not self._table or not self._trusted.is_confirmed:
+            self._prepare_table(table.table)
+            register_external_file(self._table_copy_path, self._settings.data_directory)
+        self._save_identity(table.table.embedding_space)
+
+    def _persist_without_space(self, table: SignedTable) -> None:
+        """Let a node that has no other table serve from the floor directory while its data disk is full.
+
+        A process with another floor directory learns the version from the word, and so serves no earlier table.
+        """
+        directory, version = self._settings.data_directory, table.proof.version
+        self._prepare_serving(table)
+        save_changed_file(self._table_copy_path, table.table.to_bytes())
+        if (read_stored_word(directory, UNSAVED_FLOOR) or 0) < version:
+            write_stored_word(directory / STATE_FILE_NAME, UNSAVED_FLOOR, version)
+        raise_floors(self._floors[1:], table.proof)
 
     def _save_identity(self, space: EmbeddingSpace) -> None:
         """Only a table that makes vectors ambiguous has to wait for disk space."""

@@ -26,6 +26,7 @@ from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.table_store import TableStore, get_table_path
+from fedrouter.router.state.version_floor import open_floors
 
 _logger = logging.getLogger(__name__)
 
@@ -45,7 +46,8 @@ class TableLoader:
         if settings.blend_path is not None and not (settings.data_directory / "blends").exists():
             load_blend(settings.blend_path)
         self._settings, self._blend_path = settings, settings.get_blend_path()
-        self._store = TableStore(settings.data_directory, settings.credentials.public_key)
+        copy_path = open_floors(settings)[1].path.with_suffix(".table")
+        self._store = TableStore(settings.data_directory, settings.credentials.public_key, copy_path)
         self._prepared_directory = settings.data_directory / "prepared"
         self.embedders = EmbedderStore(settings)
         self._loaded_path = self._prepared_path = ""

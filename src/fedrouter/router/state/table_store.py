@@ -9,6 +9,8 @@ from fedrouter.formats.files import create_private_directory, write_file_atomica
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.table import decode_table
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
+from fedrouter.router.state.identity import find_floor_path
+from fedrouter.router.state.shared_state import UNSAVED_FLOOR, read_stored_word
 
 _RETAINED_TABLE_COUNT = 8
 
@@ -32,7 +34,9 @@ def save_changed_file(path: Path, content: bytes) -> None:
 class TableStore:
     """One file per version. Every read verifies the signature, because a disk can damage a file at any time."""
 
-    def __init__(self, data_directory: Path, public_key: str) -> None:
+    def __init__(self, data_directory: Path, public_key: str, copy_path: Path | None = None) -> None:
+        """`copy_path` holds the table in force, which a full data disk may lack."""
+        self._copy_path = copy_path
         self._directory = data_directory / "tables"
         self._public_key = public_key
 
@@ -47,7 +51,8 @@ class TableStore:
     def load_table(self, version: int) -> SignedTable:
         """Return the verified table, or raise InvalidInputError."""
         try:
-            content = self.get_path(version).read_bytes()
+            path = self.get_path(version)
+            content = (self._copy_path if self._copy_path and not path.exists() else path).read_bytes()
         except OSError as error:
             raise InvalidTableError(f"cannot read table version={version}: {error}") from error
         signed_table = self.verify_table(content)
@@ -76,4 +81,7 @@ def read_model_pool(data_directory: Path) -> list[str]:
     store = TableStore(data_directory, public_key="")
     if not (versions := store.list_versions()):
         raise InvalidInputError(f"data_directory={str(data_directory)!r} holds no table, expected a routing node's")
-    return list(load_table(store.get_path(versions[0])).models)
+    path, floor_path = store.get_path(versions[0]), find_floor_path(data_directory)
+    if floor_path and (read_stored_word(data_directory, UNSAVED_FLOOR) or 0) > versions[0]:
+        path = floor_path.with_suffix(".table")
+    return list(load_table(path).models)

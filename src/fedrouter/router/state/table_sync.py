@@ -8,16 +8,21 @@ import threading
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from io import FileIO
+from pathlib import Path
 
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, SignatureError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.reader import find_start_time_ms
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.erasure.follower import ErasureFollower
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
+    AUDIT_START_MS,
+    FOLLOWER_SLOT_COUNT,
+    HEARTBEAT,
     LAST_CONTACT_MS,
     REFUSED_MS,
     SYNC_FAILURE_COUNT,
@@ -28,6 +33,8 @@ from fedrouter.router.state.synchronizer import Synchronizer
 _POLL_WAIT_SECONDS = 10.0
 _RETRY_SECONDS = 1.0
 _MAINTENANCE_INTERVAL_SECONDS = 0.25
+# After this many intervals without a heartbeat, another process follows too. A pause of all processes counts as one.
+_TAKEOVER_INTERVAL_COUNT = 32
 
 _logger = logging.getLogger(__name__)
 
@@ -37,7 +44,11 @@ class _StoppedError(Exception):
 
 
 class TableFollower:
-    """Any number of processes may run a follower for one data directory. The holder of the locks does the work."""
+    """Any number of processes may run a follower for one data directory. The holder of a slot's locks does the work.
+
+    There is one such process, unless it was paused or its disk blocked. It may go on afterwards, so every step of a
+    follower is safe beside another's.
+    """
 
     def __init__(
         self,
@@ -55,7 +66,8 @@ class TableFollower:
         self._state = state
         self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes)
         self._erasures = ErasureFollower(settings)
-        self._lock_files: list[FileIO] = []
+        self._lock_files: dict[Path, FileIO] = {}
+        self._heartbeat = self._silent_interval_count = 0
         self._threads: dict[str, threading.Thread] = {}
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
@@ -76,21 +88,32 @@ class TableFollower:
         """Release the locks at once. A poll in progress ends in the background, and its reply is discarded."""
         with self._mutex:
             self._stop_event.set()
-            for file in self._lock_files:
+            for file in self._lock_files.values():
                 fcntl.flock(file, fcntl.LOCK_UN)  # A child that was forked while the file was opened has a copy.
             self.close_lock_files()
 
     def close_lock_files(self) -> None:
         """Close this process's copies of the lock files, as a forked child must do with its parent's."""
         while self._lock_files:
-            self._lock_files.pop().close()
+            self._lock_files.popitem()[1].close()
 
-    def _try_locks(self) -> bool:
-        """Take both follower locks, or neither."""
-        self._lock_files = self._lock_files or list(map(open_private_file, self._state.follower_lock_paths))
-        if all(map(try_lock_file, self._lock_files)):
+    def _try_slots(self) -> bool:
+        previous_heartbeat, self._heartbeat = self._heartbeat, self._state.get_word(HEARTBEAT)
+        self._silent_interval_count = self._silent_interval_count + 1 if self._heartbeat == previous_heartbeat else 0
+        for slot in range(FOLLOWER_SLOT_COUNT if self._silent_interval_count > _TAKEOVER_INTERVAL_COUNT else 1):
+            if self._try_locks(self._state.list_follower_locks(slot)):
+                self._state.follower_slot = slot
+                if slot:
+                    _logger.warning("the node's follower is silent, so this process follows the coordinator too")
+                return True
+        return False
+
+    def _try_locks(self, paths: list[Path]) -> bool:
+        """Take both locks, or neither."""
+        self._lock_files |= {path: open_private_file(path) for path in paths if path not in self._lock_files}
+        if all(try_lock_file(self._lock_files[path]) for path in paths):
             return True
-        fcntl.flock(self._lock_files[0], fcntl.LOCK_UN)
+        fcntl.flock(self._lock_files[paths[0]], fcntl.LOCK_UN)
         return False
 
     @contextmanager
@@ -104,7 +127,8 @@ class TableFollower:
     def _maintain_node(self) -> None:
         with self._lock_changes():
             self._state.repair_words()
-            if self._threads or self._try_locks():
+            if self._threads or self._try_slots():
+                self._state.set_word(HEARTBEAT, self._state.get_word(HEARTBEAT) + 1)
                 self._ensure_thread("poll", self._follow_coordinator)
                 try:
                     self._erasures.merge_copies()
@@ -147,6 +171,7 @@ class TableFollower:
         if change_times != self._directory_change_times:
             self._directory_change_times = change_times
             segments = delete_old_segments(self._settings.data_directory, self._settings.audit_size_mib << 20)
+            self._state.set_word(AUDIT_START_MS, find_start_time_ms(self._settings.data_directory, segments))
             self._synchronizer.store.delete_old_tables(
                 {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
             )

@@ -1,9 +1,11 @@
 """The version floors of a node."""
 
+import secrets
 from collections.abc import Sequence
 from contextlib import suppress
+from pathlib import Path
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats.files import create_private_directory, create_volatile_directory, sync_directory
 from fedrouter.formats.floors import VersionFloor, open_second_floor
 from fedrouter.formats.proofs import TableProof
@@ -33,9 +35,34 @@ def open_volatile_floor(settings: NodeSettings, node_id: str) -> VersionFloor | 
 
 def raise_floors(floors: Sequence[VersionFloor], proof: TableProof) -> None:
     """Raise none of `floors` if a disk is full. A floor above the served table would keep a restart from resuming."""
-    paths = [floor.path for floor in floors if not (stored := floor.read_proof()) or stored.version < proof.version]
-    for path in paths:
-        VersionFloor(path.with_suffix(".next"), public_key="").save_proof(proof)
-    for path in paths:
-        path.with_suffix(".next").replace(path)
-        sync_directory(path.parent)
+    next_paths = {floor: _get_next_path(floor, proof.version) for floor in floors if _is_below(floor, proof.version)}
+    try:
+        for path in next_paths.values():
+            VersionFloor(path, public_key="").save_proof(proof)
+        for floor in next_paths:
+            _rename_highest_file(floor)
+            if _is_below(floor, proof.version):
+                raise RetryLaterError(f"another follower is raising {floor.path}")
+            sync_directory(floor.path.parent)
+    finally:
+        for path in next_paths.values():
+            with suppress(OSError):
+                path.unlink()
+
+
+def _rename_highest_file(floor: VersionFloor) -> None:
+    """Another follower may be paused just before its rename. Without its file, that cannot lower the floor."""
+    paths = sorted(floor.path.parent.glob(f"{floor.path.name}.*.next"))
+    for path in paths[:-1]:
+        path.unlink(missing_ok=True)
+    if paths and _is_below(floor, int(paths[-1].name.split(".")[-3])):
+        with suppress(FileNotFoundError):
+            paths[-1].replace(floor.path)
+
+
+def _get_next_path(floor: VersionFloor, version: int) -> Path:
+    return Path(f"{floor.path}.{version:020d}.{secrets.token_hex(4)}.next")
+
+
+def _is_below(floor: VersionFloor, version: int) -> bool:
+    return (proof := floor.read_proof()) is None or proof.version < version

@@ -43,6 +43,7 @@ def derive_trusted_version(
     stored_versions: Sequence[int],
     active_version: int,
     is_second_floor_copied: bool,
+    unsaved_floor: int = 0,
 ) -> TrustedVersion:
     """Combine what a starting follower finds. `active_version` is above 0 if another process of the node is serving."""
     proofs = [proof for proof in (first_floor, second_floor) if proof is not None]
@@ -50,4 +51,4 @@ def derive_trusted_version(
     versions = [active_version, *(proof.version for proof in proofs), *(stored_versions if first_floor is None else ())]
     highest_proof = max(proofs, key=lambda proof: proof.version, default=None)
     is_confirmed = (second_floor is not None and not is_second_floor_copied) or active_version > 0
-    return TrustedVersion(max(versions), highest_proof, is_confirmed)
+    return TrustedVersion(max(unsaved_floor, *versions), highest_proof, is_confirmed)

@@ -25,6 +25,7 @@ TIMEOUT_TICK_COUNT = 20
 # A caller waits 8 s for a stalled disk, which is below a client's default timeout.
 REFUSAL_TICK_COUNT = 4 * TIMEOUT_TICK_COUNT
 _CLOSE_TIMEOUT_SECONDS = 30.0
+_SLOW_FLUSH_SECONDS, _MAX_COMMIT_DELAY_SECONDS = 0.003, 0.002
 _FILL_INTERVAL_SECONDS, _MAX_FILL_INTERVAL_COUNT = 0.002, 12
 
 _logger = logging.getLogger(__name__)
@@ -163,6 +164,9 @@ class RecordLog(Generic[RecordT]):
             if (seconds := time.monotonic() - start_time) >= self.refusal_tick_count * _get_tick_seconds():
                 _logger.error(f"{self._name} log was stalled", extra={"duration_seconds": round(seconds, 1)})
             self._wake_waiters()
+            if has_overlap and seconds >= _SLOW_FLUSH_SECONDS:
+                # Otherwise the callers just answered miss the next group, and each call waits for two flushes.
+                time.sleep(min(seconds / 4, _MAX_COMMIT_DELAY_SECONDS))
         self._close_files()
 
     def _take_group(self, has_overlap: bool) -> list[tuple[RecordT, int]]:
