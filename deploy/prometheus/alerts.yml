@@ -54,6 +54,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $value }} routing nodes serve an older table. `fedrouter admin node list` names them."
+      - alert: RoutingNodesOutdated
+        expr: max(fedrouter_coordinator_nodes{state="outdated"}) > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} routing nodes need an upgrade and get no table. `fedrouter admin node list` names them."
       - alert: RoutingNodesRefused
         expr: max(fedrouter_coordinator_nodes{state="refused"}) > 0
         for: 5m

@@ -1,21 +1,24 @@
 """Operators' own credentials, the history with their names, and a coordinator that moves to another URL."""
 
 import json
+import socket
 import subprocess
 import sys
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 
 import msgspec
 import pytest
 
 from fedrouter import Router
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.coordinator.api.application import MAX_REVOCATION_REQUEST_COUNT
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.commands import RevokeToken, sign_commands
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.signatures import compute_digest, generate_private_key
+from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import find_free_port, run_coordinator
 
@@ -76,6 +79,14 @@ def test_members_follow_the_coordinator_to_a_new_url(coordinator, tmp_path):
     url, firm = f"http://127.0.0.1:{port}", coordinator.admin.add_firm("x", 100)
     firm.save(tmp_path / "x.json")
     coordinator.run_round([firm])
+    create_rows(600, models=("a", "b", "c")).write_parquet(tmp_path / "log.parquet")
+    client_arguments = (
+        tmp_path / "log.parquet",
+        "--credentials",
+        tmp_path / "x.json",
+        "--state-directory",
+        tmp_path / "x",
+    )
     assert "ConnectError" in run_admin(root, f"url add {url}", 75)
     with run_coordinator(tmp_path / "foreign") as foreign:
         assert "no coordinator of this federation" in run_admin(root, f"url add {foreign.url}", 1)
@@ -83,7 +94,13 @@ def test_members_follow_the_coordinator_to_a_new_url(coordinator, tmp_path):
     with run_second_coordinator(coordinator.directory, port), Router(firm, tmp_path / "node") as router:
         assert run_admin(root, f"url add {url}")["coordinator_urls"] == [coordinator.url, url]
         wait_until(lambda: url in str(load_change_log(tmp_path / "node" / "changes.json")))
+        run_admin(root, "round open")
+        run_command("client", "upload", *client_arguments)
+        run_admin(root, "round close")
         coordinator.process.kill()
+        run_admin(root, "round open")
+        run_command("client", "upload", *client_arguments)
+        run_admin(root, "round close")
         version = run_admin(root, "model retire b")["table_version"]
         wait_until(lambda: router.table.version == version)
         router.close()
@@ -112,6 +129,12 @@ def test_request_without_a_token_returns_only_signed_revocations_of_valid_tokens
     assert coordinator.http.post("/v1/revocations", content="not JSON").status_code == 400
     damaged = {"changes": [{"version": 1, "key": "token x", "value": "[]"}]}
     assert coordinator.http.post("/v1/revocations", json=damaged).status_code == 204
+    with ExitStack() as stack:
+        for _ in range(MAX_REVOCATION_REQUEST_COUNT):
+            connection = stack.enter_context(socket.create_connection(("127.0.0.1", coordinator.port)))
+            connection.sendall(b"POST /v1/revocations HTTP/1.1\r\nhost: x\r\ncontent-length: 9\r\n\r\n{")
+        wait_until(lambda: coordinator.http.post("/v1/revocations", json={}).status_code == 429)
+    wait_until(lambda: coordinator.http.post("/v1/revocations", json={}).status_code == 204)
     assert return_revocation(digest, generate_private_key()) == ("active", False)
     assert return_revocation("1" * 64, private_key) == ("active", False)
     assert return_revocation(digest, private_key) == ("revoked", True)

@@ -171,7 +171,7 @@ class AdminClient:
         if is_removed and (url not in urls or len(urls) == 1):
             raise ConflictError(f"url={url} is not in urls={urls}, or is the last one")
         if not is_removed:
-            probe = msgspec.structs.replace(self.credentials, token="none", coordinator_urls=(url,))
+            probe = msgspec.structs.replace(self.credentials, token="none", public_key="", coordinator_urls=(url,))
             with CoordinatorConnection(probe, retry_seconds=0) as connection:
                 public_key = connection.send_request("GET", "/healthz").headers.get(PUBLIC_KEY_HEADER_NAME)
             if public_key != self.credentials.public_key:

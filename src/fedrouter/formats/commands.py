@@ -1,7 +1,7 @@
 """The commands that the change log holds, and their encoding as signed changes. See journal/change-log-commands.md."""
 
 import re
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from typing import Any, Literal
 
@@ -10,7 +10,6 @@ import msgspec
 from fedrouter.errors import SignatureError
 from fedrouter.formats.admin_messages import MemberRole, MemberState, NewEmbeddingSpace, NewPrice, Schedule
 from fedrouter.formats.changes import COMMAND_KEY_PREFIXES, MEMBER_KEY_PREFIX, Change
-from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.signatures import compute_digest
 
 # A baseline ranks below every other entry, and proves no restore.
@@ -193,17 +192,24 @@ def is_revocation(change: Change) -> bool:
     return change.key.startswith("token ") or change.value.startswith(f'{{"command":{{"type":"{RevokeToken.__name__}"')
 
 
-def resolve_coordinator_urls(credentials: Credentials, changes: Sequence[Change]) -> list[str]:
-    """Return the URLs of `credentials` after the validly signed SetUrl commands in `changes`. One always remains."""
-    urls = list(credentials.coordinator_urls)
+def read_url_commands(changes: Iterable[Change], public_key: str) -> dict[Change, SetUrl]:
+    """Return the SetUrl commands among `changes` that the federation of `public_key` has signed."""
+    url_commands = {}
     for change in changes:
         if change.key.startswith(COMMAND_KEY_PREFIXES) and SetUrl.__name__ in change.value:
             with suppress(SignatureError, msgspec.DecodeError):
-                change.verify(credentials.public_key)
-                command = decode_entry(change).command
-                if isinstance(command, SetUrl):
-                    others = [url for url in urls if url.rstrip("/") != command.url]
-                    urls = (others or urls) if command.is_removed else [*others, command.url]
+                change.verify(public_key)
+                if isinstance(command := decode_entry(change).command, SetUrl):
+                    url_commands[change] = command
+    return url_commands
+
+
+def apply_url_commands(urls: list[str], url_commands: Mapping[Change, SetUrl]) -> list[str]:
+    """Return `urls` after the commands, in the order of their versions. One URL always remains."""
+    for change in sorted(url_commands):
+        command = url_commands[change]
+        others = [url for url in urls if url != command.url]
+        urls = (others or urls) if command.is_removed else [*others, command.url]
     return urls
 
 

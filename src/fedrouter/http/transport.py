@@ -24,8 +24,14 @@ import httpx
 import msgspec
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
-from fedrouter.formats.changes import ChangeLog, load_change_log
-from fedrouter.formats.commands import MAX_RETURNED_REVOCATION_COUNT, is_revocation, resolve_coordinator_urls
+from fedrouter.formats.changes import Change, ChangeLog, load_change_log
+from fedrouter.formats.commands import (
+    MAX_RETURNED_REVOCATION_COUNT,
+    SetUrl,
+    apply_url_commands,
+    is_revocation,
+    read_url_commands,
+)
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import inherit_owner, lock_directory
 from fedrouter.formats.messages import HEARTBEAT_SECONDS, PROTOCOL_HEADERS, ErrorReply, TablePoll
@@ -46,8 +52,8 @@ SILENCE_BACKOFF_SECONDS = 60.0
 FAILBACK_SECONDS = 120.0
 RETURN_INTERVAL_SECONDS = 60.0
 
-# By public key and the URLs of a credential: those URLs after the latest change log that this process has seen.
-_current_urls: dict[tuple[str, tuple[str, ...]], list[str]] = {}
+# By public key: the URL commands that this process has seen. They apply to all of its connections.
+_url_commands: dict[str, dict[Change, SetUrl]] = {}
 
 # A 2xx response, or the reason for its absence.
 _Outcome = httpx.Response | Exception
@@ -96,6 +102,11 @@ def parse_coordinator_url(text: str) -> str:
     if url.scheme == "http" and not is_loopback_host(url.host):
         raise InvalidInputError(f"coordinator_url={text} is not on loopback, so it must use https")
     return str(url).rstrip("/")
+
+
+def record_url_commands(public_key: str, log: ChangeLog) -> None:
+    if url_commands := read_url_commands(log.changes, public_key):
+        _url_commands[public_key] = _url_commands.get(public_key, {}) | url_commands
 
 
 def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
@@ -232,13 +243,11 @@ class CoordinatorConnection:
 
     def list_urls(self) -> list[str]:
         """Return the credential's URLs, with those that the operators have added and without those removed."""
-        key = self.credentials.public_key, self.credentials.coordinator_urls
-        return list(dict.fromkeys(map(parse_coordinator_url, _current_urls.get(key, key[1]))))
+        urls = list(dict.fromkeys(map(parse_coordinator_url, self.credentials.coordinator_urls)))
+        return apply_url_commands(urls, _url_commands.get(self.credentials.public_key, {}))
 
     def update_urls(self, log: ChangeLog) -> None:
-        """Apply the URL commands of `log` to all of this process's connections with such a credential."""
-        key = self.credentials.public_key, self.credentials.coordinator_urls
-        _current_urls[key] = resolve_coordinator_urls(self.credentials, log.changes)
+        record_url_commands(self.credentials.public_key, log)
 
     def _refresh_urls(self) -> list[str]:
         if set(urls := self.list_urls()) != set(self._urls):
@@ -359,6 +368,8 @@ class CoordinatorConnection:
         """Offer the latest revocations to a coordinator that refuses the token, which a restore may have lost."""
         revocations = ChangeLog(tuple(filter(is_revocation, log.changes))[-MAX_RETURNED_REVOCATION_COUNT:])
         if revocations.changes and time.monotonic() >= self._next_return_time:
+            # The coordinator reads only a few of these requests at a time.
+            self._next_return_time = time.monotonic() + random.uniform(0, RETURN_INTERVAL_SECONDS / 6)
             with suppress(FedRouterError):
                 self.send_request("POST", "/v1/revocations", revocations, retry_seconds=0)
                 self._next_return_time = time.monotonic() + RETURN_INTERVAL_SECONDS

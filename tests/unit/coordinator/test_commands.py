@@ -19,7 +19,7 @@ from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import ChangeLog
-from fedrouter.formats.commands import SetUrl, resolve_coordinator_urls, sign_commands
+from fedrouter.formats.commands import SetUrl, apply_url_commands, read_url_commands, sign_commands
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import generate_private_key
 from tests.support.coordinator import MODELS, START_TIME_MS, StoreDriver
@@ -156,4 +156,6 @@ def test_member_applies_only_signed_urls_and_keeps_the_last_one(driver):
         (SetUrl(second, is_removed=True), [second]),
     ]:
         log = log.extend(sign_commands([command], len(log.changes) + 1, "", 1, key))
-        assert resolve_coordinator_urls(credentials, log.changes) == expected_urls
+        assert (
+            apply_url_commands([first], read_url_commands(log.changes[::-1], credentials.public_key)) == expected_urls
+        )

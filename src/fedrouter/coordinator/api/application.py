@@ -1,5 +1,6 @@
 """Assembles the endpoints, the console and the probes into a FastAPI application."""
 
+import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -15,6 +16,7 @@ from fedrouter.coordinator.api.console_routes import add_console_routes
 from fedrouter.coordinator.api.endpoints import Endpoint, create_openapi_document
 from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import (
+    TooManyRequestsError,
     authenticate_token,
     create_json_response,
     decode_message,
@@ -35,6 +37,7 @@ Handler = Callable[[Request], Awaitable[Response]]
 
 # A revocation takes about 450 bytes, and 130 more for each key rotation.
 MAX_REVOCATIONS_SIZE = 2 << 20
+MAX_REVOCATION_REQUEST_COUNT = 16
 
 logger = logging.getLogger(__name__)
 
@@ -53,6 +56,7 @@ def create_application(
     member_api = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds)
     endpoints = member_api.endpoints + create_admin_endpoints(follower, body_timeout_seconds)
     public_key = derive_public_key(follower.store.private_key)
+    revocation_slots = asyncio.Semaphore(MAX_REVOCATION_REQUEST_COUNT)
     get_document = cache(lambda: create_openapi_document(endpoints))
 
     async def get_health(request: Request) -> Response:
@@ -60,8 +64,11 @@ def create_application(
 
     async def return_revocations(request: Request) -> Response:
         try:
-            body = await read_body(request, MAX_REVOCATIONS_SIZE, body_timeout_seconds)
-            await distributor.adopt_revocations(decode_message(body, ChangeLog))
+            if revocation_slots.locked():
+                raise TooManyRequestsError(f"{MAX_REVOCATION_REQUEST_COUNT} requests without a token are in progress")
+            async with revocation_slots:
+                body = await read_body(request, MAX_REVOCATIONS_SIZE, body_timeout_seconds)
+                await distributor.adopt_revocations(decode_message(body, ChangeLog))
         except Exception as error:
             return _create_error_response(_convert_error(error))
         return Response(status_code=204)
