@@ -6,8 +6,9 @@ from functools import cache
 import numpy as np
 from tokenizers import Tokenizer
 
-from fedrouter.embedders import Embedder, fetch_embedder_files, load_embedder, resolve_embedder
-from fedrouter.embedders.decoding import WordDecoder, normalize_rows, remove_word_filter
+from benchmarks.privacy.embedding import load_unfiltered_embedder
+from fedrouter.embedders import fetch_embedder_files, resolve_embedder
+from fedrouter.embedders.decoding import WordDecoder, normalize_rows
 
 # The first two are blind: a guess is one of about 24,000 words from which they choose.
 BLIND_DECODERS = ("pursuit", "pursuit less background")
@@ -20,12 +21,6 @@ DECODERS = (
     "absence",
 )
 _LASSO_WORD_COUNT, _LASSO_PENALTY, _LASSO_STEP_SIZE, _LASSO_ITERATION_COUNT = 1200, 0.02, 0.05, 50
-
-
-@cache
-def load_unfiltered_embedder(name: str) -> Embedder:
-    """Return the model without its allowlist, which embeds a text as release 0.3.4 does."""
-    return remove_word_filter(load_embedder(resolve_embedder(name)))
 
 
 class PublicModel:

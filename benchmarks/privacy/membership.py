@@ -7,6 +7,7 @@ import numpy as np
 from scipy.stats import mannwhitneyu
 
 from benchmarks.privacy import regret
+from benchmarks.privacy.embedding import load_public_embedder
 from fedrouter.embedders.decoding import WordDecoder
 from fedrouter.numerics.clustering import assign_clusters
 from fedrouter.simulation.legal import LegalWorld
@@ -20,7 +21,7 @@ def measure_win_rate(row_count: int, run_firm=regret.run_firm) -> float:
     for firm_index in range(_FIRM_COUNT):
         summary, queries, _ = run_firm(world, firm_index)
         texts = world.get_firm(firm_index).generate_log()["query"].to_pylist()[: len(queries.texts)]
-        vectors = regret.load_default_embedder().embed_texts(texts + queries.texts)
+        vectors = load_public_embedder().embed_texts(texts + queries.texts)
         decoder = WordDecoder(vectors - vectors.mean(axis=0), summary.centroids)
         centroids = decoder.whiten_vectors(summary.centroids)[assign_clusters(vectors, summary.centroids)]
         scores = (decoder.atoms * centroids).sum(axis=1)

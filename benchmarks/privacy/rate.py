@@ -14,7 +14,7 @@ import numpy as np
 import psutil
 import pyarrow.parquet
 
-from benchmarks.privacy.decoders import load_unfiltered_embedder
+from benchmarks.privacy.embedding import load_unfiltered_embedder
 from benchmarks.routing.federation import Federation
 from benchmarks.routing.load import BUILD_DIRECTORY, WARM_UP_SECONDS, run_load
 from benchmarks.routing.traffic import TextTraffic
@@ -55,7 +55,7 @@ def run_round(world: LegalWorld, admin: AdminClient, directory: Path) -> None:
 
 def compare_times(federation: Federation, node, name: str, texts: list[str]) -> None:
     embedders, traffic = (
-        (load_unfiltered_embedder("default"), federation.embedder),
+        (load_unfiltered_embedder(), federation.embedder),
         TextTraffic(texts, federation.embedder),
     )
     runs = [

@@ -6,34 +6,19 @@ python -m benchmarks.privacy.regret [--firms 100] [--seeds 301 302 303]
 import argparse
 import logging
 import tempfile
-from functools import cache, partial
+from functools import partial
 from pathlib import Path
 
 import numpy as np
-import pyarrow as pa
 import pyarrow.parquet
 
 import fedrouter
-from benchmarks.privacy.decoders import load_unfiltered_embedder
-from fedrouter.client.logs import open_log
-from fedrouter.embedders import load_embedder, resolve_embedder
+from benchmarks.privacy.embedding import embed_log, load_firm_embedder, load_unfiltered_embedder
 from fedrouter.simulation.legal import LegalWorld, score_legal_table
 from fedrouter.simulation.scoring import concatenate_scores
 from fedrouter.simulation.workers import create_worker_pool
 
 _QUERY_COUNT = 500
-
-
-@cache
-def load_default_embedder():
-    return load_embedder(resolve_embedder("default"))
-
-
-def embed_log(log: pa.Table) -> pa.Table:
-    """Replace the texts by their vectors without any filter."""
-    vectors = load_unfiltered_embedder("default").embed_texts(log["query"].to_pylist())
-    column = pa.FixedSizeListArray.from_arrays(vectors.ravel(), vectors.shape[1])
-    return log.drop(["query"]).append_column("embedding", column)
 
 
 def run_firm(world: LegalWorld, firm_index: int, is_filtered: bool = True):
@@ -50,8 +35,7 @@ def run_firm(world: LegalWorld, firm_index: int, is_filtered: bool = True):
             state_directory=Path(directory, "state"),
             embedder="default" if is_filtered else None,
         )
-        (source := open_log(path)).set_default_embedder(resolve_embedder("default"))
-        embedder = source.firm_embedder if is_filtered else load_unfiltered_embedder("default")
+        embedder = load_firm_embedder(path) if is_filtered else load_unfiltered_embedder()
     return summary, queries, embedder.embed_texts(queries.texts)
 
 

@@ -12,8 +12,7 @@ import pyarrow.parquet
 
 from benchmarks.embedders.quality import score_vectors
 from benchmarks.policy.routerbench_protocol import load_data_set
-from benchmarks.privacy.decoders import load_unfiltered_embedder
-from benchmarks.privacy.regret import load_default_embedder
+from benchmarks.privacy.embedding import load_public_embedder, load_unfiltered_embedder
 from fedrouter.simulation.workers import create_worker_pool
 
 _FIRST_SEED = 301
@@ -27,7 +26,7 @@ def main() -> None:
     parser.add_argument("--workers", type=int, default=4)
     arguments = parser.parse_args()
     data, texts = load_data_set(arguments.data_path), pyarrow.parquet.read_table(arguments.text_path)["query"]
-    embedders = load_unfiltered_embedder("default"), load_default_embedder()
+    embedders = load_unfiltered_embedder(), load_public_embedder()
     variants = [embedder.embed_texts(texts.to_pylist()) for embedder in embedders]
     print("| Cooperative | Seeds | Every word | Name filter | Difference ± standard error |\n|---|---|---|---|---|")
     with create_worker_pool(arguments.workers) as pool:

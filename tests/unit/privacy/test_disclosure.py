@@ -6,8 +6,8 @@ import pytest
 
 import fedrouter
 from benchmarks.privacy.decoders import BLIND_DECODERS, load_public_model, score_guesses
+from benchmarks.privacy.embedding import embed_log
 from benchmarks.privacy.observations import list_observations
-from benchmarks.privacy.regret import embed_log
 from benchmarks.privacy.report import FirmScores, compute_recall, compute_win_rate, select_words
 from benchmarks.privacy.trials import NAME_KINDS, list_words
 from fedrouter.embedders.decoding import Means

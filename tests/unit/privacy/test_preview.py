@@ -3,7 +3,7 @@ import json
 import pyarrow as pa
 import pyarrow.parquet
 
-from benchmarks.privacy.regret import embed_log
+from benchmarks.privacy.embedding import embed_log
 from fedrouter import summarize_log
 from fedrouter.cli.client_preview import format_preview
 from fedrouter.client.upload.preview import preview_offline

@@ -17,8 +17,8 @@ from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means
 # The key in `WordReview.removed_words` for the words that the allowlist lacks. The others are `RemovalReason` values.
 UNLISTED_REASON = "unlisted"
 _MAX_TEXT_COUNT, _MAX_DICTIONARY_SIZE, _MAX_REMOVED_WORD_COUNT = 100_000, 10_000, 1000
-# The texts that a model which is not inline embeds again, and how far a removed word must outscore their means.
-_SLOW_TEXT_COUNT, _MIN_CONTROL_RATIO = 5000, 2
+# The most texts that a model which is not inline embeds again.
+_SLOW_TEXT_COUNT = 5000
 # These are in most texts, so the decoder needs them to explain a centroid.
 _SYMBOLS = tuple(".,?!:;'\"-/$@()0")
 
@@ -115,5 +115,5 @@ def _decode_words(
         vectors = embedder.embed_texts(texts if embedder.is_inline else texts[:: len(texts) // _SLOW_TEXT_COUNT + 1])
         labels = np.unique(assign_clusters(vectors, means[0].centroids), return_inverse=True)[1]
         control_scores = decoder.score_words(compute_cluster_means(vectors, labels, np.ones(len(labels))).centers)
-        scores[is_removed & (scores < _MIN_CONTROL_RATIO * control_scores.max(axis=0))] = 0
+        scores -= is_removed * control_scores.max(axis=0)
     return [word for word, score in zip(dictionary, scores, strict=False) if score >= MIN_WORD_SCORE]
