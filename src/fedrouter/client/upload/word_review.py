@@ -17,8 +17,8 @@ from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means
 # The key in `WordReview.removed_words` for the words that the allowlist lacks. The others are `RemovalReason` values.
 UNLISTED_REASON = "unlisted"
 _MAX_TEXT_COUNT, _MAX_DICTIONARY_SIZE, _MAX_REMOVED_WORD_COUNT = 100_000, 10_000, 1000
-# The most texts that a model which is not inline embeds again.
-_SLOW_TEXT_COUNT = 5000
+# The texts that a model which is not inline embeds again, and how far a removed word must outscore their means.
+_SLOW_TEXT_COUNT, _MIN_CONTROL_RATIO = 5000, 2
 # These are in most texts, so the decoder needs them to explain a centroid.
 _SYMBOLS = tuple(".,?!:;'\"-/$@()0")
 
@@ -57,6 +57,9 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         if previous_summary and previous_summary.embedding_space == summary.embedding_space:
             means.append(subtract_uploads(means[0], Means(previous_summary.centroids, previous_summary.sizes)))
         dictionary = [word for word, _ in reversed((+folded_counts).most_common(_MAX_DICTIONARY_SIZE))]
+        if summary.ledger_sequence == 1 and not row_counts["vector"] + row_counts["feedback"]:
+            # Every vector comes from this pass, so none holds a removed word.
+            dictionary = [word for word in dictionary if word not in all_removed_words]
         decoded_words = _decode_words(source.firm_embedder, dictionary, all_removed_words, means, texts)
     return WordReview(
         decoded_words=decoded_words,
@@ -75,9 +78,10 @@ def _sample_texts(source: FileLog, summary: Summary) -> tuple[list[str], Counter
     texts, row_counts = [], Counter[str]()
     step = int(summary.sizes.sum()) // _MAX_TEXT_COUNT + 1
     for index, batch in source.convert_batches(summary.models, summary.embedding_space):
-        if source.is_feedback_segment(index):
-            continue
         is_usable = batch.problems == Problem.NONE
+        if source.is_feedback_segment(index):
+            row_counts["feedback"] += int(is_usable.sum())
+            continue
         rows = [row for row in batch.texts if is_usable[row]]
         labeled_rows = np.concatenate([labels.rows for labels in batch.labels.values()])
         unlabeled_count = int(np.count_nonzero(~np.isin(rows, labeled_rows)))
@@ -115,5 +119,5 @@ def _decode_words(
         vectors = embedder.embed_texts(texts if embedder.is_inline else texts[:: len(texts) // _SLOW_TEXT_COUNT + 1])
         labels = np.unique(assign_clusters(vectors, means[0].centroids), return_inverse=True)[1]
         control_scores = decoder.score_words(compute_cluster_means(vectors, labels, np.ones(len(labels))).centers)
-        scores -= is_removed * control_scores.max(axis=0)
+        scores[is_removed & (scores < _MIN_CONTROL_RATIO * control_scores.max(axis=0))] = 0
     return [word for word, score in zip(dictionary, scores, strict=False) if score >= MIN_WORD_SCORE]
