@@ -16,7 +16,7 @@ from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
 from fedrouter.coordinator.settings import initialize_coordinator, open_store
 from fedrouter.coordinator.store.rounds import open_round
-from fedrouter.coordinator.store.schema import participants, rounds, routing_tables, upload_contents
+from fedrouter.coordinator.store.schema import participants, rounds, routing_tables, table_origins, upload_contents
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import AuthenticationError, ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, NewRound, SettingsChange
@@ -363,7 +363,7 @@ def postgres_directory(tmp_path, postgres_database_url):
 
 @procedure("exclusive")
 def roll_back_round(transaction, round_id):
-    for table in (routing_tables, upload_contents, participants, rounds):
+    for table in (routing_tables, table_origins, upload_contents, participants, rounds):
         transaction.execute(delete(table).filter_by(round_id=round_id))
 
 
