@@ -8,7 +8,7 @@ import typer
 
 from fedrouter.cli import admin_members, admin_models, admin_rounds, admin_tables
 from fedrouter.cli.admin_context import create_admin_client, format_reply, print_reply
-from fedrouter.cli.output import JsonOption, print_result
+from fedrouter.cli.output import AllowlistOption, JsonOption, print_result
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FederationReport, SettingsChange
@@ -90,13 +90,14 @@ def change_embedder(
     ] = None,
     embedding_space: Annotated[str | None, typer.Option(help="In place of NAME, if members bring vectors.")] = None,
     dimension: Annotated[int | None, typer.Option(help="Dimension of the embeddings.", show_default="256")] = None,
+    allowlist: AllowlistOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Collect the next rounds with another embedder. Nodes switch when the first of them publishes."""
     if name is None and embedding_space is None:
         raise typer.BadParameter("give either NAME or --embedding-space")
     client = create_admin_client(context)
-    _print_status(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension)), as_json)
+    _print_status(client.change_embedder(resolve_embedding_space(name, embedding_space, dimension, allowlist)), as_json)
 
 
 @app.command("history")

@@ -7,7 +7,13 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, format_reply, print_reply
 from fedrouter.cli.output import JsonOption, print_result
-from fedrouter.formats.admin_messages import DEFAULT_DEADLINE_SECONDS, RoundReport, Schedule
+from fedrouter.formats.admin_messages import (
+    DEFAULT_DEADLINE_SECONDS,
+    DELETE_UPLOADS,
+    RoundReport,
+    RoundSelector,
+    Schedule,
+)
 
 PRINTED_FIRM_COUNT = 20
 _LIST_COLUMNS = ("round_id", "state", "coverage", "upload_count", "firm_count", "table_version", "opened_ms")
@@ -50,6 +56,12 @@ def close_round(context: typer.Context, round_id: RoundArgument = None, as_json:
 def cancel_round(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
     """Refuse the unfinished round whatever its coverage."""
     _print_report(create_admin_client(context).cancel_round(round_id), as_json)
+
+
+@app.command("delete-uploads")
+def delete_uploads(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
+    """Delete the stored uploads of every finished round up to this one. Backups keep their copies."""
+    print_reply(create_admin_client(context).call(DELETE_UPLOADS, RoundSelector(round_id)), as_json)
 
 
 @app.command("show")

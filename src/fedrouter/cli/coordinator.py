@@ -5,7 +5,7 @@ from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import EmbedderOption, JsonOption, print_result
+from fedrouter.cli.output import AllowlistOption, EmbedderOption, JsonOption, print_result
 from fedrouter.coordinator import backup, settings
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.formats.federation import (
@@ -33,6 +33,7 @@ def initialize_coordinator(
     ] = None,
     database_url: DatabaseUrlOption = None,
     embedder: EmbedderOption = None,
+    allowlist: AllowlistOption = None,
     dimension: Annotated[int | None, typer.Option(help="Dimension of the embeddings.", show_default="256")] = None,
     embedding_space: Annotated[
         str | None, typer.Option(help="Name of the embedder, if members bring vectors.", show_default="default")
@@ -41,7 +42,7 @@ def initialize_coordinator(
     as_json: JsonOption = False,
 ) -> None:
     """Create a federation: its store, signing key and admin credential."""
-    space = resolve_embedding_space(embedder, embedding_space, dimension)
+    space = resolve_embedding_space(embedder, embedding_space, dimension, allowlist)
     credentials = settings.initialize_coordinator(
         directory,
         parse_model_list(models),

@@ -13,6 +13,10 @@ EmbedderOption = Annotated[
     str | None,
     typer.Option("--embedder", help="Embeds all members' texts: `default`, a Hugging Face model, or a directory."),
 ]
+AllowlistOption = Annotated[
+    Path | None,
+    typer.Option("--allowlist", help="A UTF-8 file of the words that may be embedded.", show_default="English"),
+]
 CredentialsOption = Annotated[
     Path, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
 ]

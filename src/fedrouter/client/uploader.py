@@ -27,6 +27,7 @@ from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_t
 from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
@@ -255,13 +256,15 @@ def _check_embedder_consent(session: LedgerSession, header: LedgerHeader, settin
     embedder, space = session.status.embedder, session.status.embedding_space
     if not embedder or settings.accepted_embedding_space == space.name:
         return
-    is_accepted = header.embedding_space in (None, space)
+    is_accepted = header.embedding_space in (None, space) or adds_default_allowlist(header.embedding_space, space)
     # A reset takes the coordinator's space without consent.
     if [release.kind for release in header.releases if release.kind in ("upload", "reset")][-1:] == ["reset"]:
-        is_accepted &= space in session.store.list_uploaded_spaces()
-    if not is_accepted:
+        spaces = session.store.list_uploaded_spaces()
+        is_accepted &= any(entry == space or adds_default_allowlist(entry, space) for entry in spaces)
+    if not (is_accepted and embedder.allowlist):
         raise ConflictError(
-            f"the operator has set the embedder to model={embedder.model!r} with dimension={space.dimension}, which "
+            f"the operator has set the embedder to model={embedder.model!r} with dimension={space.dimension} and "
+            f"allowlist={embedder.allowlist and embedder.allowlist.digest[:12]}, which "
             "the state directory does not show as accepted; nothing was sent. The embedder decides what a centroid "
             "reveals. If the firm agrees, run `fedrouter client upload` once with "
             f"--accept-embedding-space {shlex.quote(space.name)}",

@@ -118,6 +118,10 @@ class NewRound(Request, frozen=True):
     deadline_seconds: Seconds = DEFAULT_DEADLINE_SECONDS
 
 
+class DeletedUploads(msgspec.Struct, frozen=True):
+    deleted_upload_count: int
+
+
 class RoundSelector(Request, frozen=True):
     """Without `round_id`, selects the latest round."""
 
@@ -404,6 +408,7 @@ SET_CONTEXT_SIZE = Operation("models/set-context", NewContextSize, PoolChange)
 OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
 SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)
 CANCEL_ROUND = Operation("rounds/cancel", RoundSelector, RoundReport)
+DELETE_UPLOADS = Operation("rounds/delete-uploads", RoundSelector, DeletedUploads)
 GET_ROUND = Operation("rounds/get", RoundSelector, RoundReport)
 GET_MANIFEST = Operation("rounds/manifest", RoundSelector, Manifest)
 LIST_ROUNDS = Operation("rounds/list", Page, list[RoundOverview])

@@ -70,6 +70,10 @@ def create_filtered_space(unfiltered_space: EmbeddingSpace, allowlist_digest: st
     return EmbeddingSpace(name, unfiltered_space.dimension)
 
 
-def get_unfiltered_space(space: EmbeddingSpace) -> EmbeddingSpace:
-    """Invert `create_filtered_space`. Any other space is returned unchanged."""
-    return EmbeddingSpace(space.name.rsplit(_FILTER_SEPARATOR, 1)[0], space.dimension)
+def has_allowlist(space: EmbeddingSpace) -> bool:
+    return _FILTER_SEPARATOR in space.name
+
+
+def adds_default_allowlist(old_space: EmbeddingSpace | None, new_space: EmbeddingSpace) -> bool:
+    """Return whether `new_space` is `old_space` with the default filter. A table of one routes the other's vectors."""
+    return old_space is not None and create_filtered_space(old_space, DEFAULT_ALLOWLIST.digest) == new_space

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import functools
 import logging
 import math
@@ -24,6 +25,7 @@ from fedrouter.errors import (
     NotFoundError,
     RetryLaterError,
 )
+from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.messages import RoutingSettings
@@ -97,6 +99,11 @@ class TextRouter:
         embedder, space = self._embedder, table.embedding_space
         if embedder is not None and embedder.embedding_space == space:
             return embedder.apply_word_mask(word_mask) if (word_mask := table.header.word_mask) else embedder
+        if embedder is not None and adds_default_allowlist(space, embedder.embedding_space):
+            # The coordinator has yet to publish this table under the filtered space's name.
+            embedder = copy.copy(embedder)
+            embedder.embedding_space = space
+            return embedder
         if (federation_embedder := self.node.embedder) is not None:
             return federation_embedder
         cause = "no embedder is configured, and the federation names none"

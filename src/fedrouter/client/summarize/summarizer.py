@@ -50,8 +50,9 @@ from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
-from fedrouter.embedders import resolve_embedder
+from fedrouter.embedders import Embedder, resolve_embedder
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
+from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
 from fedrouter.formats.identifiers import IdentifierKind
@@ -154,9 +155,16 @@ def summarize_with_ledger(
     if table is not None and not isinstance(table_data, TableData):
         raise InvalidInputError(f"table has type={type(table).__name__}, expected a RoutingTable or None")
     pool = parse_model_pool(models)
-    if table_data and table_data.header.embedder and embedding_space in (None, table_data.header.embedding_space):
-        set_default_embedder(source, table_data.header.embedder)
-        follow_embedding_space(ledger, source, pool, table_data.header.embedding_space, settings)
+    spec = table_data.header.embedder if table_data else None
+    if spec and not spec.allowlist and embedding_space != spec.embedding_space:
+        spec = spec.replace_allowlist(DEFAULT_ALLOWLIST)
+    if spec and embedding_space in (None, spec.embedding_space):
+        set_default_embedder(source, spec)
+        follow_embedding_space(ledger, source, pool, spec.embedding_space, settings)
+    elif (old_space := ledger.header.embedding_space) and adds_default_allowlist(
+        old_space, new_space := embedding_space or _get_text_space(source) or old_space
+    ):
+        follow_embedding_space(ledger, source, pool, new_space, settings)
     elif isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
@@ -225,6 +233,11 @@ def check_log_config(header: LedgerHeader, log_config: PathLike | None) -> None:
 
 def detect_embedding_space(source: LogSource) -> EmbeddingSpace:
     return source.detect_embedding_space() if isinstance(source, DescribedLogSource) else EmbeddingSpace()
+
+
+def _get_text_space(source: LogSource) -> EmbeddingSpace | None:
+    embedder = getattr(source, "embedder", None)
+    return embedder.embedding_space if isinstance(embedder, Embedder) else None
 
 
 def get_excluded_hashes(source: LogSource) -> Sequence[int]:

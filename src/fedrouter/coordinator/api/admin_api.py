@@ -12,7 +12,17 @@ from fastapi import Request, Response
 from fedrouter.coordinator.api.endpoints import Endpoint
 from fedrouter.coordinator.api.requests import create_json_response, decode_message, read_body
 from fedrouter.coordinator.follower import StoreFollower
-from fedrouter.coordinator.store import change_log, embedders, federation, members, nodes, recovery, rounds, tables
+from fedrouter.coordinator.store import (
+    change_log,
+    embedders,
+    federation,
+    members,
+    nodes,
+    recovery,
+    retention,
+    rounds,
+    tables,
+)
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import InvalidInputError, RetryLaterError
@@ -43,6 +53,7 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.OPEN_ROUND: rounds.open_round,
     api.SEAL_ROUND: rounds.seal_round,
     api.CANCEL_ROUND: rounds.cancel_round,
+    api.DELETE_UPLOADS: retention.delete_uploads,
     api.GET_ROUND: rounds.get_round,
     api.GET_MANIFEST: rounds.get_manifest,
     api.LIST_ROUNDS: rounds.list_rounds,

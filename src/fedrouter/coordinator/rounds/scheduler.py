@@ -20,12 +20,14 @@ from fedrouter.coordinator.rounds.rules import (
     is_unfinished,
 )
 from fedrouter.coordinator.store.builds import claim_build, record_build_failure, renew_build_lease
+from fedrouter.coordinator.store.embedders import publish_filtered_table
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
 from fedrouter.coordinator.store.retention import delete_expired_uploads
 from fedrouter.coordinator.store.rounds import advance_round, record_remaining_time
 from fedrouter.errors import NotFoundError, RetryLaterError
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.formats.embedder import has_allowlist
+from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 
 LEASE_RENEWAL_SECONDS = BUILD_LEASE_MS / 3000
 MAX_REASON_LENGTH = 500
@@ -44,6 +46,7 @@ class RoundScheduler:
         self._build_timeout_seconds = build_timeout_seconds
         self._owner = secrets.token_hex(8)
         self._worker: Process | None = None
+        self._checked_space: EmbeddingSpace | None = None
         self._schedule_timer, self._deadline_timer = ScheduleTimer(), DeadlineTimer()
 
     async def run(self) -> None:
@@ -59,6 +62,10 @@ class RoundScheduler:
         age = self._schedule_timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
         snapshot.state.check_alarm()
         self._follower.check_caught_up()
+        if (space := snapshot.state.embedding_space) != self._checked_space and has_allowlist(space):
+            await self._follower.run_procedure(publish_filtered_table)
+            self._checked_space = space
+            self._follower.request_read()
         progress, has_firm = snapshot.progress, any(caller.role == "firm" for caller in snapshot.callers.values())
         if progress is not None and progress.state == "open":
             remaining_ms = self._deadline_timer.measure_remaining_ms(progress, time.monotonic())

@@ -6,9 +6,11 @@ also kept for LATEST_UPLOAD_RETENTION_MS, so that an absence over a long weekend
 
 from sqlalchemy import ColumnElement, delete, exists, func, select, tuple_
 
+from fedrouter.coordinator.store.rounds import find_round, require_round
 from fedrouter.coordinator.store.schema import members, participants, rounds, upload_contents
-from fedrouter.coordinator.store.transactions import Transaction, procedure
-from fedrouter.formats.admin_messages import ReusedUpload
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
+from fedrouter.errors import ConflictError
+from fedrouter.formats.admin_messages import DeletedUploads, ReusedUpload, RoundSelector
 
 LATEST_UPLOAD_RETENTION_MS = 4 * 86_400_000
 DELETION_BATCH_SIZE = 32
@@ -53,6 +55,20 @@ def list_reusable_uploads(transaction: Transaction, round_id: int) -> list[Reuse
         )
     )
     return [ReusedUpload(*row) for row in transaction.execute(query.order_by(*_KEY))]
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def delete_uploads(transaction: Transaction, request: RoundSelector) -> DeletedUploads:
+    """Delete the stored uploads of the finished rounds up to `round_id`. Tables, manifests and receipts stay."""
+    latest = require_round(transaction, request.round_id)
+    if (unfinished := find_round(transaction)) and unfinished.state in ("sealed", "held"):
+        raise ConflictError(
+            f"round_id={unfinished.round_id} is {unfinished.state}, and its table may reuse those uploads",
+            "round_unfinished",
+        )
+    finished_ids = select(rounds.c.round_id).where(rounds.c.finished_ms > 0, rounds.c.round_id <= latest.round_id)
+    result = transaction.execute(delete(upload_contents).where(upload_contents.c.round_id.in_(finished_ids)))
+    return DeletedUploads(result.rowcount)
 
 
 @procedure("shared")

@@ -40,6 +40,7 @@ from fedrouter.formats.admin_messages import (
     TableSelector,
 )
 from fedrouter.formats.commands import Command
+from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.migrations.change_entries import list_earlier_price_changes
 from fedrouter.formats.proofs import TableOrigin
@@ -119,6 +120,8 @@ def publish_table(
         for change in data.header.model_changes
     )
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
+    if adds_default_allowlist(header.embedding_space, space := transaction.state.embedding_space):
+        header = msgspec.structs.replace(header, embedding_space=space, embedder=transaction.state.embedder)
     spaces = tuple(space for space in _list_published_spaces(transaction, version) if space != header.embedding_space)
     data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces, origin=origin), data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), origin, cause)

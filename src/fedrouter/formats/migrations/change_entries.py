@@ -5,16 +5,19 @@ from collections.abc import Iterable, Iterator
 import msgspec
 
 from fedrouter.formats import commands
-from fedrouter.formats.admin_messages import NewMember
+from fedrouter.formats.admin_messages import NewEmbeddingSpace, NewMember
 from fedrouter.formats.changes import Change
 from fedrouter.formats.commands import Entry
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.migrations.unfiltered_spaces import add_default_allowlist
 
 
 def decode_earlier_entry(change: Change) -> Entry | None:
     """Return None for the record of a recovery's source, which a table's origin replaces. No operator is known."""
     kind, _, subject = change.key.partition(" ")
     value = msgspec.json.decode(change.value)
+    if (kind, subject) == ("setting", "embedder"):
+        return Entry(commands.SetEmbedder(add_default_allowlist(msgspec.convert(value, NewEmbeddingSpace))))
     if kind == "setting":
         return None if subject == "recovery" else Entry(commands.SetValues(value))
     if kind == "token":

@@ -3,15 +3,19 @@
 from contextlib import suppress
 
 import msgspec
-from sqlalchemy import func, select
+from sqlalchemy import func, insert, select, update
 
 from fedrouter.coordinator.store.change_log import log_baseline, read_changes, read_federation
 from fedrouter.coordinator.store.origins import insert_origin, read_origin
-from fedrouter.coordinator.store.schema import admin_requests, rounds, routing_tables
+from fedrouter.coordinator.store.rounds import refuse_unfinished_round
+from fedrouter.coordinator.store.schema import admin_requests, embedder_files, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import Transaction
 from fedrouter.errors import InvalidTableError
+from fedrouter.formats.admin_messages import NewEmbeddingSpace
 from fedrouter.formats.changes import MEMBER_KEY_PREFIX
 from fedrouter.formats.commands import RevokeToken, SetBaseline, SetMemberBaseline
+from fedrouter.formats.embedder import DEFAULT_ALLOWLIST
+from fedrouter.formats.migrations.unfiltered_spaces import add_default_allowlist
 from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.table import TableHeader, decode_table
 
@@ -21,7 +25,23 @@ _tables = routing_tables.c
 def migrate_store(transaction: Transaction) -> None:
     """Runs once, in the transaction of schema revision 0003."""
     _record_origins(transaction)
+    _add_name_filter(transaction)
     _record_baseline(transaction)
+
+
+def _add_name_filter(transaction: Transaction) -> None:
+    """No table may be built from the stored uploads, whose centroids hold names. See journal/name-filter-upgrade.md."""
+    old = NewEmbeddingSpace(transaction.state.embedding_space, transaction.state.embedder)
+    if (new := add_default_allowlist(old)) == old:
+        return
+    from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH  # It imports Numba.
+
+    refuse_unfinished_round(transaction, "the upgrade has added the name filter to the embedding space")
+    transaction.execute(update(rounds).values(is_discarded=True))
+    transaction.update_state(embedding_space=new.embedding_space, embedder=new.embedder)
+    if new.embedder:
+        content = DEFAULT_ALLOWLIST_PATH.read_bytes()
+        transaction.execute(insert(embedder_files).values(digest=DEFAULT_ALLOWLIST.digest, content=content))
 
 
 def estimate_origin(transaction: Transaction, version: int, header: TableHeader | None) -> TableOrigin:
