@@ -44,8 +44,13 @@ def create_slope_arrays(
     effects, components = np.linalg.eigh((terms @ terms.mT).mean(axis=0) / design.model_count)
     feature_count = min(np.count_nonzero(effects > _MIN_FEATURE_EFFECT**2), settings.max_table_feature_count)
     components = components[:, ::-1][:, :feature_count]
-    vectors = (components / deviations).T @ spectrum.directions
-    scales = 127 / np.abs(vectors).max(axis=1, keepdims=True, initial=0)
+    vectors, scales = quantize_features((components / deviations).T @ spectrum.directions)
     coefficients = np.pad(components.T @ terms / scales, ((0, 1), (0, 0), (0, 0))).astype(np.float32)
     splits = np.split(coefficients, [design.model_count, 2 * design.model_count], axis=2)
-    return SlopeArrays(np.rint(vectors * scales).astype(np.int8), *map(np.ascontiguousarray, splits))
+    return SlopeArrays(vectors, *map(np.ascontiguousarray, splits))
+
+
+def quantize_features(directions: Floats) -> tuple[NDArray[np.int8], Floats]:
+    """Return nonzero `directions` [F, D] as 8-bit vectors, and the factor [F, 1] by which each was scaled."""
+    scales = 127 / np.abs(directions).max(axis=1, keepdims=True)
+    return np.rint(directions * scales).astype(np.int8), scales

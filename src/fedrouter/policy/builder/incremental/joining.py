@@ -12,6 +12,7 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.assembly import quantize_regions
 from fedrouter.policy.builder.incremental.residuals import find_regions
 from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.builder.slope_arrays import quantize_features
 from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
 from fedrouter.policy.table.reference import apply_cost_link
 
@@ -19,6 +20,9 @@ CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs
 _SLOPE_ARRAYS = ("quality_slopes", "cost_slopes")
 # This many samples replace an estimate that had none.
 _MIN_RENEWAL_COUNT = 20
+# In logits per unit of embedding. A slope of this norm moves a typical query's score by about 0.01.
+_MIN_REMAINDER_NORM = 0.2
+_MAX_FEATURE_COUNT = 64
 
 
 def copy_cooperative_rows(source: TableArrays, target: TableArrays, is_copied: NDArray[np.bool_]) -> None:
@@ -65,16 +69,40 @@ def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
     return replace(arrays, costs=costs, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
 
 
-def project_features(arrays: TableArrays, feature_vectors: NDArray[np.int8]) -> TableArrays:
-    """Return `arrays` expressed in other `feature_vectors`, by least squares."""
-    projection = arrays.feature_vectors @ np.linalg.pinv(feature_vectors.astype(np.float32))
-    names, means = (
-        (*_SLOPE_ARRAYS, "curvature_directions"),
-        arrays.region_centers.astype(np.float32) @ feature_vectors.T,
-    )
-    projected = {name: projection.T @ getattr(arrays, name) for name in names}
-    means = np.vstack([means, arrays.region_weights @ means])
-    return replace(arrays, feature_vectors=feature_vectors, feature_means=means, **projected)
+def share_features(
+    previous: TableArrays, current: TableArrays, is_outdated: NDArray[np.bool_]
+) -> tuple[TableArrays, TableArrays]:
+    """Return both tables with the same features. `previous` keeps its slopes, unless a model `is_outdated` [M].
+
+    `current` is projected on the features that those slopes use. What that loses of an outdated model's mean slope
+    becomes a further feature, so a table grows by at most two features per model.
+    """
+    retained = [getattr(previous, name)[:, :, ~is_outdated] for name in _SLOPE_ARRAYS]
+    is_used = np.concatenate([*retained, previous.curvature_directions], axis=2).any(axis=(0, 2))
+    used_vectors = previous.feature_vectors[is_used]
+    projection = current.feature_vectors @ np.linalg.pinv(used_vectors.astype(np.float32))
+    slopes = np.hstack([getattr(current, name)[current.slope_groups[:-1]].mean(axis=0) for name in _SLOPE_ARRAYS])
+    remainders = slopes.T @ (current.feature_vectors - projection @ used_vectors)
+    is_large = np.linalg.norm(remainders, axis=1) > _MIN_REMAINDER_NORM
+    columns = np.flatnonzero(np.tile(is_outdated, 2) & is_large)[: max(_MAX_FEATURE_COUNT - len(used_vectors), 0)]
+    new_vectors, scales = quantize_features(remainders[columns])
+    new_slopes = np.split((np.arange(len(remainders)) == columns[:, None]) / scales, 2, axis=1)
+
+    def convert_table(arrays: TableArrays, mapping: NDArray[Any], means: NDArray[Any]) -> TableArrays:
+        names, padding = (*_SLOPE_ARRAYS, "curvature_directions"), ((0, 0), (0, len(columns)), (0, 0))
+        converted = {name: np.pad(mapping.T @ getattr(arrays, name), padding).astype(np.float32) for name in names}
+        means = np.hstack([means, _compute_feature_means(arrays, new_vectors)])
+        return replace(arrays, feature_vectors=np.vstack([used_vectors, new_vectors]), feature_means=means, **converted)
+
+    current = convert_table(current, projection, _compute_feature_means(current, used_vectors))
+    for name, values in zip(_SLOPE_ARRAYS, new_slopes, strict=True):
+        getattr(current, name)[np.unique(current.slope_groups[:-1]), len(used_vectors) :] = values
+    return convert_table(previous, np.eye(len(is_used))[:, is_used], previous.feature_means[:, is_used]), current
+
+
+def _compute_feature_means(arrays: TableArrays, feature_vectors: NDArray[np.int8]) -> NDArray[np.float32]:
+    means = arrays.region_centers.astype(np.float32) @ feature_vectors.T
+    return np.vstack([means, arrays.region_weights @ means])
 
 
 def join_tables(

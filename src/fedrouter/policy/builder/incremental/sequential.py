@@ -16,7 +16,7 @@ from fedrouter.policy.builder.incremental.joining import (
     copy_cooperative_rows,
     join_tables,
     keep_token_costs,
-    project_features,
+    share_features,
     split_costs,
 )
 from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
@@ -76,7 +76,7 @@ def add_new_estimates(
 ) -> TableArrays:
     """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
     fitted = keep_token_costs(fitted, table.arrays, table.header.models, ~is_adopted)
-    arrays, fitted = split_costs(table.arrays, fitted), project_features(fitted, table.arrays.feature_vectors)
+    arrays, fitted = share_features(split_costs(table.arrays, fitted), fitted, is_adopted)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
     is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]

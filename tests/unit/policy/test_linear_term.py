@@ -1,0 +1,133 @@
+"""Queries whose task and subject vary independently, as in text. The generator shares no code with the simulator."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from numpy.testing import assert_allclose, assert_array_equal
+from scipy.special import expit
+
+from fedrouter import create_blend
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.table import TableData
+from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder.incremental.joining import share_features
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.table import reference
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import create_rows
+
+MODELS = ("first", "second", "third", "fourth")
+DIMENSION, FACTOR_COUNT, LEVEL_COUNT, FIRM_COUNT = 128, 4, 20, 60
+_RNG = np.random.default_rng(0)
+_VECTORS = _RNG.normal(size=(FACTOR_COUNT, LEVEL_COUNT, DIMENSION))
+_AFFINITIES = _RNG.normal(0, 0.4, (FACTOR_COUNT, LEVEL_COUNT, len(MODELS)))
+
+
+def sample_queries(firm, count, stream=0):
+    """Return embeddings and the true qualities [count, model_count]."""
+    shares = np.random.default_rng(firm).dirichlet(np.ones(LEVEL_COUNT), FACTOR_COUNT)
+    rng = np.random.default_rng([firm, stream + 1])
+    levels = np.arange(FACTOR_COUNT), np.array([rng.choice(LEVEL_COUNT, count, p=entry) for entry in shares]).T
+    embeddings = _VECTORS[levels].sum(axis=1) + rng.normal(size=(count, DIMENSION))
+    embeddings /= np.linalg.norm(embeddings, axis=1, keepdims=True)
+    return embeddings.astype(np.float32), expit(_AFFINITIES[levels].sum(axis=1))
+
+
+def create_log(firm, row_count=3000):
+    (embeddings, quality), rng = sample_queries(firm, row_count), np.random.default_rng([firm, 0, 1])
+    # Only every tenth firm tries the last model.
+    models = rng.integers(len(MODELS) - bool(firm % 10), size=row_count)
+    return create_rows(row_count, firm, [0], MODELS, DIMENSION).replace_columns(
+        embedding=embeddings,
+        model=np.array(MODELS)[models],
+        quality=rng.beta(4 * (means := quality[np.arange(row_count), models]), 4 - 4 * means),
+        cost=np.full(row_count, 0.001),
+    )
+
+
+def summarize_rows(firm, log):
+    options = {"embedding_space": EmbeddingSpace(dimension=DIMENSION), "settings": ReleaseSettings(thread_count=1)}
+    return summarize_with_ledger(Ledger(), log, firm_id=f"firm-{firm:02d}", models=MODELS, **options)
+
+
+def build_table(summaries, **settings):
+    return RoutingTable(build_table_data(summaries, MODELS, None, version=1, settings=PolicySettings(**settings)).data)
+
+
+def measure_regret(table, firms=range(100, 120)):
+    embeddings, quality = map(np.concatenate, zip(*(sample_queries(firm, 500, 1) for firm in firms), strict=True))
+    choices = list(map(MODELS.index, table.route_batch(embeddings).models))
+    return (quality.max(axis=1) - quality[np.arange(len(quality)), choices]).mean()
+
+
+@pytest.fixture(scope="module")
+def summaries():
+    return [summarize_rows(firm, create_log(firm)) for firm in range(FIRM_COUNT)]
+
+
+@pytest.fixture(scope="module")
+def table(summaries):
+    return build_table(summaries)
+
+
+def test_linear_term_lowers_the_regret_of_new_firms(summaries, table):
+    assert measure_regret(table) < 0.7 * measure_regret(build_table(summaries, max_linear_dimension=0))
+
+
+def test_regret_falls_with_more_firms(summaries, table):
+    assert measure_regret(table) < 0.75 * measure_regret(build_table(summaries[:20]))
+
+
+def test_table_needs_few_features(table):
+    assert len(MODELS) <= len(table.data.arrays.feature_vectors) <= 3 * len(MODELS)
+
+
+def test_kernel_matches_the_reference_at_every_batch_size(table):
+    embeddings = sample_queries(100, 3000)[0]
+    choices = reference.choose_models(table.data, reference.compute_estimates(table.data, embeddings), 10.0)
+    expected = [MODELS[index] for index in choices]
+    assert table.route_batch(embeddings, 10.0).models == expected
+    assert [table.route(embedding, cost_weight=10.0).model for embedding in embeddings[:100]] == expected[:100]
+
+
+def test_blend_keeps_the_gain(table):
+    blended = table.apply_blend(create_blend(create_log(3), table))
+    assert measure_regret(blended, [3]) < 1.1 * measure_regret(table, [3])
+
+
+def test_rebuild_from_equal_uploads_gives_equal_estimates(summaries, table):
+    arrays = build_table_data(summaries, MODELS, table.data, version=2).data.arrays
+    for name in ("region_vectors", "feature_vectors", "quality_scores", "quality_slopes", "quality_margins"):
+        assert_array_equal(getattr(arrays, name), getattr(table.data.arrays, name))
+
+
+def test_two_firms_cannot_attract_traffic_with_a_false_slope(summaries, table):
+    false_summaries = list(summaries)
+    for firm in (0, 10):
+        log = create_log(firm, 60_000)
+        scores = expit(40 * log.embedding[:, 0])
+        false_summaries[firm] = summarize_rows(
+            firm, log.replace_columns(quality=np.where(log.model == MODELS[-1], scores, log.quality))
+        )
+    without_firms = build_table([summary for firm, summary in enumerate(summaries) if firm not in (0, 10)])
+    assert measure_regret(build_table(false_summaries)) < 1.25 * measure_regret(without_firms)
+
+
+def test_joined_tables_keep_the_old_slopes_and_those_of_a_new_model(summaries, table):
+    previous = build_table([summary for firm, summary in enumerate(summaries) if firm % 10]).data
+    embeddings, is_new = sample_queries(100, 500)[0], np.array([False, False, False, True])
+
+    def estimate_quality(arrays):
+        return reference.compute_estimates(TableData(previous.header, arrays), embeddings).quality
+
+    old_arrays, new_arrays = share_features(previous.arrays, table.data.arrays, is_new)
+    assert_array_equal(estimate_quality(old_arrays), estimate_quality(previous.arrays))
+    assert_allclose(estimate_quality(new_arrays)[:, -1], estimate_quality(table.data.arrays)[:, -1], atol=0.02)
+    # The next round replaces the new model's feature.
+    slopes = np.where(is_new, new_arrays.quality_slopes[:1], old_arrays.quality_slopes)
+    next_arrays = share_features(replace(old_arrays, quality_slopes=slopes), table.data.arrays, is_new)[0]
+    assert len(next_arrays.feature_vectors) == len(old_arrays.feature_vectors) > len(previous.arrays.feature_vectors)
