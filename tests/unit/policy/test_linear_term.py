@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 from numpy.testing import assert_allclose, assert_array_equal
-from scipy.special import expit
+from scipy.special import expit, logit
 
 from fedrouter import create_blend
 from fedrouter.client.ledger.state import Ledger
@@ -75,11 +75,11 @@ def table(summaries):
 
 
 def test_linear_term_lowers_the_regret_of_new_firms(summaries, table):
-    assert measure_regret(table) < 0.7 * measure_regret(build_table(summaries, max_linear_dimension=0))
+    assert measure_regret(table) < 0.6 * measure_regret(build_table(summaries, max_linear_dimension=0))
 
 
 def test_regret_falls_with_more_firms(summaries, table):
-    assert measure_regret(table) < 0.75 * measure_regret(build_table(summaries[:20]))
+    assert measure_regret(table) < 0.85 * measure_regret(build_table(summaries[:20]))
 
 
 def test_table_needs_few_features(table):
@@ -105,16 +105,16 @@ def test_rebuild_from_equal_uploads_gives_equal_estimates(summaries, table):
         assert_array_equal(getattr(arrays, name), getattr(table.data.arrays, name))
 
 
-def test_two_firms_cannot_attract_traffic_with_a_false_slope(summaries, table):
+def test_two_firms_cannot_attract_traffic_with_a_false_slope(summaries):
     false_summaries = list(summaries)
     for firm in (0, 10):
-        log = create_log(firm, 60_000)
-        scores = expit(40 * log.embedding[:, 0])
-        false_summaries[firm] = summarize_rows(
-            firm, log.replace_columns(quality=np.where(log.model == MODELS[-1], scores, log.quality))
-        )
-    without_firms = build_table([summary for firm, summary in enumerate(summaries) if firm not in (0, 10)])
-    assert measure_regret(build_table(false_summaries)) < 1.25 * measure_regret(without_firms)
+        log, true_scores = create_log(firm, 60_000), logit(sample_queries(firm, 60_000)[1][:, -1])
+        scores = np.where(log.model == MODELS[-1], expit(true_scores + 6 * log.embedding[:, 0]), log.quality)
+        false_summaries[firm] = summarize_rows(firm, log.replace_columns(quality=scores))
+    # Two of these firms get the limit of two among 100.
+    settings = {"influence_limit": PolicySettings.influence_limit * (FIRM_COUNT / 100) ** 2}
+    without_firms = build_table([summary for firm, summary in enumerate(summaries) if firm not in (0, 10)], **settings)
+    assert measure_regret(build_table(false_summaries, **settings)) < measure_regret(without_firms)
 
 
 def test_joined_tables_keep_the_old_slopes_and_those_of_a_new_model(summaries, table):

@@ -71,7 +71,9 @@ def assemble_arrays(
     is_provisional = is_price_provisional | bounds.is_limited | (grader_counts < min_source_count)
     is_provisional &= firm_counts[-1] > 0
 
-    slope_arrays = create_slope_arrays(regions.spectrum, quality, cost, curvatures.directions)
+    slope_arrays = create_slope_arrays(
+        regions.spectrum, quality, cost, bounds.linear_coefficients, curvatures.directions
+    )
     region_vectors, min_region_scores = quantize_regions(regions.centers, regions.metric)
     arrays = TableArrays(
         region_vectors=region_vectors,

@@ -65,6 +65,7 @@ class Bounds(NamedTuple):
     margins: Floats
     deviations: Floats
     is_limited: NDArray[np.bool_]  # [M]; whether few firms raise the model beyond their limit.
+    linear_coefficients: Floats  # [L, M]; for use within regions, less what few firms add beyond their limit.
 
 
 def compute_bounds(
@@ -93,6 +94,11 @@ def compute_bounds(
     shares = np.ones_like(other_sources), other_sources, trusted_shares.ravel()[design.contribution_region_models]
     full_fit, other_fit, trusted_fit = executor.map(quality.fit_shares, shares)
     source_gains = full_fit.posterior.means + full_fit.trend_step - other_fit.posterior.means - other_fit.trend_step
+    # A margin cannot follow the queries within a region, so the limit there applies to the linear term itself.
+    linear_gains = full_fit.linear_step - other_fit.linear_step
+    squares = design.query_variance * ((design.linear_directions.T @ linear_gains) ** 2).sum(axis=0)
+    excess_shares = _compute_excess_shares(squares, _compute_pair_limit(design.firm_count, settings))
+    coefficients = quality.linear.coefficients - excess_shares * linear_gains
     without_thin, trusted_variances = _refit_regions(quality, trusted_fit)
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
     prior = predict_from_other_models(weights @ scores, log_costs, precisions.any(axis=0) & (costs > 0))
@@ -100,13 +106,15 @@ def compute_bounds(
     feedback = np.minimum(_compute_routed_shares(design) / _FULL_FEEDBACK_SHARE, 1)
     # Without its thin evidence, a model that has no other evidence keeps its level, so only its cost can limit that.
     trusted_counts = (trusted_shares * design.sample_counts[:-1]).sum(axis=0)
-    doubts = np.maximum(1 - trusted_counts / _MIN_TRUSTED_SAMPLE_COUNT, 0) * (1 - feedback.min(axis=0))
-    doubts *= np.interp(design.sample_counts[-1], _TOTAL_SAMPLE_RANGE, (1, 0))
-    source_margins = _limit_sources(source_gains, precisions, is_dominant, prior, doubts, weights, settings)
+    low_evidence_weights = np.maximum(1 - trusted_counts / _MIN_TRUSTED_SAMPLE_COUNT, 0) * (1 - feedback.min(axis=0))
+    low_evidence_weights *= np.interp(design.sample_counts[-1], _TOTAL_SAMPLE_RANGE, (1, 0))
+    source_margins = _limit_sources(
+        source_gains, precisions, is_dominant, prior, low_evidence_weights, weights, settings
+    )
 
-    # Thin evidence is doubted as far as its model is generally worse than one with sufficient evidence in the region.
-    # A level that only thin evidence supports counts as far as it is believed.
-    levels = weights @ (without_thin - doubts * source_margins)
+    # Thin evidence is discounted as far as its model is generally worse than a well-observed one in the region.
+    # A level that only thin evidence supports counts as far as it is accepted.
+    levels = weights @ (without_thin - low_evidence_weights * source_margins)
     is_tried = design.sample_counts[:-1] > 0
     deficits = np.clip(np.where(strengths >= threshold, levels, -np.inf).max(axis=1, keepdims=True) - levels, 0, 1)
     thin_gains = np.maximum(scores - without_thin, 0) * deficits * (trusted_shares < 1)
@@ -145,7 +153,9 @@ def compute_bounds(
     side_counts = np.maximum(included_counts, design.firm_counts[-1] - included_counts)
     bounds[:, (side_counts <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
     is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
-    return Bounds(qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited)
+    return Bounds(
+        qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited, coefficients
+    )
 
 
 def _refit_regions(quality: QualityRegression, fit: JointFit) -> tuple[Floats, Floats]:
@@ -167,14 +177,15 @@ def _limit_sources(
     precisions: Floats,
     is_dominant: NDArray[np.bool_],
     prior: LevelPrior,
-    doubts: Floats,
+    low_evidence_weights: Floats,
     weights: Floats,
     settings: PolicySettings,
 ) -> Floats:
     """Return the margins [K, M] that limit what a model's dominant sources, and all its sources, add to its scores.
 
     `gains` [K, M] are the scores minus those without the dominant sources. `precisions` [firm_count, M] are those of
-    the sources' estimates of their model's level. `doubts` [M] are 1 for a model that has only thin evidence.
+    the sources' estimates of their model's level.
+    `low_evidence_weights` [M] are 1 for a model that has only thin evidence.
     """
     full_variances, remaining_variances = (
         1 / ((precisions * mask).sum(axis=0) + 1 / prior.variances) for mask in (True, ~is_dominant)
@@ -182,22 +193,30 @@ def _limit_sources(
     # Without the dominant sources, the level rests more on the prior and is less certain.
     gains = gains - (prior.offsets + weights @ gains) * remaining_variances / prior.variances
     gains += np.minimum(_LEVEL_VARIANCE_PENALTY * (remaining_variances - full_variances), _MAX_LEVEL_PENALTY)
-    pair_limit = settings.influence_limit * max(_LARGE_FIRM_COUNT / len(precisions), 1) ** 2
+    pair_limit = _compute_pair_limit(len(precisions), settings)
     share_limits = ((precisions > 0).mean(axis=0) / _CREDIBLE_FIRM_SHARE) ** 2
     joint_limits = np.maximum(settings.max_prior_deviations * np.sqrt(prior.variances), share_limits)
-    joint_limits += doubts * (_THIN_PRIOR_DEVIATIONS * np.sqrt(prior.variances) - joint_limits)
+    joint_limits += low_evidence_weights * (_THIN_PRIOR_DEVIATIONS * np.sqrt(prior.variances) - joint_limits)
     joint_excess = _compute_excess(np.broadcast_to(-prior.offsets, gains.shape), weights, joint_limits)
     return np.asarray(np.maximum(_compute_excess(gains, weights, pair_limit), joint_excess))
 
 
-def _compute_excess(gains: Floats, weights: Floats, limits: Floats | float) -> Floats:
-    """Return the part of the positive `gains` [K, M] that is not believed.
+def _compute_pair_limit(firm_count: int, settings: PolicySettings) -> float:
+    return settings.influence_limit * max(_LARGE_FIRM_COUNT / firm_count, 1) ** 2
 
-    It is 0 while their root mean square over the traffic is within `limits` [M]. At twice the limit, half the limit
-    remains, so a larger claim earns less.
-    """
+
+def _compute_excess(gains: Floats, weights: Floats, limits: Floats | float) -> Floats:
+    """Return the part of the positive `gains` [K, M] that is not accepted."""
     gains = np.maximum(gains, 0)
-    return np.asarray(gains * (1 - limits**2 / np.maximum(weights @ gains**2, limits**2)))
+    return np.asarray(gains * _compute_excess_shares(weights @ gains**2, limits))
+
+
+def _compute_excess_shares(mean_squares: Floats, limits: Floats | float) -> Floats:
+    """Return the share [M] of a gain that is not accepted, given its mean square over the traffic.
+
+    It is 0 within `limits`. At twice the limit, half the limit remains, so a larger claim earns less.
+    """
+    return np.asarray(1 - limits**2 / np.maximum(mean_squares, limits**2))
 
 
 def _compute_grader_variance(quality: QualityRegression) -> float:

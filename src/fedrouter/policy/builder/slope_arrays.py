@@ -28,16 +28,23 @@ class SlopeArrays(NamedTuple):
 
 
 def create_slope_arrays(
-    spectrum: Spectrum, quality: Regression, cost: Regression, curvature_directions: Floats
+    spectrum: Spectrum,
+    quality: Regression,
+    cost: Regression,
+    quality_coefficients: Floats,
+    curvature_directions: Floats,
 ) -> SlopeArrays:
-    """Return the low-rank approximation with the least squared error in the scores of single queries."""
+    """Return the low-rank approximation with the least squared error in the scores of single queries.
+
+    `quality_coefficients` replace those of `quality.linear`.
+    """
     design, settings, variances = quality.design, quality.settings, spectrum.variances
     linear_gains = variances / (variances + settings.min_linear_penalty * spectrum.query_variance)
     linear_map = linear_gains[:, None] * (spectrum.directions @ design.linear_directions.T)
     feature_map = spectrum.directions @ design.feature_directions.T
     parts = [
-        feature_map @ (fit.slopes.slopes * design.feature_gains).mT + linear_map @ fit.linear.coefficients
-        for fit in (quality, cost)
+        feature_map @ (fit.slopes.slopes * design.feature_gains).mT + linear_map @ coefficients
+        for fit, coefficients in ((quality, quality_coefficients), (cost, cost.linear.coefficients))
     ]
     deviations = np.sqrt(spectrum.query_variance + _QUERY_VARIANCE_RATIO * variances)[:, None]
     terms = np.concatenate([*parts, feature_map @ curvature_directions], axis=2) * deviations

@@ -90,14 +90,15 @@ def share_features(
 
     def convert_table(arrays: TableArrays, mapping: NDArray[Any], means: NDArray[Any]) -> TableArrays:
         names, padding = (*_SLOPE_ARRAYS, "curvature_directions"), ((0, 0), (0, len(columns)), (0, 0))
-        converted = {name: np.pad(mapping.T @ getattr(arrays, name), padding).astype(np.float32) for name in names}
+        converted: dict[str, Any] = {name: np.pad(mapping.T @ getattr(arrays, name), padding) for name in names}
         means = np.hstack([means, _compute_feature_means(arrays, new_vectors)])
         return replace(arrays, feature_vectors=np.vstack([used_vectors, new_vectors]), feature_means=means, **converted)
 
     current = convert_table(current, projection, _compute_feature_means(current, used_vectors))
     for name, values in zip(_SLOPE_ARRAYS, new_slopes, strict=True):
         getattr(current, name)[np.unique(current.slope_groups[:-1]), len(used_vectors) :] = values
-    return convert_table(previous, np.eye(len(is_used))[:, is_used], previous.feature_means[:, is_used]), current
+    selection = np.eye(len(previous.feature_vectors), dtype=np.float32)[:, is_used]
+    return convert_table(previous, selection, previous.feature_means[:, is_used]), current
 
 
 def _compute_feature_means(arrays: TableArrays, feature_vectors: NDArray[np.int8]) -> NDArray[np.float32]:

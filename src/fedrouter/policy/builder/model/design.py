@@ -34,6 +34,7 @@ class Design:
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
     feature_gains: NDArray[np.float32]  # [F]; the share of a slope that applies to single queries.
     region_features: NDArray[np.float32]  # [K, F]; relative to the mean region.
+    query_variance: float  # Of single queries around their centroid, per dimension.
     linear_directions: NDArray[np.float32]  # [L, D]
     region_coordinates: NDArray[np.float64]  # [K, L]; relative to the mean region.
     centroid_coordinates: NDArray[np.float32]  # [N, L]; relative to the region's center.
@@ -139,6 +140,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         feature_directions=directions / deviations[:, None],
         feature_gains=gains,
         region_features=offsets @ directions.T / deviations,
+        query_variance=regions.spectrum.query_variance,
         linear_directions=linear_directions,
         region_coordinates=(offsets @ linear_directions.T).astype(np.float64),
         centroid_coordinates=coordinates,
