@@ -12,7 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.privacy.decoders import load_public_model, score_guesses
-from benchmarks.privacy.observations import create_uploads, list_observations, load_uploads
+from benchmarks.privacy.observations import create_upgrade_difference, create_uploads, list_observations, load_uploads
 from benchmarks.privacy.report import FirmScores, format_report
 from benchmarks.privacy.trials import SCENARIOS, Trial
 from fedrouter.simulation.legal import LegalWorld
@@ -55,8 +55,10 @@ def measure_disclosure(arguments: argparse.Namespace, create_trial_uploads) -> N
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--python", type=Path, help="the interpreter of the release to measure; by default this one")
+    parser.add_argument("--upgrade", action="store_true", help="decode the change from that release to this one")
     arguments = parser.parse_args()
-    measure_disclosure(arguments, partial(create_uploads, python=arguments.python))
+    create_trial_uploads = create_upgrade_difference if arguments.upgrade else create_uploads
+    measure_disclosure(arguments, partial(create_trial_uploads, python=arguments.python))
 
 
 if __name__ == "__main__":

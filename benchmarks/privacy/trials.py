@@ -30,6 +30,7 @@ class Scenario:
     """
 
     world_changes: tuple[tuple[str, float], ...] = ()
+    round_count: int = ROUND_COUNT
     has_labels: bool = True
     has_slow_matters: bool = False
     has_shared_words: bool = False
@@ -39,6 +40,7 @@ class Scenario:
 
 SCENARIOS = {
     "default": Scenario(),
+    "one-round": Scenario(round_count=1),
     "slow": Scenario(has_slow_matters=True),
     "lowercase": Scenario((("lowercase_share", 1.0),)),
     "pasted": Scenario((("pasted_share", 0.5),)),
@@ -105,7 +107,7 @@ class Trial:
     def write_rounds(self, directory: Path) -> list[Path]:
         """Write the rows that each round adds, and return the files in order."""
         secrets, paths = self.create_secrets(), []
-        for round_index in range(ROUND_COUNT):
+        for round_index in range(self.scenario.round_count):
             probes = [
                 replace(matter, query_count=self._count_rows(index, matter.query_count, round_index))
                 for index, matter in enumerate(secrets)
@@ -135,6 +137,8 @@ class Trial:
         ]
 
     def _count_rows(self, secret_index: int, query_count: int, round_index: int) -> int:
+        if self.scenario.round_count == 1:
+            return query_count
         later_round = 1 + (secret_index + self.firm_index) % (ROUND_COUNT - 2)
         if self.scenario.has_slow_matters:
             return len(range((round_index - later_round) % ROUND_COUNT, query_count, ROUND_COUNT))

@@ -1,0 +1,42 @@
+"""Two logs that differ only in a matter's words give the same centroids, so no decoder can tell them apart."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+import fedrouter
+from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld
+
+SECRET_FIELDS = ("surname", "short_company", "place", "case_number", "facts")
+OTHER_DIGITS = str.maketrans("0123456789", "5234567891")
+
+
+def summarize_matters(firm, matters, directory):
+    firm.write_log(directory / "log", 0, matters)
+    options = {"firm_id": "f", "models": firm.world.model_specs, "state_directory": directory / "state"}
+    return fedrouter.summarize_log(directory / "log", embedder="default", **options)
+
+
+def create_matter_pairs(firm):
+    sizes, kinds = (1, 8, 40, 200), list(NAME_KIND_SHARES)
+    probes = firm.create_probes(2 * sizes, kinds[::-1] + kinds[1:] + kinds[:1])
+    return probes[:4], [
+        replace(
+            matter,
+            amount=matter.amount.translate(OTHER_DIGITS),
+            **{name: getattr(other, name) for name in SECRET_FIELDS},
+        )
+        for matter, other in zip(probes[:4], probes[4:], strict=True)
+    ]
+
+
+@pytest.mark.parametrize("changes", [{}, {"lowercase_share": 1}, {"pasted_share": 0.5}], ids=str)
+def test_centroids_do_not_depend_on_a_matters_words(tmp_path, changes):
+    # This firm labels by number, so the filter has to find the names in the texts.
+    firm = LegalWorld(7, 2, 1000, 1000, **changes).get_firm(1)
+    first, second = (
+        summarize_matters(firm, matters, tmp_path / str(index))
+        for index, matters in enumerate(create_matter_pairs(firm))
+    )
+    np.testing.assert_array_equal(first.centroids, second.centroids)
