@@ -27,6 +27,9 @@ Three alternating runs of each setting, at three times the capacity. The share i
 
 A share above 1 means that the capacity was measured in a slow moment. The answers' p99 is about 1.7 s in all three, from the half second in which the overload still passes for a burst.
 
+Three later runs with 16, which played no part in the choice, gave shares per CPU second of 0.68, 0.89 and 1.01 for 1 KB, 1.02 to 1.07 for streams, and 0.95 to 1.00 for 300 KB. Two runs before them, on a fresh copy
+of the source, measured a capacity of only 41 and 44 requests per second. Kernels were still being compiled then, so they are left out; a third gave 0.98.
+
 ## The providers' clock
 
 Skipping one check after a late timer, as before, fails when every timer is late. `LoopClock` stands still while a tick is overdue, and times stalls, hedges and `timeout_seconds`.

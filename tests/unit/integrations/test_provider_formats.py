@@ -92,6 +92,15 @@ def test_undeclared_surcharge_is_assumed_and_flagged(usage, fields, assumed_cost
     assert (declared.cost, declared.cost_source) == (pytest.approx(declared_cost), "firm_price")
 
 
+@pytest.mark.parametrize(
+    ("item_type", "expected_cost", "is_estimate"),
+    [("web_search_call", 142, False), ("image_generation_call", 140, True)],
+)
+def test_tool_of_the_responses_api_is_priced_or_flagged(item_type, expected_cost, is_estimate):
+    usage = price_reply(RESPONSES_API, TYPED_USAGE, {"web_search_price": 1}, output=[{"type": item_type}] * 2)
+    assert (usage.cost, usage.is_estimate) == (expected_cost, is_estimate)
+
+
 @pytest.mark.parametrize(("model", "expected_cost"), [("twice", 100 + 280), ("unknown", 100 + 420)])
 def test_answer_of_another_model_has_its_prices_or_the_highest(model, expected_cost):
     iterations = [TYPED_USAGE | {"type": "message", "output_tokens": 0}, {"type": "fallback_message", "model": model}]

@@ -93,6 +93,7 @@ class Answer:
                 return False
         elif self.api is RESPONSES_API:
             self.identifiers.append(document.get("id"))
+            self.usage.read_tool_use(get_objects(entries))
         self.text_parts.clear()
         for entry in get_objects(entries):
             self._read_entry(entry)

@@ -10,6 +10,7 @@ _MAX_COST = 1e6
 _TICKS_PER_USD = 1e10
 _STANDARD_TIERS = (None, "", "auto", "default", "standard", "scale", "on_demand")
 _match_lifetime = re.compile(r"(?:ephemeral|ttl)_(\w+?)(?:_input)?_tokens").fullmatch
+_UNPRICED_ITEM_TYPES = ("file_search_call", "code_interpreter_call", "image_generation_call")
 # The Messages API reports the tokens of these only in `usage.iterations`.
 _OMITTED_ITERATIONS = ("compaction", "advisor_message")
 
@@ -26,7 +27,7 @@ class ReportedUsage:
     cost: float | None = None
     model: str | None = None
     cached_tokens = audio_input_tokens = audio_output_tokens = web_search_count = 0
-    is_estimate = _is_inconsistent = False
+    is_estimate = _is_inconsistent = _has_unpriced_use = False
 
     def __init__(self) -> None:
         self.iterations: list[ReportedUsage] = []
@@ -56,8 +57,15 @@ class ReportedUsage:
         if document.get("inference_geo") == "us":
             self._tiers["inference_geo"] = "inference_geo_us"
 
+    def read_tool_use(self, items: list[dict[str, Any]]) -> None:
+        """The Responses API shows its own tools only as output items."""
+        item_types = [item.get("type") for item in items]
+        self.web_search_count = max(self.web_search_count, item_types.count("web_search_call"))
+        self._has_unpriced_use |= any(item_type in _UNPRICED_ITEM_TYPES for item_type in item_types)
+
     def has_estimated_counts(self) -> bool:
-        return self.is_estimate or self._is_inconsistent or self.input_tokens is None or self.output_tokens is None
+        has_counts = self.input_tokens is not None and self.output_tokens is not None
+        return self.is_estimate or self._is_inconsistent or self._has_unpriced_use or not has_counts
 
     def count_tokens(self, default_input_tokens: int, default_output_tokens: int) -> TokenUsage:
         return TokenUsage(
@@ -102,6 +110,7 @@ class ReportedUsage:
     def _read_output(self, output_tokens: int | None, details: object) -> None:
         """xAI and Gemini omit reasoning from the output's count, and include it in `total_tokens`."""
         self.audio_output_tokens = _get_count(details, "audio_tokens") or 0
+        self._has_unpriced_use |= bool(_get_count(details, "image_tokens"))
         if output_tokens is None:
             return
         reasoning_tokens = _get_count(details, "reasoning_tokens") or 0
