@@ -4,7 +4,7 @@ import shutil
 
 import pytest
 
-from fedrouter.client.erasure.erase import reset_ledger
+from fedrouter.client.erasure.reset import reset_ledger
 from fedrouter.client.upload.session import download_table
 from fedrouter.client.uploader import prepare_upload
 from fedrouter.http.transport import CoordinatorConnection

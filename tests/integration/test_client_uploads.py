@@ -17,7 +17,8 @@ import pyarrow.parquet as pq
 import pytest
 
 from fedrouter.client import uploader
-from fedrouter.client.erasure.erase import erase_rows, reset_ledger, withhold_existing_queries
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.reset import reset_ledger, withhold_existing_queries
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from fedrouter.client.erasure.erase import reset_ledger
+from fedrouter.client.erasure.reset import reset_ledger
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.upload.participant import join_rounds
 from fedrouter.client.uploader import upload_log

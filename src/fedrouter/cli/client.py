@@ -253,7 +253,7 @@ def reset_release_ledger(
     as_json: JsonOption = False,
 ) -> None:
     """Start again after losing the ledger. No query that is now in LOG will ever be released again."""
-    from fedrouter.client.erasure.erase import reset_ledger
+    from fedrouter.client.erasure.reset import reset_ledger
 
     settings = ReleaseSettings(report_progress=_ProgressPrinter())
     member = load_credentials(credentials)

@@ -208,25 +208,19 @@ def _lock_firm_log(
     store = LedgerStore(state_directory) if state_directory and (stores_rows or uses_cache) else None
     with store.hold_lock() if store else nullcontext():
         if store:
-            source.erased_hashes = store.load_header().list_erased_hashes()
+            source.erased_set = store.load_erased_set()
         yield source
 
 
 def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: Path | None) -> "FileLog":
-    from fedrouter.client.ledger.state import LedgerHeader
     from fedrouter.client.ledger.store import LedgerStore
     from fedrouter.client.logs import open_log
-    from fedrouter.client.summarize.summarizer import check_log_config
+    from fedrouter.client.logs.firm_log import open_filtered_log
 
-    header = LedgerStore(state_directory).load_header() if state_directory else LedgerHeader()
-    check_log_config(header, log_config)
-    return open_log(
-        paths,
-        log_config,
-        cache_directory=state_directory,
-        erased_hashes=header.list_erased_hashes(),
-        earlier_models=header.models,
-    )
+    if state_directory is None:
+        return open_log(paths, log_config)
+    store = LedgerStore(state_directory)
+    return open_filtered_log(paths, log_config, store, store.load_header())
 
 
 def check_state_directory(connection: CoordinatorConnection, state_directory: Path) -> None:

@@ -22,6 +22,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
     ErasableStore,
+    ErasedSet,
     ErasureEntry,
     ErasureLog,
     create_erasure_entry,
@@ -108,13 +109,10 @@ class FirmErasure:
     def _erase_ledger_rows(self, identifiers: Identifiers, entry: ErasureEntry) -> ErasureReport:
         if self.state_directory is None:
             return ErasureReport()
-        report = erase_rows(
+        return erase_rows(
             self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
             cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
         )  # fmt: skip
-        if not self.dry_run:
-            ErasureLog(self.state_directory, LedgerStore(self.state_directory).ledger_path).append_entries([entry])
-        return report
 
     def _erase_copies(
         self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path]
@@ -123,7 +121,7 @@ class FirmErasure:
         if self.state_directory:
             with (ledger_store := LedgerStore(self.state_directory)).hold_lock():
                 ledger = ledger_store.load_ledger()
-        queries = ErasedQueries(ledger, {digest for _, digest in entry.identifiers})
+        queries = ErasedQueries(ledger, ErasedSet([ErasureEntry(identifiers=entry.identifiers)]))
         has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
         for embeddings in (rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)):
             queries.add_embeddings(embeddings)
@@ -162,8 +160,8 @@ class FirmErasure:
             for path in blend_paths:
                 erase_blend_rows(path, entry, blend_filter, dry_run=False)
             apply_erasure(entry, {path: [store, *other_stores[path]] for path, store in blend_stores.items()})
-        matched_digests = {digest for _, match in matches for _, digest in match.identifiers}
-        unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_digests))
+        matched_identifiers = {identifier for _, match in matches for identifier in match.identifiers}
+        unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_identifiers))
         return replace(report, unmatched_identifier_count=unmatched_count), copies
 
     def _find_unattributed_records(self, entry: ErasureEntry, queries: ErasedQueries) -> UnattributedRecords:

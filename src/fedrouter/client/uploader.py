@@ -23,6 +23,7 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
+from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
@@ -86,6 +87,7 @@ def upload_log(
         CoordinatorConnection(credentials, retry_seconds) as connection,
         open_session(connection, state_directory) as session,
     ):
+        _catch_up_ledger(session, log, log_config, settings)
         source = open_source(log, log_config, session.store)
         for _ in range(_MAX_ATTEMPT_COUNT):
             header = session.store.load_header()
@@ -117,6 +119,7 @@ def prepare_upload(
 ) -> PreparedUpload:
     """Do every step of `upload_log` that precedes the first byte. In one round it returns the same bytes again."""
     with open_session(connection, state_directory) as session:
+        _catch_up_ledger(session, log, log_config, settings)
         header = session.store.load_header()
         session.check_ledger(header)
         _recover_receipt(session, header)
@@ -162,7 +165,7 @@ def load_pending_upload(
     ):
         return None
     # A changed log or log config can give a row of those bytes an excluded or erased identifier.
-    if header.has_exclusions or header.erased_hashes:
+    if header.has_exclusions or header.erasures:
         set_default_embedder(source, session.status.embedder, session.connection.fetch_file)
         if not is_log_unchanged(header, source, open_round.models, session.status.embedding_space):
             return None
@@ -186,6 +189,15 @@ def create_round_summary(
     round_id = open_round.round_id if open_round else 0
     receipt = session.find_latest_receipt(ledger.header)
     return replace(summary, round_id=round_id, latest_receipt=receipt), statistics
+
+
+def _catch_up_ledger(
+    session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, settings: ReleaseSettings
+) -> None:
+    def summarize_again(ledger: Ledger, source: LogSource) -> Summary:
+        return create_round_summary(session, ledger, source, apply_federation_floors(session, settings))[0]
+
+    replay_lost_uploads(session, log, log_config, summarize_again)
 
 
 def _prepare_upload(

@@ -1,5 +1,6 @@
 """Embeddings of query texts on disk, so that each text is embedded once and keeps the same vector in every round."""
 
+import itertools
 import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
@@ -13,24 +14,37 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory, inherit_owner
 
 FILE_NAME = "embeddings.sqlite3"
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 # An interrupted run loses at most this many embeddings.
 _COMMIT_TEXT_COUNT = 2048
 _LOOKUP_KEY_COUNT = 500
+# A query ID is recorded as its digest xor this, so that it differs from an untyped digest of a label.
+QUERY_ID_MASK = 0x9E3779B97F4A7C15
 # `secure_delete` overwrites deleted content, which SQLite would otherwise leave in free pages.
 _SETUP_SCRIPT = """
     PRAGMA secure_delete = ON;
-    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
+    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT);
     CREATE TABLE IF NOT EXISTS identifiers (hash BLOB, key BLOB, PRIMARY KEY (hash, key)) WITHOUT ROWID;
+"""
+_UPGRADE_SCRIPT = """
+    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
+    ALTER TABLE embeddings ADD COLUMN space TEXT;
 """
 
 
 def get_default_cache_directory() -> Path:
     return Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache") / "fedrouter"
+
+
+def list_cache_identifiers(erased_set: ErasedSet) -> dict[int, int]:
+    """Return each value under which the cache can have recorded an erased identifier, and that identifier's digest."""
+    values = {digest ^ QUERY_ID_MASK: digest for digest in erased_set.get_digests("query_id")}
+    return values | {digest: digest for digest in erased_set.all_digests}
 
 
 def read_cached_embeddings(
@@ -92,6 +106,13 @@ def erase_cached_embeddings(directory: Path, hashes: Iterable[int]) -> None:
             _delete_keys(connection, _find_keys(connection, hashes))
 
 
+def delete_cached_space(directory: Path, space: EmbeddingSpace) -> None:
+    """Delete the vectors of `space`, and those that format version 1 stored without their space."""
+    if (directory / FILE_NAME).exists():
+        with _open_database(directory / FILE_NAME) as connection, connection:
+            connection.execute("DELETE FROM embeddings WHERE space = ? OR space IS NULL", (space.name,))
+
+
 def _delete_keys(connection: sqlite3.Connection, keys: set[bytes]) -> None:
     with connection:
         connection.executemany("DELETE FROM embeddings WHERE key = ?", ((key,) for key in keys))
@@ -106,7 +127,9 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
     try:
         with closing(sqlite3.connect(path, timeout=60)) as connection:
             (format_version,) = connection.execute("PRAGMA user_version").fetchone()
-            if format_version == 0:
+            if format_version == 1:
+                connection.executescript(f"BEGIN; {_UPGRADE_SCRIPT} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+            elif format_version == 0:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             elif format_version != FORMAT_VERSION:
                 raise EmbedderError(f"{path} has format_version={format_version}; this release reads {FORMAT_VERSION}")
@@ -134,9 +157,10 @@ class EmbeddingCache:
         missing_entries = list({key: text for key, text in zip(keys, texts, strict=True) if key not in vectors}.items())
         for start in range(0, len(missing_entries), _COMMIT_TEXT_COUNT):
             new_keys, new_texts = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
-            rows = zip(new_keys, map(bytes, self._embedder.embed_texts(new_texts).astype("<f4")), strict=True)
+            new_vectors = map(bytes, self._embedder.embed_texts(new_texts).astype("<f4"))
+            rows = zip(new_keys, new_vectors, itertools.repeat(self._embedder.embedding_space.name), strict=False)
             with self._connection:
-                self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?)", rows)
+                self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?)", rows)
             # A concurrent process may have stored a slightly different vector first.
             vectors |= self._read_vectors(new_keys)
         content = b"".join(map(vectors.__getitem__, keys))

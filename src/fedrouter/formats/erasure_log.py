@@ -59,9 +59,16 @@ class ErasedSet:
             for kind in get_args(IdentifierKind)
         }
         self._digests["query_id"] = self._digests["query_id"].union(*(entry.decision_digests for entry in entries))
+        self.all_digests = frozenset[int]().union(*self._digests.values())
 
     def __bool__(self) -> bool:
-        return bool(self.text_digests) or any(self._digests.values())
+        return bool(self.text_digests) or bool(self.all_digests)
+
+    def __eq__(self, other: object) -> bool:
+        return other is self or (isinstance(other, ErasedSet) and vars(other) == vars(self))
+
+    def __hash__(self) -> int:
+        return hash(self.all_digests)
 
     def get_digests(self, kind: IdentifierKind) -> frozenset[int]:
         """Return the erased values of a stored column of `kind`. Those of "query_id" include the decisions."""

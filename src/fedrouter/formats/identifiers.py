@@ -21,7 +21,7 @@ HASH_PREFIX = "fedrouter-hash:"
 # Replaces the hash in a record that has room for one client or matter, if the row names over two.
 MULTIPLE_LABELS_HASH = 1
 
-_HASH_SEEDS: dict[IdentifierKind, int] = {"query_id": 0, "client": 1, "matter": 2}
+_UNTYPED_SEEDS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 # No UTF-8 text has the byte 0xFF, so no two kinds hash the same bytes.
 _KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xffclient ", "matter": b"\xffmatter "}
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
@@ -107,14 +107,18 @@ def _fold_label(text: str) -> str:
 
 @lru_cache(maxsize=1 << 14)
 def hash_identifier(kind: IdentifierKind, value: str) -> int:
-    """Return the nonzero 64-bit hash under which the ledger and the audit log store an identifier."""
-    return _hash_text(kind, get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value))
+    """Return the digest of one identifier, whatever its spelling."""
+    text = get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value)
+    return _hash_text(text, _KIND_PREFIXES[kind], 0)
 
 
-def list_identifier_hashes(kind: IdentifierKind, value: str) -> list[int]:
-    """Return `hash_identifier`, and then the hash in a ledger of format version 1 if that differs."""
-    first_hash = hash_identifier(kind, value)
-    return list(dict.fromkeys([first_hash, first_hash if kind == "query_id" else _hash_text(kind, _fold_label(value))]))
+compute_identifier_digest = hash_identifier
+
+
+def list_untyped_digests(kind: IdentifierKind, value: str) -> list[int]:
+    """Return the untyped digests of a client or matter. The second kept invisible characters and styled punctuation."""
+    texts = () if kind == "query_id" else (normalize_label(value), _fold_label(value))
+    return [_hash_text(text, b"", _UNTYPED_SEEDS[kind]) for text in dict.fromkeys(texts)]
 
 
 def _unquote_entry(entry: str) -> str:
@@ -258,22 +262,6 @@ def list_possible_labels(text: str) -> list[str]:
     return list(dict.fromkeys([*labels, *map(remove_number_format, labels)]))
 
 
-@lru_cache(maxsize=1 << 14)
-def hash_label_entries(kind: IdentifierKind, label: str | None) -> tuple[int, ...]:
-    """Return the hash of `label`, and then those of the labels that it lists."""
-    entries = label, *split_label(label or "", kind)
-    return tuple(dict.fromkeys(hash_identifier(kind, entry) for entry in entries if entry))
-
-
-@lru_cache(maxsize=1 << 14)
-def compute_identifier_digest(kind: IdentifierKind, value: str) -> int:
-    """Return the digest of one identifier, whatever its spelling."""
-    text = get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value)
-    if _is_formatted_hash(text):
-        return _hash_text(kind, text)
-    return xxhash.xxh3_64_intdigest(_KIND_PREFIXES[kind] + text.encode(errors="surrogatepass")) or 1
-
-
 def create_label_set(identifiers: Iterable[Identifier], untyped_digests: Iterable[int] = ()) -> LabelSet:
     members = tuple(sorted(set(identifiers)))
     set_id = (xxhash.xxh3_64_intdigest(msgspec.json.encode(members)) or 1) if members else 0
@@ -286,8 +274,8 @@ def parse_labels(client: str | None, matter: str | None) -> LabelSet:
     labels: dict[IdentifierKind, str] = {"client": client or "", "matter": matter or ""}
     entries = [(kind, entry) for kind, label in labels.items() for entry in (label, *split_label(label, kind)) if entry]
     return create_label_set(
-        (Identifier(kind, compute_identifier_digest(kind, entry)) for kind, entry in entries),
-        (digest for kind, entry in entries for digest in list_identifier_hashes(kind, entry)),
+        (Identifier(kind, hash_identifier(kind, entry)) for kind, entry in entries),
+        (digest for kind, entry in entries for digest in list_untyped_digests(kind, entry)),
     )
 
 
@@ -307,7 +295,7 @@ def parse_identifier(kind: IdentifierKind, value: str) -> frozenset[Identifier]:
     return frozenset(
         Identifier(kind, digest)
         for spelling in spellings
-        for digest in (compute_identifier_digest(kind, spelling), *list_identifier_hashes(kind, spelling))
+        for digest in (hash_identifier(kind, spelling), *list_untyped_digests(kind, spelling))
     )
 
 
@@ -316,11 +304,7 @@ def format_hash(value: int) -> str:
     return f"{HASH_PREFIX}{value:016x}"
 
 
-def _is_formatted_hash(text: str) -> bool:
-    return text.startswith(HASH_PREFIX) and bool(re.fullmatch("[0-9a-f]{16}", text.removeprefix(HASH_PREFIX)))
-
-
-def _hash_text(kind: IdentifierKind, text: str) -> int:
-    if _is_formatted_hash(text):
-        return int(text.removeprefix(HASH_PREFIX), 16) or 1
-    return xxhash.xxh3_64_intdigest(text.encode(errors="surrogatepass"), _HASH_SEEDS[kind]) or 1
+def _hash_text(text: str, prefix: bytes, seed: int) -> int:
+    if text.startswith(HASH_PREFIX) and re.fullmatch("[0-9a-f]{16}", digits := text.removeprefix(HASH_PREFIX)):
+        return int(digits, 16) or 1
+    return xxhash.xxh3_64_intdigest(prefix + text.encode(errors="surrogatepass"), seed) or 1

@@ -13,8 +13,8 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
-from fedrouter.formats.erasure_log import create_erasure_entry
-from fedrouter.formats.identifiers import format_hash, hash_identifier
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
+from fedrouter.formats.identifiers import format_hash
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
@@ -189,7 +189,9 @@ def test_query_with_several_labels_is_graded_and_erased_by_each(calibrate, tmp_p
     for label in ("2041", "O'Neil lease"):
         options = "--data-directory", tmp_path / "data", "--matter", label, "--dry-run", "--json"
         assert json.loads(run_command("client", "erase", *options).stdout)["feedback_row_count"] == 5
-        log = open_log(tmp_path / "data" / "feedback", erased_hashes=[hash_identifier("matter", label)])
+        log = open_log(
+            tmp_path / "data" / "feedback", erased_set=ErasedSet([create_erasure_entry({"matter": [label]})])
+        )
         assert list(log.read_batches(MODELS, get_test_spec().embedding_space)) == []
 
 
@@ -205,7 +207,7 @@ def test_changed_restriction_stops_a_running_calibration(calibrate, tmp_path, ch
     def apply_change():
         if change == "ledger_erasure":
             with (store := LedgerStore(tmp_path / "state")).hold_lock():
-                store.save_ledger(Ledger(LedgerHeader(erased_hashes=[hash_identifier("client", "Acme")])))
+                store.save_ledger(Ledger(LedgerHeader(erasures=[create_erasure_entry({"client": ["Acme"]})])))
         elif change == "node_erasure":
             open_erasure_log(tmp_path / "data").append_entries([create_erasure_entry({"client": ["Acme"]})])
         elif change == "exclusion":

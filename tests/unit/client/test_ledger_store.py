@@ -11,11 +11,20 @@ from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.logs.firm_log import open_filtered_log
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError, LedgerError, RetryLaterError
-from fedrouter.formats.identifiers import hash_identifier
-from tests.support.client_logs import MODELS, assert_same_content, create_rows, summarize_rows
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import parse_labels
+from tests.support.client_logs import (
+    MODELS,
+    assert_same_content,
+    create_rows,
+    find_withheld_queries,
+    resolve_holds,
+    summarize_rows,
+)
 
 ROWS = create_rows(4000, dimension=64)
 
@@ -101,11 +110,33 @@ def test_ledger_of_format_version_3_keeps_its_sums_and_restrictions(tmp_path):
     fixture = Path(__file__).parents[2] / "fixtures" / "ledger-v3"
     shutil.copytree(fixture / "state", tmp_path, dirs_exist_ok=True)
     (tmp_path / "ledger").write_bytes(b"damaged")
-    assert LedgerStore(tmp_path).recover_header().erased_hashes == [hash_identifier("client", "withdrawn")]
+    assert LedgerStore(tmp_path).load_erased_set().has_labels(parse_labels("withdrawn", None))
     shutil.copy(fixture / "state/ledger", tmp_path)
     summary = summarize_log(fixture / "log.parquet", firm_id="firm", models=MODELS, state_directory=tmp_path)
     # The ledger holds the first 60 of the log's 65 rows. A new ledger would release all 65.
     assert (summary.ledger_sequence, summary.sizes.sum()) == (3, 60)
+
+
+@pytest.mark.parametrize("release", ["0.2.1", "0.3.0", "0.3.4"])
+def test_migration_runs_once_and_keeps_each_erasure(tmp_path, release):
+    """The client Acme was erased after 60 rows had replaced others with the same values."""
+    shutil.copytree(Path(__file__).parents[2] / f"fixtures/ledger-withheld-{release}", tmp_path, dirs_exist_ok=True)
+    store, contents = LedgerStore(tmp_path / "state"), []
+    for _ in range(2):
+        with store.hold_lock():
+            contents.append(store.ledger_path.read_bytes())
+    assert contents[0] == contents[1] and contents[0].startswith(b"FRLEDGER\5\0")
+    assert ErasedSet(store.erasure_log.read_entries()).has_labels(parse_labels("ACME", None))
+    with store.hold_lock(), store.update_ledger() as ledger:
+        # Only a ledger with version 3 or 4 tells a suspected duplicate from an erased query.
+        assert resolve_holds(ledger, "new") == 55 * (release == "0.3.4")
+    new_rows = create_rows(10, dimension=16, models=["small"], noise=9).replace_columns(client="Acme")
+    log = open_filtered_log(
+        [tmp_path / "log.parquet", new_rows.write_parquet(tmp_path / "new.parquet")], None, store, ledger.header
+    )
+    summary = summarize_log(log, firm_id="firm", models=["small"], state_directory=store.directory)
+    assert find_withheld_queries(store.load_ledger())[175:].tolist() == [True] * 15
+    assert (summary.counts.sum() > 80) == (release == "0.3.4") or release == "0.2.1"
 
 
 def test_ledger_of_format_version_4_keeps_its_groups():

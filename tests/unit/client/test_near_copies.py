@@ -202,7 +202,7 @@ def test_erasure_keeps_the_similar_requests_of_another_client(tmp_path):
     summarize_requests_of_two_clients(tmp_path)
     erase_rows(tmp_path, {"client": ["Acme"]})
     ledger = LedgerStore(tmp_path).load_ledger()
-    acme_queries = retirement.find_tagged_queries(ledger, [hash_identifier("client", "Acme")])
+    acme_queries = retirement.find_tagged_queries(ledger.clients_and_matters, [hash_identifier("client", "Acme")])
     signatures, queries = ledger.signatures.values, np.arange(400)
     distances = np.bitwise_count(signatures[queries, None] ^ signatures[acme_queries]).sum(axis=2).min(axis=1)
     is_distinct = distances > MAX_DUPLICATE_DISTANCE
@@ -217,7 +217,7 @@ def test_repeated_erasure_does_not_adopt_the_query_ids_of_similar_requests(tmp_p
         patch.setattr(retirement, "MAX_DUPLICATE_DISTANCE", MAX_MISSING_DISTANCE)
         report = erase_rows(tmp_path, {"client": ["Acme"]})
     assert erase_rows(tmp_path, {"client": ["Acme"]}).query_count == report.query_count
-    assert LedgerStore(tmp_path).load_header().erased_decision_hashes == []
+    assert not LedgerStore(tmp_path).load_erased_set().get_digests("query_id")
 
 
 @pytest.mark.parametrize("table_version", [-1, 7])

@@ -14,7 +14,8 @@ import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
 
-from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import NOT_ROUTED

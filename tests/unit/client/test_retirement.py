@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.preview import preview_offline

@@ -10,8 +10,8 @@ import pyarrow.parquet as pq
 import pytest
 
 import fedrouter
-from fedrouter.client.erasure.erase import withhold_existing_queries
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -20,8 +20,8 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import LedgerError
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
-from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import MODELS, create_rows, find_withheld_queries, summarize_rows
 from tests.support.embedder import get_test_spec, load_test_embedder
@@ -166,7 +166,9 @@ def test_stored_ledger_with_earlier_signatures_finds_a_query_in_both_spaces(tmp_
     assert [(len(space.origin), space.query_count) for space in ledger.header.earlier_spaces] == [(24, 40)]
     for name in ("earlier-log.parquet", "log.parquet"):
         columns = pq.read_table(tmp_path / name).to_pydict()
-        erased_queries = ErasedQueries(ledger, [hash_identifier("query_id", columns["query_id"][7])])
+        erased_queries = ErasedQueries(
+            ledger, ErasedSet([create_erasure_entry({"query_id": [columns["query_id"][7]]})])
+        )
         assert np.flatnonzero(erased_queries.match_embeddings(np.float32(columns["embedding"]))).tolist() == [7]
     options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path / "state"}
     assert fedrouter.summarize_log(tmp_path / "log.parquet", **options).sizes.sum() == 40

@@ -9,7 +9,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from fedrouter.client.erasure.erase import withhold_existing_queries
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError

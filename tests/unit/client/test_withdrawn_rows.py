@@ -8,13 +8,15 @@ import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure.erase import erase_rows, withhold_existing_queries
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.client.upload.preview import preview_offline
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.federation import get_time_ms, parse_model_pool
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.period_sums import SumFlag, has_flag
@@ -269,7 +271,9 @@ def test_reset_bars_the_erased_texts_that_have_no_cached_vector(tmp_path):
     pd.concat([frame[:100].assign(client="Acme"), frame[:200]]).to_parquet(path)
     with serve_embeddings() as server:
         config = write_config(tmp_path, server.config)
-        source = open_log(path, config, cache_directory=tmp_path, erased_hashes=[hash_identifier("client", "Acme")])
+        source = open_log(
+            path, config, cache_directory=tmp_path, erased_set=ErasedSet([create_erasure_entry({"client": ["Acme"]})])
+        )
         (ledger := Ledger()).bind_identity("firm", source.detect_embedding_space())
         source.accept_all_queries(MODELS)
         withhold_existing_queries(ledger, source, parse_model_pool(MODELS), ReleaseSettings())

@@ -4,13 +4,13 @@ import numpy as np
 import pytest
 
 from fedrouter import summarize_log
-from fedrouter.client.erasure.erase import withhold_existing_queries
+from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import create_summary
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.federation import parse_model_pool
-from fedrouter.formats.identifiers import hash_identifier
 from tests.support.client_logs import MODELS, create_rows, summarize_rows
 
 ROWS = create_rows(20, topics=[0], models=["small"]).replace_columns(timestamp=1000)
@@ -50,7 +50,7 @@ def test_withheld_evaluations_are_counted_in_every_pass(ledger, rows, options, e
 
 
 def test_erasure_counts_the_other_members_of_the_cell(ledger):
-    ledger.header.erased_hashes = [hash_identifier("query_id", ROWS.query_id[0])]
+    ledger.header.add_erasures([create_erasure_entry({"query_id": [ROWS.query_id[0]]})])
     assert count_withheld(ledger, ROWS) == {"erased": 1, "cell_withdrawn": 4}
 
 

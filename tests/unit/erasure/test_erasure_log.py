@@ -13,9 +13,9 @@ from fedrouter.formats.erasure_log import (
 )
 from fedrouter.formats.identifiers import (
     Identifier,
-    compute_identifier_digest,
     decode_label_set,
     encode_label_set,
+    hash_identifier,
     parse_labels,
 )
 
@@ -39,7 +39,7 @@ class RecordingStore:
 
 def test_short_identifiers_of_different_kinds_have_different_digests():
     values = [str(number) for number in range(100, 1000)]
-    digests = {compute_identifier_digest(kind, value) for kind in ("query_id", "client", "matter") for value in values}
+    digests = {hash_identifier(kind, value) for kind in ("query_id", "client", "matter") for value in values}
     assert len(digests) == 3 * len(values)
 
 

@@ -9,8 +9,9 @@ import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.check import check_log
 from fedrouter.errors import InvalidLogError
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.identifiers import Identifier, hash_identifier
 from tests.support.logs import MODELS, create_frame, read_log, write_config, write_json_lines
 
 ROW = {"embedding": [1] * 8, "model": "a", "quality": 0.5, "cost": 0.01, "spend": 0.01, "total_cost": 0.01}
@@ -28,9 +29,8 @@ def test_invisible_characters_and_typography_do_not_hide_a_label(tmp_path, label
 
 def test_erasure_in_a_ledger_of_version_1_still_matches_a_typographic_label(tmp_path):
     path = write_json_lines(tmp_path / "log.jsonl", [ROW | {"client": "O\u2019Neil"}])
-    assert not list(
-        open_log(path, erased_hashes=[15174362505438321347]).read_batches(MODELS, EmbeddingSpace(dimension=8))
-    )
+    entry = ErasureEntry(identifiers=frozenset([Identifier("untyped", 15174362505438321347)]))
+    assert not list(open_log(path, erased_set=ErasedSet([entry])).read_batches(MODELS, EmbeddingSpace(dimension=8)))
 
 
 def test_every_label_column_counts(tmp_path):

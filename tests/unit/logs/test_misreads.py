@@ -18,7 +18,7 @@ from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.report import Problem
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import ModelSpec, PriceChange
-from fedrouter.formats.identifiers import hash_identifier, hash_label_entries
+from fedrouter.formats.identifiers import hash_identifier, parse_labels
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
 from tests.support.logs import MODELS, create_frame, read_log, write_config, write_json_lines
 
@@ -143,9 +143,8 @@ def test_erasure_does_not_take_a_longer_name(tmp_path, label, expected_count):
 
 @pytest.mark.parametrize("label", ["['Acme Ltd', 'Beta']", '["Beta", "Acme Ltd"]', '{Beta,"Acme Ltd"}'])
 def test_label_of_a_request_is_split_like_that_of_a_log(label):
-    hashes = hash_label_entries("client", label)
-    assert hashes[0] == hash_identifier("client", label)
-    assert set(hashes[1:]) == {hash_identifier("client", name) for name in ("Acme Ltd", "Beta")}
+    expected_digests = {hash_identifier("client", name) for name in (label, "Acme Ltd", "Beta")}
+    assert set(parse_labels(label, None).list_digests("client")) == expected_digests
 
 
 @pytest.mark.parametrize("suffix", ["-8192", "-32768", "-131072", "-4096", "-2048", "-405", "100"])

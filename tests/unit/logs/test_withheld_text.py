@@ -18,9 +18,11 @@ from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders.cache import read_cached_embeddings, read_cached_texts
 from fedrouter.errors import InvalidLogError, LedgerError
-from fedrouter.formats.identifiers import hash_identifier, hash_label_entries, split_label
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
+from fedrouter.formats.identifiers import hash_identifier, parse_labels, split_label
 from tests.support.embedder import get_test_spec
 from tests.support.logs import MARKER, MODELS, create_frame, serve_embeddings, write_config, write_json_lines
+from tests.unit.client.test_space_change import create_table
 
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
 ROW = {"query": "A question", "model": "a", "quality": 0.5, "cost": 0.01, "client": "Beta"}
@@ -117,7 +119,7 @@ def test_erasure_spares_an_object_that_only_refers_to_the_erased_client(tmp_path
     rows = [ROW | {"query": f"Question {index}", "client": "Other" if index else label} for index in range(50)]
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
-    node_hashes = hash_label_entries("client", label if isinstance(label, str) else json.dumps(label))
+    node_hashes = parse_labels(label if isinstance(label, str) else json.dumps(label), None).list_digests("client")
     for name, is_own_label in (("Acme", False), ("7", False), ("parent", False), ("Beta", True), ("8", True)):
         assert erase_rows(tmp_path / "state", {"client": [name]}, dry_run=True).query_count == is_own_label, name
         assert (hash_identifier("client", name) in node_hashes) == is_own_label, name
@@ -254,7 +256,8 @@ def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path
     fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=store.directory, log_config=config)
     erase_rows(store.directory, {"client": ["Acme"]}, decision_hashes=hashes)
     if lacks_decision_hashes:  # As release 0.3.1 left the ledger.
-        (ledger := store.load_ledger()).header.erased_decision_hashes = []
+        (ledger := store.load_ledger()).header.erasures = [create_erasure_entry({"client": ["Acme"]})]
+        store.erasure_log.path.unlink()
         # The flag, and the index of the cause.
         ledger.queries.values["withhold_reasons"][0] = 1 | 1 << 16
         upgrade_ledger(ledger, 4)
@@ -279,7 +282,7 @@ def test_text_of_a_cut_row_is_embedded_once_its_label_is_another(tmp_path, serve
 def test_erased_text_is_no_query_for_calibration(tmp_path, server):
     rows = [ROW | {"query": MARKER, "query_id": query_id} for query_id in ("first", "erased")] + [ROW]
     path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
-    log = open_log(path, config, erased_hashes=[hash_identifier("query_id", "erased")])
+    log = open_log(path, config, erased_set=ErasedSet([create_erasure_entry({"query_id": ["erased"]})]))
     assert [query.text for query in log.read_queries(MODELS, log.detect_embedding_space())] == [ROW["query"]]
 
 
@@ -448,7 +451,6 @@ def test_parquet_text_of_type_string_view_is_read(tmp_path, server):
     assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the label does not reach the earlier key")
 @pytest.mark.parametrize("has_other_text", [False, True])
 def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text):
     questions = ["Is the lease of the wind farm valid under the new statute?", "Make it shorter."]
@@ -461,6 +463,7 @@ def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, 
     earlier_space, earlier_text = log.detect_embedding_space(), server.inputs[0]
     log = open_source(write_json_lines(tmp_path / "log.jsonl", [EXCLUDED_ROW | {"query": query}, *rows]), None, store)
     log.set_default_embedder(get_test_spec())
-    list(log.read_segments(MODELS, log.detect_embedding_space(), None))
+    assert read_cached_texts(cache_directory, earlier_space, [earlier_text]).any()
+    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory, table=create_table(0))
     erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]})
     assert not read_cached_texts(cache_directory, earlier_space, [earlier_text]).any()

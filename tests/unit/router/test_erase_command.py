@@ -22,7 +22,12 @@ from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import NotFoundError
 from fedrouter.formats.erasure_log import ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
-from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, get_short_decision_id, hash_identifier
+from fedrouter.formats.identifiers import (
+    MULTIPLE_LABELS_HASH,
+    get_short_decision_id,
+    hash_identifier,
+    list_untyped_digests,
+)
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, get_month, open_usage_store
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
@@ -80,7 +85,7 @@ def test_dry_run_changes_no_file_and_counts_spooled_usage(tmp_path):
 
 
 def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(open_router, publisher, tmp_path):
-    assert hash_identifier("client", "102") == hash_identifier("matter", "103")
+    assert list_untyped_digests("client", "102") == list_untyped_digests("matter", "103")
     publisher.publish_table(5)
     router, directory, now = open_router(), tmp_path / "data", int(time.time())
     (directory / DIRECTORY_NAME).mkdir()
@@ -95,7 +100,6 @@ def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(op
     assert [len(entry.decision_digests) for entry in open_erasure_log(directory).read_entries()] == [1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: stored hashes do not record their kind")
 def test_erasure_of_a_client_keeps_the_sums_of_a_matter_with_the_same_hash(tmp_path):
     create_frame(100, 64).assign(client=["102", "109"] * 50, matter=["120", "103"] * 50).to_parquet(
         path := tmp_path / "log.parquet"

@@ -11,7 +11,7 @@ import pytest
 from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.identifiers import list_untyped_digests
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.label_sets import read_label_table
 from fedrouter.router.audit.reader import find_record
@@ -85,7 +85,7 @@ def test_feedback_directory_is_an_evaluation_log():
 
 def test_label_lists_open():
     label_table = read_label_table(FIXTURE_DIRECTORY / "data-v2")
-    assert hash_identifier("client", "Beta") in label_table[hash_identifier("client", "Acme; Beta")]
+    assert list_untyped_digests("client", "Beta")[0] in label_table[list_untyped_digests("client", "Acme; Beta")[0]]
 
 
 def test_feedback_index_opens(tmp_path):

@@ -1,6 +1,6 @@
 """Recognizes erased queries in files that hold embeddings but no identifiers, such as an audit log."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 from itertools import compress
 
 import numpy as np
@@ -9,9 +9,10 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.identity.signature_search import compute_distance
-from fedrouter.client.ledger.retirement import find_tagged_queries
+from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import compute_text_digest
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
@@ -29,11 +30,11 @@ def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Arr
 
 
 class ErasedQueries:
-    """The queries that `ledger` knows under one of the identifier `hashes`."""
+    """The queries that `ledger` knows under an identifier of `erased_set`."""
 
-    def __init__(self, ledger: Ledger, hashes: Iterable[int]) -> None:
+    def __init__(self, ledger: Ledger, erased_set: ErasedSet) -> None:
         # A node's files outlive a change of the embedder.
-        self._ledger, self._queries = ledger, find_tagged_queries(ledger, sorted(hashes))
+        self._ledger, self._queries = ledger, find_erased_queries(ledger, erased_set)
         self._spaces = list_signatures(ledger, self._queries)
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]

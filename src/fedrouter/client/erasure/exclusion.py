@@ -22,6 +22,7 @@ from fedrouter.client.ledger.retirement import (
 )
 from fedrouter.client.ledger.state import DELETED_BIT, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.log_source import DescribedLogSource, FileLogSource, LogSource
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.numerics.arrays import Array
 
 _HASH_MULTIPLIER = np.uint32(0x9E3779B1)
@@ -61,7 +62,7 @@ def retire_excluded_queries(
     is_attributed = ~is_candidate | (len(np.unique(known_hashes)) < _MIN_DISTINCT_ID_SHARE * len(known_hashes))
     for kind in source.get_exclusion_kinds():
         is_attributed[ledger.evaluations.values["query"][find_unlabeled_evaluations(ledger, kind)]] = False
-    tagged_queries = find_tagged_queries(ledger, id_hashes)
+    tagged_queries = find_tagged_queries(ledger.query_ids, id_hashes)
     retire_omitted_queries(ledger, tagged_queries[~is_attributed[tagged_queries]])
     if not (ledger.header.releases and is_candidate.any()):
         return
@@ -96,8 +97,8 @@ def withdraw_unembedded_queries(ledger: Ledger, source: LogSource) -> None:
 def record_erased_texts(ledger: Ledger, source: LogSource) -> None:
     """Call after a pass, so that the texts stay withheld from a hosted embedder once their rows have left the log."""
     if isinstance(source, FileLogSource):
-        header = ledger.header
-        header.erased_decision_hashes = sorted(source.hash_erased_texts().union(header.erased_decision_hashes))
+        digests = source.hash_erased_texts() - ErasedSet(ledger.header.erasures).text_digests
+        ledger.header.add_erasures([ErasureEntry(text_digests=frozenset(digests))])
 
 
 def _find_queries_with_lost_rows(ledger: Ledger, old_row_keys: Array) -> NDArray[np.bool_]:

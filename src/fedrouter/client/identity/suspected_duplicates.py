@@ -78,6 +78,10 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
         if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
             has_same_values = _has_same_values(keys, value_keys, evaluations["model"], new_rows[is_selected], is_old)
             is_reused |= is_selected & (has_same_values | ~is_later)
+    # Even a shared ID identifies an absent row, together with a score that only its query has.
+    scores = _clear_shared_keys(value_keys[1], queries, is_old)
+    pairs = extend_keys(columns["query_id"], scores) * ((columns["query_id"] != 0) & (scores != 0))
+    is_reused |= _find_reused_keys(pairs, new_rows, is_absent)
     is_replacement = _find_replacements(evaluations, new_rows, is_departed)
     causes: dict[HoldCause, Array] = {"repeated_values": is_repeat, "reused_key": is_reused}
     return _list_first_causes(new_rows, causes | {"departed_rows": is_replacement})

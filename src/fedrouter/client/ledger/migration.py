@@ -1,11 +1,12 @@
 """Converts ledgers of earlier format versions, whose records have only the leading fields of the current ones."""
 
+import msgspec
 import numpy as np
 
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cells import count_current_rows, record_logged_values
 from fedrouter.client.ledger.holds import hold_queries
-from fedrouter.client.ledger.retirement import add_feedback_copies, find_feedback_pairs, find_tagged_queries
+from fedrouter.client.ledger.retirement import add_feedback_copies, find_erased_queries, find_feedback_pairs
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     DATED_BIT,
@@ -22,6 +23,8 @@ from fedrouter.client.ledger.state import (
     WithholdReason,
 )
 from fedrouter.client.ledger.token_sums import mark_shared_queries
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
+from fedrouter.formats.identifiers import Identifier
 from fedrouter.numerics.arrays import Array
 
 LEDGER_FORMAT_VERSION = 5
@@ -39,6 +42,23 @@ _REASONS_BY_CAUSE = np.array(
     ],
     np.uint32,
 )
+
+
+class EarlierHeader(LedgerHeader):
+    """Decodes a header up to version 4, and `restrictions.json`. The second list also held the erased texts."""
+
+    erased_hashes: tuple[int, ...] = ()
+    erased_decision_hashes: tuple[int, ...] = ()
+
+
+def upgrade_header(old_header: EarlierHeader) -> LedgerHeader:
+    header = msgspec.convert(msgspec.structs.asdict(old_header), LedgerHeader)
+    identifiers = frozenset(Identifier("untyped", digest) for digest in old_header.erased_hashes)
+    digests = frozenset(old_header.erased_decision_hashes)
+    header.add_erasures(
+        [ErasureEntry(identifiers=identifiers), ErasureEntry(decision_digests=digests, text_digests=digests)]
+    )
+    return header
 
 
 def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
@@ -83,20 +103,20 @@ def _recover_decision_hashes(ledger: Ledger) -> None:
     header, queries, query_ids = ledger.header, ledger.queries.values, ledger.query_ids.values
     if not (is_unexplained := queries["withhold_reasons"] == WithholdReason.ERASED).any():
         return
-    tagged_queries = find_tagged_queries(ledger, header.list_erased_hashes())
+    tagged_queries = find_erased_queries(ledger, ErasedSet(header.erasures))
     # A query that was withheld as the other record of a request may be another client's.
     is_unexplained[np.append(tagged_queries, find_feedback_pairs(ledger, tagged_queries)[1])] = False
     # A query's second ID can be another client's, and an ID of several queries is a reused one.
     is_unexplained &= np.bincount(query_ids["query"], minlength=len(queries)) == 1
     is_selected = is_unexplained[query_ids["query"]]
     hashes = np.setdiff1d(query_ids["hash"][is_selected], query_ids["hash"][~is_selected])
-    header.erased_decision_hashes = sorted({*header.erased_decision_hashes, *hashes.tolist()})
+    header.add_erasures([ErasureEntry(decision_digests=frozenset(hashes.tolist()))])
 
 
 def _hold_suspected_duplicates(ledger: Ledger, suspects: Array) -> None:
     """Only a query's first reason was recorded, so each other one that may apply is set before its hold can end."""
     queries, evaluations, groups = ledger.queries.values, ledger.evaluations.values, ledger.groups.values
-    erased_queries = add_feedback_copies(ledger, find_tagged_queries(ledger, ledger.header.list_erased_hashes()))
+    erased_queries = add_feedback_copies(ledger, find_erased_queries(ledger, ErasedSet(ledger.header.erasures)))
     ledger.withhold_queries(np.intersect1d(suspects, erased_queries), WithholdReason.ERASED)
     ledger.withhold_queries(FeedbackCopies(ledger).find_copies(suspects), WithholdReason.DUPLICATE)
     if any(release.kind == "reset" for release in ledger.header.releases):

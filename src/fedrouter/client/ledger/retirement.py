@@ -9,7 +9,7 @@ outside the totals. See journal/expiring-logs.md.
 """
 
 from collections import defaultdict
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 from typing import NamedTuple
 
 import numpy as np
@@ -22,11 +22,13 @@ from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     LABEL_BITS,
     UNKNOWN_LABEL_BIT,
+    GrowableArray,
     Ledger,
     WithholdReason,
     is_in_last_release,
 )
-from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import Identifier, IdentifierKind
 from fedrouter.numerics.arrays import Array
 
 _ABSENT_ROWS_PER_REMAINING_ROW = 2
@@ -40,34 +42,46 @@ class Liveness(NamedTuple):
     is_expired: NDArray[np.bool_]
 
 
-def find_tagged_queries(ledger: Ledger, hashes: Sequence[int]) -> NDArray[np.intp]:
-    """Return the queries that had a row with one of the query IDs, clients or matters in `hashes`."""
-    selected_hashes = np.array(hashes, np.uint64)
-    tables = (ledger.query_ids.values, ledger.clients_and_matters.values)
-    matches = [table["query"][np.isin(table["hash"], selected_hashes)] for table in tables]
-    return np.unique(np.concatenate(matches)).astype(np.intp)
+def find_tagged_queries(table: GrowableArray, hashes: Collection[int]) -> NDArray[np.intp]:
+    """Return the queries with one of `hashes` in `table`, one of the ledger's identifier tables."""
+    records = table.values
+    return np.unique(records["query"][np.isin(records["hash"], np.fromiter(hashes, np.uint64))]).astype(np.intp)
 
 
-def find_unknown_hashes(ledger: Ledger, hashes: Collection[int]) -> set[int]:
-    """Return those of the identifier `hashes` that no row of the ledger had."""
-    selected_hashes = np.fromiter(hashes, np.uint64)
-    columns = (ledger.query_ids.values["hash"], ledger.clients_and_matters.values["hash"])
-    return set(hashes).difference(*(column[np.isin(column, selected_hashes)].tolist() for column in columns))
+def find_erased_queries(ledger: Ledger, erased_set: ErasedSet) -> NDArray[np.intp]:
+    """Return the queries that had a row with an erased query ID, client or matter."""
+    id_queries = find_tagged_queries(ledger.query_ids, erased_set.get_digests("query_id"))
+    return np.union1d(id_queries, find_tagged_queries(ledger.clients_and_matters, erased_set.all_digests))
 
 
-def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Array]:
-    """Retire forever every group and cell that holds one of the queries, and return their indices."""
-    is_selected = np.zeros(ledger.queries.count, np.bool_)
+def find_known_identifiers(ledger: Ledger, identifiers: Collection[Identifier]) -> frozenset[Identifier]:
+    """Return those of `identifiers` that a row of the ledger had."""
+    digests = np.array([digest for _, digest in identifiers], np.uint64)
+    columns = ledger.query_ids.values["hash"], ledger.clients_and_matters.values["hash"]
+    ids, labels = (set(column[np.isin(column, digests)].tolist()) for column in columns)
+    return frozenset(
+        Identifier(kind, digest)
+        for kind, digest in identifiers
+        if digest in labels or (digest in ids and kind not in LABEL_BITS)
+    )
+
+
+def find_frozen_sums(ledger: Ledger, query_indices: Array) -> tuple[Array, Array]:
+    """Return the indices of the groups and of the cells that hold one of the queries."""
+    is_selected, evaluations = np.zeros(ledger.queries.count, np.bool_), ledger.evaluations.values
     is_selected[query_indices] = True
-    evaluations = ledger.evaluations.values
     groups = np.unique(ledger.queries.values["group"][query_indices])
     cells = np.unique(evaluations["cell"][is_selected[evaluations["query"]]])
-    groups, cells = groups[groups >= 0], cells[cells >= 0]
+    return groups[groups >= 0], cells[cells >= 0]
+
+
+def erase_frozen_sums(ledger: Ledger, query_indices: Array) -> None:
+    """Retire forever every group and cell that holds one of the queries."""
+    groups, cells = find_frozen_sums(ledger, query_indices)
     ledger.groups.values["is_erased"][groups] = True
     ledger.group_means.values[groups] = 0
     ledger.cells.values["is_erased"][cells] = True
-    ledger.drop_waiting_queries(is_selected[ledger.waiting_queries.values])
-    return groups, cells
+    ledger.drop_waiting_queries(np.isin(ledger.waiting_queries.values, query_indices))
 
 
 def find_feedback_pairs(ledger: Ledger, query_indices: Array) -> Array:
@@ -95,12 +109,12 @@ def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
     return np.union1d(query_indices, pairs[1, is_copy])
 
 
-def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> tuple[Array, Array]:
+def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> None:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
     if reason == WithholdReason.ERASED:
         query_indices = add_feedback_copies(ledger, query_indices)
     ledger.withhold_queries(query_indices, reason)
-    return erase_frozen_sums(ledger, query_indices)
+    erase_frozen_sums(ledger, query_indices)
 
 
 def count_absent_passes(ledger: Ledger, row_counts: Array) -> None:

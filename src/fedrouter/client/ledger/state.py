@@ -9,7 +9,7 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 """
 
 import secrets
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from enum import IntFlag
 from typing import Any, Literal
 
@@ -20,6 +20,7 @@ from numpy.typing import DTypeLike, NDArray
 from fedrouter.client.settings import RowIdentity
 from fedrouter.errors import LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
+from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.numerics.arrays import Array
@@ -153,8 +154,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
 
     `passes_since_erasure` counts the passes since the latest erasure of a client, and of a matter.
     `barred_text_hashes` are the texts that a reset had to bar without embedding them.
-    `erased_decision_hashes` are the IDs of erased decisions that no pass had read, and the erased cached texts.
-    Nodes do not receive them.
+    `erasures` are the entries of the state directory's erasure log that this ledger has applied. Nodes receive only
+    those with identifiers, because a text's digest confirms a guess of it.
     `row_identity` is the firm's declaration at the latest pass, and `text_key` the key of `Ledger.text_digests`.
     """
 
@@ -169,8 +170,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     holds: list[Hold] = []
     row_identity: RowIdentity | None = None
     text_key: int = msgspec.field(default_factory=lambda: secrets.randbits(64))
-    erased_hashes: list[int] = []
-    erased_decision_hashes: list[int] = []
+    erasures: list[ErasureEntry] = []
     passes_since_erasure: dict[IdentifierKind, int] = {}
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
@@ -181,18 +181,18 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     def sequence(self) -> int:
         return self.releases[-1].sequence if self.releases else 0
 
-    def list_erased_hashes(self) -> list[int]:
-        """Return the hashes of all identifiers whose rows a reader of the log must treat as erased."""
-        return [*self.erased_hashes, *self.erased_decision_hashes]
+    def add_erasures(self, entries: Iterable[ErasureEntry]) -> None:
+        self.erasures = [entry for entry in dict.fromkeys([*self.erasures, *entries]) if entry != ErasureEntry()]
 
     def list_embedders(self) -> list[EmbedderSpec | None]:
         """Return the embedder of each earlier space and of the present one, if the federation named it."""
         return [*(space.embedder for space in self.earlier_spaces), self.embedder]
 
     def append_release(self, kind: ReleaseKind, **fields: Any) -> Release:
-        """Record the next sequence number, or the one given as `sequence`."""
+        """Record the next sequence number, or the one given as `sequence`. `ledger_digest` is random unless given."""
         fields.setdefault("sequence", self.sequence + 1)
-        self.releases.append(Release(kind=kind, ledger_digest=secrets.token_hex(32), time_ms=get_time_ms(), **fields))
+        fields.setdefault("ledger_digest", secrets.token_hex(32))
+        self.releases.append(Release(kind=kind, time_ms=get_time_ms(), **fields))
         return self.releases[-1]
 
 

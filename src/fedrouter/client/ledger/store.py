@@ -3,6 +3,7 @@
     lock                              held with flock while a process uses the ledger
     ledger                            header, block digests and the last partial block of each array
     restrictions.json                 a second copy of the header's restrictions, for a reset of an unreadable ledger
+    erasures.json                     the erasure log
     blocks/<digest>                   immutable full blocks, so a round writes only those that changed
     uploads/<sequence>.summary        the exact bytes of an upload
     uploads/<sequence>.receipt.json   its verified receipt
@@ -24,10 +25,17 @@ import msgspec
 import numpy as np
 import xxhash
 
-from fedrouter.client.ledger.migration import LEDGER_FORMAT_VERSION, create_empty_ledger, upgrade_ledger
+from fedrouter.client.ledger.migration import (
+    LEDGER_FORMAT_VERSION,
+    EarlierHeader,
+    create_empty_ledger,
+    upgrade_header,
+    upgrade_ledger,
+)
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.erasure_log import ErasedSet, ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import (
     PathLike,
@@ -53,19 +61,23 @@ class _Manifest(msgspec.Struct):
     format_version: int = 1
 
 
-class _Restrictions(msgspec.Struct):
-    """The fields of LedgerHeader that a reset cannot derive from the log."""
+class _EarlierManifest(_Manifest):
+    header: EarlierHeader
 
-    erased_hashes: list[int] = []
-    erased_decision_hashes: list[int] = []
+
+class _Restrictions(msgspec.Struct):
+    """The fields of LedgerHeader that a reset cannot derive from the firm's log or the erasure log."""
+
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
-    format_version: Literal[1] = 1
+    format_version: Literal[2] = 2
 
 
 _FORMAT = ContainerFormat("ledger", b"FRLEDGER", LEDGER_FORMAT_VERSION, _Manifest, LedgerError)
 _EARLIER_FORMATS = {
-    _FORMAT.magic + version.to_bytes(2, "little"): replace(_FORMAT, format_version=version)
+    _FORMAT.magic + version.to_bytes(2, "little"): replace(
+        _FORMAT, format_version=version, header_type=_EarlierManifest
+    )
     for version in range(1, LEDGER_FORMAT_VERSION)
 }
 
@@ -83,13 +95,17 @@ class LedgerStore:
     def __init__(self, state_directory: PathLike) -> None:
         self.directory = Path(state_directory)
         self.ledger_path = self.directory / "ledger"
+        self.erasure_log = ErasureLog(self.directory, self.ledger_path)
         self._restrictions_path = self.directory / "restrictions.json"
         self._block_directory = self.directory / "blocks"
         self._upload_directory = self.directory / "uploads"
 
     @contextmanager
     def hold_lock(self) -> Iterator[None]:
-        """Exclude other runs. The kernel releases the lock if the process dies. An old ledger is migrated."""
+        """Exclude other runs, then migrate an old ledger and finish incomplete erasures.
+
+        The kernel releases the lock if the process dies.
+        """
         with open(create_private_directory(self.directory) / "lock", "ab") as file:
             inherit_owner(file.name)
             try:
@@ -98,16 +114,20 @@ class LedgerStore:
                 raise RetryLaterError(
                     f"state_directory={str(self.directory)!r} is in use by another client run", "ledger_locked"
                 ) from None
-            self._migrate_ledger()
+            self._update_directory()
             yield
 
-    def _migrate_ledger(self) -> None:
+    def _update_directory(self) -> None:
+        # Imported on use, because those stores save the ledger through this class.
+        from fedrouter.client.erasure.stores import finish_erasures
+
         # Each caller that needs the ledger reports its damage, and a reset continues without it.
         with suppress(FileNotFoundError, LedgerError):
             with self.ledger_path.open("rb") as file:
                 is_outdated = file.read(len(_FORMAT.magic) + 2) in _EARLIER_FORMATS
             if is_outdated:
                 self.save_ledger(self.load_ledger())
+            finish_erasures(self)
 
     def load_header(self) -> LedgerHeader:
         return self._load_manifest()[0].header if self._has_ledger() else LedgerHeader()
@@ -116,7 +136,15 @@ class LedgerStore:
         """Return the stored header. If it is missing or damaged, return one with the copy of its restrictions."""
         with suppress(LedgerError):
             return self.load_header()
-        return msgspec.convert(self._load_restrictions(), LedgerHeader, from_attributes=True)
+        header = LedgerHeader()
+        with suppress(FileNotFoundError, ValueError):
+            header = upgrade_header(msgspec.json.decode(self._restrictions_path.read_bytes(), type=EarlierHeader))
+        header.add_erasures(self.erasure_log.read_entries())
+        return header
+
+    def load_erased_set(self) -> ErasedSet:
+        """Return every erasure. Without the lock, the log can have entries that the ledger has not applied."""
+        return ErasedSet([*self.recover_header().erasures, *self.erasure_log.read_entries()])
 
     def load_ledger(self) -> Ledger:
         """Return the stored ledger, or an empty one for a directory that has never had one."""
@@ -189,9 +217,12 @@ class LedgerStore:
             sync_directory(self._block_directory)
         manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests, _FORMAT.format_version), tails)
         self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
+        if ledger.header.erasures:
+            self.erasure_log.append_entries(ledger.header.erasures)
         restrictions = msgspec.convert(ledger.header, _Restrictions, from_attributes=True)
-        if restrictions != self._load_restrictions():
-            self._write_file(self._restrictions_path, msgspec.json.encode(restrictions))
+        content, path = msgspec.json.encode(restrictions), self._restrictions_path
+        if path.read_bytes() != content if path.exists() else restrictions != _Restrictions():
+            self._write_file(path, content)
         self._delete_block_files(stored_digests.difference(*block_digests.values()))
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
@@ -231,7 +262,7 @@ class LedgerStore:
     def _has_ledger(self) -> bool:
         if self.ledger_path.exists():
             return True
-        if self.get_last_upload_sequence() or self._restrictions_path.exists():
+        if self.get_last_upload_sequence() or self._restrictions_path.exists() or self.erasure_log.path.exists():
             raise self._create_error("is missing although the directory holds earlier uploads or erasures")
         return False
 
@@ -240,13 +271,10 @@ class LedgerStore:
         manifest = content[:-_CHECKSUM_SIZE]
         if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
             raise self._create_error("is damaged: its checksum does not match")
-        return _EARLIER_FORMATS.get(manifest[: len(_FORMAT.magic) + 2], _FORMAT).decode(manifest)
-
-    def _load_restrictions(self) -> _Restrictions:
-        try:
-            return msgspec.json.decode(self._restrictions_path.read_bytes(), type=_Restrictions)
-        except (FileNotFoundError, ValueError):
-            return _Restrictions()
+        decoded, tails = _EARLIER_FORMATS.get(manifest[: len(_FORMAT.magic) + 2], _FORMAT).decode(manifest)
+        if isinstance(decoded.header, EarlierHeader):
+            decoded.header = upgrade_header(decoded.header)
+        return decoded, tails
 
     def _list_block_files(self) -> set[str]:
         return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()

@@ -8,11 +8,11 @@ from numpy.typing import NDArray
 
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
-from fedrouter.client.logs.labels import join_labels
+from fedrouter.client.logs.labels import Labels, join_labels
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.embedders import Embedder
-from fedrouter.embedders.cache import EmbeddingCache, hash_cached_text
+from fedrouter.embedders.cache import QUERY_ID_MASK, EmbeddingCache, hash_cached_text
 from fedrouter.formats.federation import EmbeddingSpace
 
 
@@ -20,10 +20,10 @@ class CachedTexts:
     """The text of an excluded or erased row never reaches `embedder`, which may be another company's service."""
 
     def __init__(
-        self, embedder: Embedder, directory: Path | None, erased_hashes: Sequence[int], space_names: Sequence[str]
+        self, embedder: Embedder, directory: Path | None, erased_hashes: frozenset[int], space_names: Sequence[str]
     ) -> None:
-        """`space_names` are all spaces in which a text may have been erased."""
-        self._embedder, self._directory, self._erased_hashes = embedder, directory, frozenset(erased_hashes)
+        """`erased_hashes` are those of the erased texts, each in one of the spaces `space_names`."""
+        self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
         self._spaces = list(map(EmbeddingSpace, space_names))
         self._erased_texts: set[str] = set()
         self._erased_text_hashes: set[int] = set()
@@ -31,7 +31,7 @@ class CachedTexts:
     def find_erased_texts(self, batches: Iterable[ConvertedBatch]) -> None:
         """Call this with the whole log before `embed_rows`. A row without an erased identifier can repeat the text."""
         for batch in batches:
-            rows = batch.texts.keys() & batch.list_identifiers().find_rows(self._erased_hashes).tolist()
+            rows = batch.texts.keys() & np.flatnonzero(batch.is_erased).tolist()
             self._erased_texts.update(batch.texts[row] for row in rows)
             # The label of a last row without a line break may be the start of another.
             self._erased_text_hashes.update(
@@ -94,6 +94,8 @@ class CachedTexts:
 
 def _list_text_identifiers(batch: ConvertedBatch) -> list[tuple[int, str]]:
     """Return (identifier hash, text) pairs."""
-    identifiers = batch.list_identifiers()
+    hashes = batch.rows.query_id_hashes
+    query_ids = [] if hashes is None else [Labels(np.flatnonzero(hashes), hashes[hashes != 0] ^ QUERY_ID_MASK)]
+    identifiers = join_labels([*query_ids, *batch.labels.values()])
     pairs = zip(identifiers.rows.tolist(), identifiers.hashes.tolist(), strict=True)
     return [(value, batch.texts[row]) for row, value in pairs if row in batch.texts]

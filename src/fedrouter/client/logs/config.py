@@ -11,7 +11,7 @@ from fedrouter.client.settings import RowIdentity
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import IdentifierKind, list_identifier_hashes, remove_number_format
+from fedrouter.formats.identifiers import IdentifierKind, parse_identifier, remove_number_format
 from fedrouter.formats.settings_files import load_settings_file
 
 MAX_COST_USD = 1000.0
@@ -50,12 +50,13 @@ class Exclusions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return {kind: list(map(str, values)) for kind, values in labels.items() if values}
 
     def list_hashes(self) -> list[int]:
-        return [
-            value
+        """Return every stored form of the entries."""
+        return sorted(
+            digest
             for kind, labels in self.get_labels().items()
-            for label in dict.fromkeys([*labels, *map(remove_number_format, labels)])
-            for value in list_identifier_hashes(kind, label)
-        ]
+            for label in {*labels, *map(remove_number_format, labels)}
+            for _, digest in parse_identifier(kind, label)
+        )
 
 
 class JoinSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

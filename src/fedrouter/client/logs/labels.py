@@ -15,9 +15,10 @@ from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
 from fedrouter.formats.identifiers import (
     IdentifierKind,
+    hash_identifier,
     is_own_key,
-    list_identifier_hashes,
     list_possible_labels,
+    list_untyped_digests,
     normalize_label,
     split_label,
 )
@@ -76,13 +77,14 @@ def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
     return {f"{role}:{name}": (name,) for role, names in columns.items() for name in names}
 
 
-def read_labels(batch: RawBatch) -> RowLabels:
+def read_labels(batch: RawBatch, untyped_digests: frozenset[int]) -> RowLabels:
+    """A label also gets those of the erased `untyped_digests` that it has."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
     possible_parts = []
     for role, texts, rows, indices in _read_label_texts(batch):
-        possible_parts.append(_hash_texts(role, texts, rows, indices, is_certain=False))
+        possible_parts.append(_hash_texts(role, texts, rows, indices, None))
         if role in LABEL_KINDS:
-            certain_parts[role].append(_hash_texts(role, texts, rows, indices, is_certain=True))
+            certain_parts[role].append(_hash_texts(role, texts, rows, indices, untyped_digests))
     return RowLabels({kind: join_labels(parts) for kind, parts in certain_parts.items()}, join_labels(possible_parts))
 
 
@@ -113,9 +115,13 @@ def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray
 
 
 def _hash_texts(
-    role: str, texts: list[str], rows: NDArray[np.intp], indices: NDArray[np.integer], is_certain: bool
+    role: str,
+    texts: list[str],
+    rows: NDArray[np.intp],
+    indices: NDArray[np.integer],
+    untyped_digests: frozenset[int] | None,
 ) -> Labels:
-    lists = pa.array([_hash_cell(role, text, is_certain) for text in texts], pa.list_(pa.uint64())).take(indices)
+    lists = pa.array([_hash_cell(role, text, untyped_digests) for text in texts], pa.list_(pa.uint64())).take(indices)
     return Labels(rows[lists.value_parent_indices().to_numpy()], lists.flatten().to_numpy())
 
 
@@ -166,11 +172,12 @@ def _get_role(key: str) -> str | None:
 
 
 @lru_cache(maxsize=1 << 14)
-def _hash_cell(role: str, text: str, is_certain: bool) -> tuple[int, ...]:
-    kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
-    return tuple(
-        value
-        for kind in kinds
-        for label in filter(normalize_label, split_label(text, kind) if is_certain else list_possible_labels(text))
-        for value in list_identifier_hashes(kind, label)
-    )
+def _hash_cell(role: str, text: str, untyped_digests: frozenset[int] | None) -> tuple[int, ...]:
+    """Return the digests of the labels that `text` names, or with `untyped_digests` of None, of those that it may."""
+    digests: list[int] = []
+    for kind in (kind for kind in LABEL_KINDS if role in (kind, "possible")):
+        labels = list_possible_labels(text) if untyped_digests is None else split_label(text, kind)
+        for label in filter(normalize_label, labels):
+            digests.append(hash_identifier(kind, label))
+            digests += untyped_digests.intersection(list_untyped_digests(kind, label)) if untyped_digests else ()
+    return tuple(digests)

@@ -35,7 +35,13 @@ def find_observations(path: Path) -> list[Path]:
 class LangfuseIndex:
     """The result of a first pass over an export. `shared_traces` are the sorted traces with several generations."""
 
-    def __init__(self, observation_files: Sequence[Path], trace_files: Sequence[Path], config: LogConfig) -> None:
+    def __init__(
+        self,
+        observation_files: Sequence[Path],
+        trace_files: Sequence[Path],
+        config: LogConfig,
+        untyped_digests: frozenset[int],
+    ) -> None:
         names = ("id", "trace_id", "type", "updated_at")
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
         file_indices = {path: index for index, path in enumerate(observation_files)}
@@ -50,7 +56,10 @@ class LangfuseIndex:
         for batch in map_batches(segments, request, config.encoding, lambda batch: batch):
             if is_trace := batch.path not in file_indices:
                 batch.check_rows()  # An unreadable trace could hold the label of an excluded client.
-            labels, traces = read_labels(batch), hash_identifiers(batch.get_cells("id" if is_trace else "trace_id"))
+            labels, traces = (
+                read_labels(batch, untyped_digests),
+                hash_identifiers(batch.get_cells("id" if is_trace else "trace_id")),
+            )
             for kind, (rows, hashes) in labels.by_kind.items():
                 add_labels((kind, is_trace), traces[rows], hashes)
             add_labels(("possible", True), traces[labels.possible.rows], labels.possible.hashes)

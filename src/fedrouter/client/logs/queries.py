@@ -7,7 +7,7 @@ import numpy as np
 
 from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.labels import Labels
-from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, RowConverter
 from fedrouter.client.logs.scalars import hash_query_ids
 from fedrouter.client.logs.texts import extract_texts
@@ -33,8 +33,7 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     assert converter.embedder is not None
     labels = converter.read_labels(batch)
     problems = converter.filter_rows(batch, labels)
-    if converter.config.exclude.unlabeled_rows is None:
-        mark_rows(problems, converter.find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
+    converter.release_filter.mark_undecided_rows(labels, problems)
     texts = extract_texts(
         batch.get_cells("query"), np.flatnonzero(problems == Problem.NONE), converter.embedder, problems
     )
@@ -42,15 +41,16 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)
     clients, matters = _group_labels(labels.by_kind["client"]), _group_labels(labels.by_kind["matter"])
     possible = _group_labels(labels.possible)
-    queries, erased_texts, erased_hashes = [], set(), set(converter.erased_hashes)
+    queries, erased_texts = [], set()
+    is_erased = converter.release_filter.find_erased_rows(labels, id_hashes, len(problems))
     for row, text in texts.items():
         query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row], possible[row])
         if problems[row] == Problem.NONE:
             query = query._replace(model=converter.models[model_indices[row]], quality=float(quality[row]))
-        if erased_hashes.isdisjoint((query.query_id_hash, *query.client_hashes, *query.matter_hashes)):
-            queries.append(query)
-        else:
+        if is_erased[row]:
             erased_texts.add(text)
+        else:
+            queries.append(query)
     return queries, id_hashes[np.isin(problems, EXCLUSION_PROBLEMS)].tolist(), erased_texts
 
 

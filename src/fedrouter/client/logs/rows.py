@@ -19,6 +19,7 @@ from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.optional_columns import convert_optional_columns, find_estimates, find_unpriced_reasoning
 from fedrouter.client.logs.presets import PRESETS
+from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts, find_python_cells
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
@@ -57,12 +58,7 @@ class ConvertedBatch:
     possible_labels: Labels
     unterminated_row: int
     python_cells: dict[int, str]
-
-    def list_identifiers(self) -> Labels:
-        """Return every query ID, client and matter."""
-        hashes = self.rows.query_id_hashes
-        query_ids = [] if hashes is None else [Labels(np.flatnonzero(hashes), hashes[hashes != 0])]
-        return join_labels([*query_ids, *self.labels.values()])
+    is_erased: NDArray[np.bool_]
 
     def omit_rows(self, rows: list[int], problem: Problem) -> None:
         self.problems[rows] = problem
@@ -162,8 +158,7 @@ class RowConverter:
     config: LogConfig
     models: Sequence[str]
     embedding_space: EmbeddingSpace
-    excluded_hashes: set[int]
-    erased_hashes: Sequence[int]
+    release_filter: ReleaseFilter
     embedder: Embedder | None
     score_join: ScoreJoin | None
     embedding_join: EmbeddingJoin | None
@@ -181,8 +176,7 @@ class RowConverter:
         quality = self.convert_quality(batch, problems)
         cost = self._convert_costs(batch, model_indices, problems)
         fields = convert_optional_columns(batch, self.config.timestamp_format, problems)
-        if self.config.exclude.unlabeled_rows is None:
-            mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNDECIDED_LABEL)
+        self.release_filter.mark_undecided_rows(labels, problems)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         found_kinds = [kind for kind in LABEL_KINDS if len(labels.by_kind[kind].rows)]
@@ -199,10 +193,11 @@ class RowConverter:
             name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
-            self.excluded_hashes.intersection(labels.possible.hashes.tolist()),
+            self.release_filter.excluded_hashes.intersection(labels.possible.hashes.tolist()),
             labels.possible,
             batch.unterminated_row,
             find_python_cells(batch.get_cells("query"), texts),
+            self.release_filter.find_erased_rows(labels, fields.get("query_id_hashes"), len(problems)),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
@@ -216,31 +211,11 @@ class RowConverter:
         return embeddings[has_embedding], list(texts.values())
 
     def read_labels(self, batch: RawBatch) -> RowLabels:
-        labels = read_labels(batch)
+        labels = read_labels(batch, self.release_filter.erased_set.untyped_digests)
         return self.langfuse_index.add_trace_labels(batch, labels) if self.langfuse_index else labels
 
-    def find_unlabeled_rows(self, labels: RowLabels, row_count: int) -> NDArray[np.bool_]:
-        """Return the rows that lack a kind of label of which `[exclude]` has entries, and have no erased label."""
-        is_unlabeled = np.zeros(row_count, np.bool_)
-        for kind in self.config.exclude.get_labels():
-            is_unlabeled |= np.bincount(labels.by_kind[kind].rows, minlength=row_count) == 0
-        is_unlabeled[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = False
-        return is_unlabeled
-
     def filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:
-        problems = np.zeros(len(batch.row_numbers), np.uint8)
-        if self.excluded_hashes:
-            problems[labels.possible.find_rows(self.excluded_hashes)] = Problem.EXCLUDED
-            # The ledger must read an erased label's rows: it may have released them before they had the label.
-            problems[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = Problem.NONE
-        if self.config.exclude.unlabeled_rows == "exclude":
-            mark_rows(problems, self.find_unlabeled_rows(labels, len(problems)), Problem.UNLABELED)
-        if self.excluded_hashes or (self.erased_hashes and not self.accepts_any_model):
-            # A label that is cut or still missing would match nothing.
-            is_cut = batch.row_numbers == batch.unterminated_row
-            is_cut[join_labels(labels.by_kind.values()).find_rows(self.erased_hashes)] = False
-            # A reset of the ledger must bar the row, as it does an excluded one.
-            mark_rows(problems, is_cut, Problem.UNLABELED if self.accepts_any_model else Problem.INCOMPLETE_LINE)
+        problems = self.release_filter.mark_rows(labels, batch.row_numbers == batch.unterminated_row)
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         PRESETS[self.config.preset].apply_filters(batch, problems)

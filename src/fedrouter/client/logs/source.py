@@ -30,6 +30,7 @@ from fedrouter.client.logs.file_versions import FileVersions
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
+from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
@@ -48,6 +49,7 @@ from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
 from fedrouter.formats.identifiers import IdentifierKind
@@ -55,7 +57,7 @@ from fedrouter.formats.identifiers import IdentifierKind
 logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 6
+_READER_VERSION = 7
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
@@ -94,11 +96,11 @@ class FileLog:
         paths: Sequence[Path],
         config: LogConfig,
         cache_directory: Path | None = None,
-        erased_hashes: Sequence[int] = (),
+        erased_set: ErasedSet | None = None,
     ) -> None:
         if config.preset == "langfuse" and "quality" not in config.columns:
             config = replace(config, scores=config.scores or JoinSettings())
-        self.config, self.report, self.erased_hashes = config, LogReport(), erased_hashes
+        self.config, self.report, self.erased_set = config, LogReport(), erased_set or ErasedSet()
         self._paths, self._cache_directory, self._accepts_any_model = paths, cache_directory, False
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
@@ -169,7 +171,7 @@ class FileLog:
         directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
-        return CachedTexts(embedder, directory or self._cache_directory, self.erased_hashes, space_names)
+        return CachedTexts(embedder, directory or self._cache_directory, self.erased_set.text_digests, space_names)
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
         return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)
@@ -177,13 +179,13 @@ class FileLog:
     @cached_property
     def _earlier_erased_texts(self) -> EarlierErasedTexts | None:
         """Each caller that fills the cache of a state directory holds its lock."""
-        if not (self.erased_hashes and self._cache_directory):
+        if not (self.erased_set and self._cache_directory):
             return None
         store = LedgerStore(self._cache_directory)
         # A reset continues without a damaged ledger.
         with suppress(LedgerError) if self._accepts_any_model else nullcontext():
             if any(spec not in (None, self.embedder_spec) for spec in store.load_header().list_embedders()):
-                return self.load_earlier_embedders(ErasedQueries(store.load_ledger(), self.erased_hashes))
+                return self.load_earlier_embedders(ErasedQueries(store.load_ledger(), self.erased_set))
         return None
 
     def accept_all_queries(self, pool: Sequence[str]) -> None:
@@ -263,7 +265,10 @@ class FileLog:
     ) -> Iterator[bytes]:
         for part in self._listed_parts:
             config, is_langfuse = part.config, part.config.preset == "langfuse"
-            erased_hashes = list(self.erased_hashes) if config.exclude.get_labels() else []
+            erased_set = self.erased_set
+            erased_hashes = sorted(
+                erased_set.all_digests if config.exclude.get_labels() else erased_set.untyped_digests
+            )
             settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
             context = msgspec.json.encode(settings, enc_hook=str)
             context += b"".join(map(msgspec.json.encode, self._free_models)) + read_party_list(config).encode()
@@ -343,9 +348,9 @@ class FileLog:
         convert = partial(convert_queries, self._create_converter(part, models, embedding_space, self.embedder))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
         # A row without an erased identifier can repeat an erased text.
-        erased_texts = {text for *_, texts in (read_batches() if self.erased_hashes else ()) for text in texts}
+        erased_texts = {text for *_, texts in (read_batches() if self.erased_set else ()) for text in texts}
         # An earlier embedder may have cached the texts, also if the present one does not.
-        cached_texts = self._create_cached_texts(self.embedder) if self.embedder and self.erased_hashes else None
+        cached_texts = self._create_cached_texts(self.embedder) if self.embedder and self.erased_set else None
         for queries, excluded_ids, _ in read_batches():
             self.report.excluded_query_id_hashes += excluded_ids
             if cached_texts:
@@ -394,7 +399,7 @@ class FileLog:
         segment_indices: Container[int] | None,
         omits_erased_rows: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
-        if self.cached_texts and self.erased_hashes:
+        if self.cached_texts and self.erased_set:
             batches = self.convert_batches(models, embedding_space, omits_erased_rows=False)
             self.cached_texts.find_erased_texts(batch for _, batch in batches)
         for index, batch in self.convert_batches(models, embedding_space, segment_indices, omits_erased_rows):
@@ -403,16 +408,15 @@ class FileLog:
             if self.cached_texts and batch.texts:
                 texts = dict(batch.texts)
                 if omitted_rows := self.cached_texts.embed_rows(batch, self._earlier_erased_texts):
-                    erased_rows = set(batch.list_identifiers().find_rows(self.erased_hashes).tolist())
                     self._unembedded_digests += [
                         compute_text_digest(texts[row])
-                        for row in erased_rows.intersection(omitted_rows)
-                        if batch.row_numbers[row] != batch.unterminated_row
+                        for row in omitted_rows
+                        if batch.is_erased[row] and batch.row_numbers[row] != batch.unterminated_row
                     ]
                     self.report.add_problem(Problem.ERASED, batch.segment.path, batch.row_numbers[omitted_rows])
             elif batch.texts and self._earlier_cached_texts:
                 self._earlier_cached_texts.label_earlier_vectors(batch)
-            if self.erased_hashes and not self._accepts_any_model:
+            if self.erased_set and not self._accepts_any_model:
                 # Such a row is still usable only if its label is an erased one, which may be the start of another.
                 rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))
                 self._cut_embeddings += list(batch.rows.embeddings[rows])
@@ -455,8 +459,8 @@ class FileLog:
                 convert = self._create_converter(part, models, embedding_space, self.firm_embedder).convert_batch
                 for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
                     found_fields |= batch.found_fields
-                    if omits_erased_rows and self.erased_hashes:
-                        batch.omit_rows(batch.list_identifiers().find_rows(self.erased_hashes).tolist(), Problem.ERASED)
+                    if omits_erased_rows:
+                        batch.omit_rows(np.flatnonzero(batch.is_erased).tolist(), Problem.ERASED)
                     self._record_batch(batch, models)
                     yield indices[batch.segment[:2]], batch
             # JSON has no header, so a misspelled column shows only at the end. A few new files may lack a key.
@@ -480,8 +484,9 @@ class FileLog:
         config = replace(config, aliases=retired_aliases | config.aliases, default_costs=default_costs)
         if embedding_join:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
-        index = langfuse.LangfuseIndex(part.files, part.trace_files, config) if config.preset == "langfuse" else None
-        score_join = None
+        index = score_join = None
+        if config.preset == "langfuse":
+            index = langfuse.LangfuseIndex(part.files, part.trace_files, config, self.erased_set.untyped_digests)
         if config.scores:
             shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
             score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, models)
@@ -494,8 +499,7 @@ class FileLog:
             config=config,
             models=models,
             embedding_space=space,
-            excluded_hashes=set(config.exclude.list_hashes()),
-            erased_hashes=self.erased_hashes,
+            release_filter=ReleaseFilter(config.exclude, self.erased_set, self._accepts_any_model),
             embedder=embedder,
             score_join=score_join,
             embedding_join=embedding_join,
@@ -584,14 +588,14 @@ def open_log(
     *,
     cache_directory: PathLike | None = None,
     embedding_space_name: str | None = None,
-    erased_hashes: Sequence[int] = (),
+    erased_set: ErasedSet | None = None,
     earlier_models: Sequence[str] = (),
 ) -> FileLog:
     """Open files or directories as one log.
 
     `cache_directory` holds the embeddings of query texts, and `embedding_space_name` declares the space of the
     log's vectors. The log config's own settings take precedence over both.
-    `erased_hashes` and `earlier_models` are the ledger's.
+    `erased_set` and `earlier_models` are the ledger's.
     """
     config = log_config or LogConfig()
     if not isinstance(config, LogConfig):
@@ -602,6 +606,6 @@ def open_log(
         paths = [Path(entry) for entry in ([path] if isinstance(path, str | os.PathLike) else path)]
     except TypeError:
         raise InvalidLogError(f"log has type={type(path).__name__}, expected a path or a list of paths") from None
-    log = FileLog(paths, config, Path(cache_directory) if cache_directory else None, erased_hashes)
+    log = FileLog(paths, config, Path(cache_directory) if cache_directory else None, erased_set)
     log.earlier_models = earlier_models
     return log

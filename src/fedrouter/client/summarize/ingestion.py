@@ -6,7 +6,7 @@ from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor, ThreadPoolExecutor
 from contextlib import closing, contextmanager
 from functools import cache
-from typing import Any
+from typing import Any, get_args
 
 import numpy as np
 from threadpoolctl import ThreadpoolController
@@ -33,7 +33,9 @@ from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.segments import read_changed_segments
 from fedrouter.client.summarize.windows import Window, read_windows
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
@@ -170,7 +172,10 @@ class _Ingestion:
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
         self._undated_rows: dict[ModelSpec, list[tuple[Array, Array]]] = {}
-        self._erased_hashes = np.array(ledger.header.list_erased_hashes(), np.uint64)
+        erased_set = ErasedSet(ledger.header.erasures)
+        self._erased_hashes = [
+            np.fromiter(erased_set.get_digests(kind), np.uint64) for kind in get_args(IdentifierKind)
+        ]
         self._barred_text_hashes = np.array(ledger.header.barred_text_hashes, np.uint64)
         for array in (ledger.rows, ledger.evaluations, ledger.queries, ledger.signatures):
             array.reserve(total_row_count - array.count)
@@ -302,10 +307,11 @@ class _Ingestion:
         records["hash"], records["query"] = window.possible_label_hashes, query_indices[rows]
         if not is_new[rows].all():
             self._repeated_queries.append(query_indices[rows][~is_new[rows]])
-        for hashes, identifiers in (
-            (window.query_id_hashes, ledger.query_ids),
-            (window.client_hashes, ledger.clients_and_matters),
-            (window.matter_hashes, ledger.clients_and_matters),
+        for hashes, identifiers, erased_hashes in zip(
+            (window.query_id_hashes, window.client_hashes, window.matter_hashes),
+            (ledger.query_ids, ledger.clients_and_matters, ledger.clients_and_matters),
+            self._erased_hashes,
+            strict=True,
         ):
             if hashes is None or not (is_given := hashes != 0).any():
                 continue
@@ -315,8 +321,8 @@ class _Ingestion:
             records["hash"], records["query"] = hashes[is_given], query_indices[is_given]
             if (is_repeat := is_given & ~is_new).any():
                 self._repeated_queries.append(query_indices[is_repeat])
-            if len(self._erased_hashes):
-                erased_queries = query_indices[np.isin(hashes, self._erased_hashes)]
+            if len(erased_hashes):
+                erased_queries = query_indices[np.isin(hashes, erased_hashes)]
                 ledger.withhold_queries(erased_queries, WithholdReason.ERASED)
                 self._erased_queries.append(erased_queries)
 

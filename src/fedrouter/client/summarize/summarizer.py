@@ -5,11 +5,13 @@ import os
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import replace
+from pathlib import Path
 from typing import TYPE_CHECKING
 
 import msgspec
 import numpy as np
 
+from fedrouter.client.erasure.cache_locations import list_recorded_cache_directories
 from fedrouter.client.erasure.exclusion import (
     compute_row_keys,
     record_erased_texts,
@@ -39,7 +41,7 @@ from fedrouter.client.ledger.retirement import (
     count_absent_passes,
     find_tagged_queries,
 )
-from fedrouter.client.ledger.state import NO_INDEX, Ledger, LedgerHeader, WithholdReason
+from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.client.log_source import DescribedLogSource, LogSource, get_row_identity, set_default_embedder
@@ -51,6 +53,7 @@ from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
 from fedrouter.embedders import Embedder, resolve_embedder
+from fedrouter.embedders.cache import delete_cached_space
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
 from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
@@ -194,41 +197,30 @@ def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
         record_erased_texts(ledger, source)
     if refusal:
         raise refusal
+    if space and space != ledger.header.embedding_space:
+        # The ledger now links texts by their digests, and a later label might not reach these vectors.
+        for directory in list_recorded_cache_directories(store.directory):
+            delete_cached_space(directory, space)
     if isinstance(source, DescribedLogSource):
         source.delete_erased_embeddings()
 
 
 def open_source(
-    log: PathLike | LogSource, log_config: PathLike | None, store: LedgerStore, embedding_space_name: str | None = None
+    log: PathLike | list[Path] | LogSource,
+    log_config: PathLike | None,
+    store: LedgerStore,
+    embedding_space_name: str | None = None,
 ) -> LogSource:
     """`embedding_space_name` is the space of a log whose settings declare none."""
-    if isinstance(log, str | os.PathLike):
+    if isinstance(log, str | os.PathLike | list):
         # Imported on use: PyArrow adds to the start-up time of callers that bring their own source.
-        from fedrouter.client.logs import open_log
+        from fedrouter.client.logs.firm_log import open_filtered_log
 
         # Only a reset continues with an unreadable ledger. Every other caller reports it when it loads the ledger.
-        header = store.recover_header()
-        check_log_config(header, log_config)
-        return open_log(
-            log,
-            log_config,
-            cache_directory=store.directory,
-            embedding_space_name=embedding_space_name,
-            erased_hashes=header.list_erased_hashes(),
-            earlier_models=header.models,
-        )
+        return open_filtered_log(log, log_config, store, store.recover_header(), embedding_space_name)
     if not hasattr(log, "read_batches"):
         raise InvalidInputError(f"log has type={type(log).__name__}, expected a path or a LogSource")
     return log
-
-
-def check_log_config(header: LedgerHeader, log_config: PathLike | None) -> None:
-    if header.has_exclusions and log_config is None:
-        raise InvalidInputError(
-            "the latest release had [exclude] entries, but no log config is given; pass --log-config (for calibrate, "
-            "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
-            "missing_log_config",
-        )
 
 
 def detect_embedding_space(source: LogSource) -> EmbeddingSpace:
@@ -332,9 +324,8 @@ def _ingest_with_exclusions(
     if not excluded_hashes:
         return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     assert isinstance(source, DescribedLogSource)
-    possible_labels = ledger.possible_labels.values
-    possible_queries = possible_labels["query"][np.isin(possible_labels["hash"], np.array(excluded_hashes, np.uint64))]
-    excluded_queries = np.union1d(find_tagged_queries(ledger, excluded_hashes), possible_queries)
+    tables = ledger.clients_and_matters, ledger.possible_labels
+    excluded_queries = np.union1d(*(find_tagged_queries(table, excluded_hashes) for table in tables))
     retire_omitted_queries(ledger, add_feedback_copies(ledger, excluded_queries))
     old_row_keys = compute_row_keys(ledger)
     read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)

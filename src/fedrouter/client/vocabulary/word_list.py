@@ -8,7 +8,7 @@ import numpy as np
 
 from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.labels import LABEL_KINDS, join_labels, list_label_texts
+from fedrouter.client.logs.labels import LABEL_KINDS, list_label_texts
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import RowConverter
 from fedrouter.client.logs.texts import extract_texts
@@ -34,7 +34,7 @@ def convert_labeled_texts(converter: RowConverter, batch: RawBatch) -> LabeledTe
     assert converter.embedder is not None
     labels = converter.read_labels(batch)
     problems = converter.filter_rows(batch, labels)
-    problems[join_labels(labels.by_kind.values()).find_rows(converter.erased_hashes)] = Problem.ERASED
+    problems[converter.release_filter.find_erased_rows(labels, None, len(problems))] = Problem.ERASED
     cells = batch.get_cells("query")
     rows = np.flatnonzero((problems == Problem.NONE) & cells.is_valid().to_numpy(zero_copy_only=False))
     texts = extract_texts(cells, rows, converter.embedder, problems)

@@ -70,8 +70,8 @@ class CalibrationReport(msgspec.Struct, frozen=True):
 
 
 class _Restrictions(NamedTuple):
-    ledger_erased_hashes: frozenset[int]
-    node_erasures: ErasedSet  # The log returns the same object until it changes.
+    ledger_erasures: ErasedSet
+    node_erasures: ErasedSet
     exclusions: Exclusions
     blocked_models: frozenset[str]
 
@@ -114,9 +114,7 @@ class Calibration:
         if self._judge in blocked_models or set(models or ()) - set(names):
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
         erased_set, self._is_outdated = self._erasure_log.get_erased_set(), False
-        self._planned_restrictions = _Restrictions(
-            frozenset(source.erased_hashes), erased_set, source.config.exclude, blocked_models
-        )
+        self._planned_restrictions = _Restrictions(source.erased_set, erased_set, source.config.exclude, blocked_models)
         rows, space = list(_read_finished_rows(node.data_directory)), status.embedding_space
         feedback_models = [
             row.model for row in rows if row.embedding_space == space.name and not row.query_id.startswith(HASH_PREFIX)
@@ -129,7 +127,7 @@ class Calibration:
         )
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         # A dry run sends no text to a hosted embedder.
-        if source.erased_hashes and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
+        if source.erased_set and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
             plan = plan.omit_queries(self._find_erased_queries(source, [*plan.queries, *plan.anchors]))
         plan = plan.omit_repeated_ids()
         if not plan.queries:
@@ -189,7 +187,7 @@ class Calibration:
         """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
         try:
             self._is_outdated |= self._planned_restrictions != _Restrictions(
-                frozenset(self._ledger_store.load_header().list_erased_hashes()), self._erasure_log.get_erased_set(),
+                self._ledger_store.load_erased_set(), self._erasure_log.get_erased_set(),
                 load_exclusions(self._judge_settings), self._block_list.get_models(),
             )  # fmt: skip
         except FedRouterError:  # The next run reports the unreadable file.
@@ -200,7 +198,7 @@ class Calibration:
         """Return the ID hashes of the `queries` that the ledger knows under an erased identifier, by text or vector."""
         with self._ledger_store.hold_lock():
             ledger = self._ledger_store.load_ledger()
-        erased_queries = ErasedQueries(ledger, ledger.header.list_erased_hashes())
+        erased_queries = ErasedQueries(ledger, source.erased_set)
         earlier_texts = source.load_earlier_embedders(erased_queries)
         erased_texts = earlier_texts.select_erased_texts([query.text for query in queries], MAX_DUPLICATE_DISTANCE)
         erased_texts |= erased_queries.select_texts([query.text for query in queries])

@@ -1,0 +1,108 @@
+"""The client's stores that apply the erasure log: the ledger and the embedding caches."""
+
+from collections.abc import Sequence
+from pathlib import Path
+
+import numpy as np
+
+from fedrouter.client.erasure.cache_locations import list_cache_directories
+from fedrouter.client.identity.encoding import compute_signatures
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.ledger.retirement import find_erased_queries, find_known_identifiers, withdraw_queries
+from fedrouter.client.ledger.state import LABEL_BITS, NO_INDEX, Ledger, WithholdReason
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.embedders.cache import (
+    erase_cached_embeddings,
+    list_cache_identifiers,
+    list_cached_text_hashes,
+    read_cached_embeddings,
+)
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
+from fedrouter.numerics.arrays import Array
+
+
+class CacheRecords:
+    """Implements ErasableStore. A record is a text's vector."""
+
+    name = "embedding_cache"
+
+    def __init__(self, directories: Sequence[Path]) -> None:
+        self._directories = directories
+
+    def find_records(self, entry: ErasureEntry) -> StoreMatches:
+        identifiers = list_cache_identifiers(ErasedSet([entry]))
+        digests = frozenset[int]().union(*(list_cached_text_hashes(path, identifiers) for path in self._directories))
+        return StoreMatches(len(digests), text_digests=digests)
+
+    def redact_records(self, entry: ErasureEntry) -> int:
+        record_count = self.find_records(entry).record_count
+        for directory in self._directories:
+            erase_cached_embeddings(directory, list_cache_identifiers(ErasedSet([entry])))
+        return record_count
+
+
+class LedgerRecords:
+    """Implements ErasableStore. A record is a query. Redact it before the caches, whose vectors link further ones."""
+
+    name = "ledger"
+
+    def __init__(self, store: LedgerStore, cache_directories: Sequence[Path]) -> None:
+        self._store, self._cache_directories, self.ledger = store, cache_directories, store.load_ledger()
+
+    def find_queries(self, entry: ErasureEntry) -> Array:
+        """Return every query of `entry`. This changes only the ledger in memory."""
+        _tag_cached_queries(self.ledger, self._cache_directories, erased_set := ErasedSet([entry]))
+        return find_erased_queries(self.ledger, erased_set)
+
+    def find_records(self, entry: ErasureEntry) -> StoreMatches:
+        reasons = self.ledger.queries.values["withhold_reasons"][self.find_queries(entry)]
+        record_count = int(np.count_nonzero(reasons & WithholdReason.ERASED.value == 0))
+        return StoreMatches(record_count, find_known_identifiers(self.ledger, entry.identifiers))
+
+    def redact_records(self, entry: ErasureEntry) -> int:
+        header, record_count = self.ledger.header, self.find_records(entry).record_count
+        withdraw_queries(self.ledger, self.find_queries(entry), WithholdReason.ERASED)
+        # Once the erased rows have left the log, only these digests keep a repeat of their text from a hosted embedder.
+        text_digests = CacheRecords(self._cache_directories).find_records(entry).text_digests
+        header.add_erasures([entry, ErasureEntry(text_digests=text_digests)])
+        kinds = {kind for kind, _ in entry.identifiers}
+        header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if kind in kinds}
+        if entry.identifiers:
+            header.append_release("erasure")
+        self._store.save_ledger(self.ledger)
+        return record_count
+
+
+def finish_erasures(store: LedgerStore) -> None:
+    """Apply the entries that a killed erasure has left, or that a restored ledger lacks. Call this with the lock."""
+    log, applied_entries = store.erasure_log, store.load_header().erasures
+    log.append_entries(applied_entries)
+    directories = sorted(list_cache_directories(store.directory))
+    if entries := [entry for entry in log.read_entries() if entry not in applied_entries]:
+        records = LedgerRecords(store, directories)
+        for entry in entries:
+            records.redact_records(entry)
+    for entry in log.list_incomplete_entries(CacheRecords.name):
+        # Without identifiers, an entry only describes vectors that a pass deletes once the ledger has linked them.
+        log.apply_entry(entry, [CacheRecords(directories if entry.identifiers else ())])
+
+
+def _tag_cached_queries(ledger: Ledger, cache_directories: Sequence[Path], erased_set: ErasedSet) -> None:
+    """Record the identifiers that a preview or an evaluation has read for known queries, but the ledger has not.
+
+    Once their cached vectors are deleted, no later pass can link those rows to their sums.
+    """
+    if not ledger.queries.count:
+        return
+    origin, search, digests = ledger.origin.values, None, list_cache_identifiers(erased_set)
+    is_tagged = np.zeros(ledger.queries.count, np.bool_)
+    is_tagged[find_erased_queries(ledger, erased_set)] = True
+    for directory in cache_directories:
+        for value, embeddings in read_cached_embeddings(directory, digests, len(origin)):
+            search = search or MissingQueries(ledger.signatures.values, np.ones_like(is_tagged), None)
+            queries = search.find_nearest_queries(compute_signatures(embeddings, origin), MAX_DUPLICATE_DISTANCE)
+            queries = np.unique(queries[(queries != NO_INDEX) & ~is_tagged[queries]])
+            # Unlike `query_ids`, this table does not take part in identifying rows.
+            records = ledger.clients_and_matters.extend(len(queries))
+            records["hash"], records["query"] = digests[value], queries

@@ -1,0 +1,34 @@
+"""Opens a log with the restrictions of a firm's state directory. Every command that has one reads through this."""
+
+from collections.abc import Sequence
+
+from fedrouter.client.ledger.state import LedgerHeader
+from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs.source import FileLog, open_log
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.files import PathLike
+
+
+def open_filtered_log(
+    paths: PathLike | Sequence[PathLike],
+    log_config: PathLike | None,
+    store: LedgerStore,
+    header: LedgerHeader,
+    embedding_space_name: str | None = None,
+) -> FileLog:
+    """`embedding_space_name` is the space of a log whose settings declare none."""
+    if header.has_exclusions and log_config is None:
+        raise InvalidInputError(
+            "the latest release had [exclude] entries, but no log config is given; pass --log-config (for calibrate, "
+            "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
+            "missing_log_config",
+        )
+    return open_log(
+        paths,
+        log_config,
+        cache_directory=store.directory,
+        embedding_space_name=embedding_space_name,
+        erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),
+        earlier_models=header.models,
+    )

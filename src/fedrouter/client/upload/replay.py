@@ -1,0 +1,105 @@
+"""Brings a backup of the ledger up to date, by computing the uploads that it lacks again.
+
+If every one has the digest of its receipt, all values that ever left the firm are sums of this ledger's groups and
+cells, which is all that the original guaranteed. See journal/ledger-replay.md.
+"""
+
+import logging
+import os
+from collections.abc import Callable, Iterator
+from contextlib import suppress
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedrouter.client.erasure.exclusion import record_erased_texts
+from fedrouter.client.ledger.state import Ledger, LedgerHeader
+from fedrouter.client.log_source import LogSource
+from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.upload.session import LedgerSession
+from fedrouter.errors import InvalidLogError
+from fedrouter.formats.files import PathLike
+from fedrouter.formats.messages import AcknowledgedUpload, OpenRound
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
+
+logger = logging.getLogger(__name__)
+
+
+def replay_lost_uploads(
+    session: LedgerSession,
+    log: PathLike | LogSource,
+    log_config: PathLike | None,
+    summarize_again: Callable[[Ledger, LogSource], Summary],
+) -> None:
+    """Stop at the first upload that differs. `check_ledger` then refuses the ledger, which is still an old one.
+
+    `summarize_again` must use `session.status`, which this sets to that of each lost round.
+    """
+    status = session.status
+    try:
+        for upload in _list_lost_uploads(session, session.store.load_header()):
+            open_round = OpenRound(upload.receipt.round_id, upload.end_ms, upload.models)
+            session.status = replace(status, open_round=open_round, table_version=upload.table_version)
+            sources = _open_earlier_logs(session, log, log_config, upload.end_ms)
+            if not any(_replay_upload(session, upload, source, summarize_again) for source in sources):
+                return
+            logger.warning(
+                "the ledger was an old copy, and has repeated the upload of round_id=%d", open_round.round_id
+            )
+    finally:
+        session.status = status
+
+
+def _list_lost_uploads(session: LedgerSession, header: LedgerHeader) -> list[AcknowledgedUpload]:
+    """Return nothing unless each missing sequence number has a receipt. Any other may be an erasure."""
+    status, uploads = session.status, [release for release in header.releases if release.kind == "upload"]
+    is_behind = header.sequence < status.ledger_sequence == session.last_known_sequence
+    if not (uploads and is_behind and header.embedding_space == status.embedding_space) or status.is_ledger_restored:
+        return []
+    entries = session.connection.fetch_json("GET", "/v1/receipts", list[AcknowledgedUpload])
+    for entry in entries:
+        entry.receipt.verify(session.connection.credentials.public_key)
+        if entry.receipt.upload_digest == uploads[-1].upload_digest:
+            # The next upload held this receipt, and the backup may precede it.
+            session.store.save_receipt(uploads[-1].sequence, entry.receipt)
+    entries = [entry for entry in entries if entry.receipt.round_id > uploads[-1].round_id]
+    return entries if len(entries) == status.ledger_sequence - header.sequence else []
+
+
+def _open_earlier_logs(
+    session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, end_ms: int
+) -> Iterator[LogSource]:
+    """Yield what the log may have been at `end_ms`: a directory's files from before then, or all of it."""
+    if isinstance(log, str | os.PathLike) and Path(log).is_dir():
+        # Imported on use, as in `open_source`.
+        from fedrouter.client.logs.readers import find_files
+
+        files = find_files(Path(log))
+        if 0 < len(earlier_files := [file for file in files if 1000 * file.stat().st_mtime <= end_ms]) < len(files):
+            yield open_source(earlier_files, log_config, session.store)
+    yield open_source(log, log_config, session.store)
+
+
+def _replay_upload(
+    session: LedgerSession,
+    upload: AcknowledgedUpload,
+    source: LogSource,
+    summarize_again: Callable[[Ledger, LogSource], Summary],
+) -> bool:
+    """Commit the pass if it gives the bytes of `upload`, and return whether it did."""
+    store, status, receipt, content = session.store, session.status, upload.receipt, b""
+    ledger = store.load_ledger()
+    with suppress(InvalidLogError):
+        content = summarize_again(ledger, source).to_bytes()
+    if compute_digest(content) != receipt.upload_digest:
+        return False
+    fields = {"ledger_digest": status.ledger_digest} if ledger.header.sequence + 1 == status.ledger_sequence else {}
+    release = ledger.header.append_release(
+        "upload", round_id=receipt.round_id, upload_digest=receipt.upload_digest, **fields
+    )
+    record_erased_texts(ledger, source)
+    store.save_ledger(ledger)
+    store.save_upload(release.sequence, content)
+    store.save_receipt(release.sequence, receipt)
+    return True
