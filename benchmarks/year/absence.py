@@ -33,7 +33,7 @@ def score_tables(run: loop.Run, period: int, paths: list[Path], firm_index: int)
     return [regrets[np.arange(len(regrets)), loop.get_models(entry)].mean() for entry in decisions]
 
 
-load_table = functools.lru_cache(maxsize=8)(fedrouter.load_table)
+load_table = functools.lru_cache(maxsize=16)(fedrouter.load_table)
 
 
 def print_regret_changes(run: loop.Run, label: str, executor: Executor) -> None:

@@ -29,6 +29,11 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The last round published no table. `fedrouter admin round show` gives the reason."
+      - alert: RoundHeld
+        expr: max(fedrouter_coordinator_round_state{state="held"}) == 1
+        labels: {severity: critical}
+        annotations:
+          summary: "Most models' results changed at once, so the table is held. `fedrouter admin round show` gives the reason; then run `round approve` or `round reject`."
       - alert: RoundBelowCoverage
         expr: >-
           max(fedrouter_coordinator_round_state{state="open"}) == 1

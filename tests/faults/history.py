@@ -163,7 +163,7 @@ class RoundRead(Event):
     """A round as a coordinator reported it. `is_final` marks the reads after all faults have ended."""
 
     round_id: int
-    state: Literal["open", "sealed", "published", "refused"]
+    state: Literal["open", "sealed", "held", "published", "refused"]
     registered_weight: int
     acknowledged_weight: int
     manifest: tuple[ManifestEntry, ...]

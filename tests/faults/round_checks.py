@@ -10,7 +10,7 @@ from tests.faults.decision_checks import decode_tables
 from tests.faults.history import DiscardedStore, ManifestEntry, PermanentChange, RoundRead, TableRead, Upload
 from tests.faults.timeline import find_decreases, get_adopted_versions, get_surviving_events, group_by
 
-_STATE_RANKS = {"open": 0, "sealed": 1, "published": 2, "refused": 2}
+_STATE_RANKS = {"open": 0, "sealed": 1, "held": 1, "published": 2, "refused": 2}
 
 
 def compute_credit(history, firm_id, digest):

@@ -265,7 +265,8 @@ class Workload:
         for firm in self.client_firms:
             firm.record_state()
         wait_until(lambda: not any(proxy.pending_upload_count for proxy in self.proxies), RECOVERY_TIMEOUT_SECONDS)
-        self.admin.close_round(timeout_seconds=RECOVERY_TIMEOUT_SECONDS)
+        if self.admin.close_round(timeout_seconds=RECOVERY_TIMEOUT_SECONDS).state == "held":
+            self.admin.reject_round()
         Observer(self.admin, self.writer).read_final_state()
         for credentials in self._invalid_credentials:
             probe_token(credentials, "none", self.writer)
@@ -301,6 +302,10 @@ class Workload:
         """Run one round, which ends by its deadline or by command while uploads are still arriving."""
         rng, operator = self._rng, self._operator
         status = operator.get_status()
+        if status.latest_round and status.latest_round.state == "held":
+            # The firms' scores are random, so they can look like those of a broken judge.
+            operator.reject_round(status.latest_round.round_id)
+            return
         if status.latest_round and not status.latest_round.is_finished:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)
             return

@@ -27,7 +27,7 @@ class ClosedLoop:
         self.quality = np.tile([0.65, 0.65, 0.58, 0.0], (TOPIC_COUNT, 1)) if quality is None else quality
         self.cost_factors, self.topics = np.ones(len(MODELS)), list(range(TOPIC_COUNT - 1))
         self.pool = [ModelSpec(name, input_price=1.0, output_price=2.0) for name in MODELS[:3]]
-        self.table, self._summaries, self._rng = None, [], np.random.default_rng(0)
+        self.table, self.summaries, self._rng = None, [], np.random.default_rng(0)
         self._settings = ReleaseSettings(thread_count=1, **settings)
         self.ledgers = [Ledger() for _ in range(FIRM_COUNT)]
         self.logs = [self._grade_rows(firm, self._create_rows(2400)) for firm in range(FIRM_COUNT)]
@@ -54,7 +54,7 @@ class ClosedLoop:
         ]
         previous, version = (self.table.data, self.table.version + 10) if self.table else (None, 10)
         result = build_table_data(summaries, self.pool, previous if has_previous else None, version=version)
-        self.table, self._summaries = RoutingTable(result.data), summaries
+        self.table, self.summaries = RoutingTable(result.data), summaries
         return result.flagged_firms
 
     def measure_share(self, model, topics=None):
@@ -68,8 +68,8 @@ class ClosedLoop:
 
     def list_centroids(self, firm, model):
         """Return the centroids of the firm's last upload that have a sum of `model`."""
-        entries = self._summaries[firm].list_entries()
-        return self._summaries[firm].centroids[np.unique(entries["centroid"][entries["model"] == MODELS.index(model)])]
+        entries = self.summaries[firm].list_entries()
+        return self.summaries[firm].centroids[np.unique(entries["centroid"][entries["model"] == MODELS.index(model)])]
 
     def list_changes(self):
         return [(change.model, change.metric) for change in self.table.header.model_changes]

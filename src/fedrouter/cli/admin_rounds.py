@@ -7,6 +7,7 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, format_reply, print_reply
 from fedrouter.cli.output import JsonOption, print_result
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import (
     DEFAULT_DEADLINE_SECONDS,
     DELETE_UPLOADS,
@@ -18,7 +19,7 @@ from fedrouter.formats.admin_messages import (
 PRINTED_FIRM_COUNT = 20
 _LIST_COLUMNS = ("round_id", "state", "coverage", "upload_count", "firm_count", "table_version", "opened_ms")
 
-app = typer.Typer(help="Open, close and inspect rounds.", no_args_is_help=True)
+app = typer.Typer(help="Open, close, review and inspect rounds.", no_args_is_help=True)
 
 RoundArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest round.")]
 DeadlineOption = Annotated[float, typer.Option("--deadline-seconds", help="Time from the opening to the seal.")]
@@ -30,7 +31,15 @@ def _print_report(report: RoundReport, as_json: bool) -> None:
         if len(fields[key]) > PRINTED_FIRM_COUNT:
             notes.append(f"The largest {PRINTED_FIRM_COUNT} of {len(fields[key])} {key} are shown; --json has all.")
             fields[key] = fields[key][:PRINTED_FIRM_COUNT]
+    if report.state == "held":
+        notes.append("The previous table stays in force. Run `round approve` or `round reject`.")
     print_result(report, as_json, "\n".join([format_reply(fields), *notes]))
+
+
+def _print_outcome(report: RoundReport, as_json: bool) -> None:
+    _print_report(report, as_json)
+    if report.state != "published":
+        raise typer.Exit(RetryLaterError.exit_status if report.state == "held" else 1)
 
 
 @app.command("open")
@@ -45,11 +54,33 @@ def open_round(
 
 @app.command("close")
 def close_round(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
-    """Seal the round and wait for its outcome. Exits with status 1 if it is refused."""
-    report = create_publishing_client(context).close_round(round_id)
-    _print_report(report, as_json)
-    if report.state == "refused":
-        raise typer.Exit(1)
+    """Seal the round and wait for its outcome. Exits with status 1 if it is refused, and 75 if it is held."""
+    _print_outcome(create_publishing_client(context).close_round(round_id), as_json)
+
+
+@app.command("approve")
+def approve_round(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
+    """Publish a held round's table, with the present pool and prices and without revoked firms."""
+    _print_outcome(create_publishing_client(context).approve_round(round_id), as_json)
+
+
+@app.command("reject")
+def reject_round(
+    context: typer.Context,
+    round_id: RoundArgument = None,
+    discard_periods: Annotated[
+        bool, typer.Option("--discard-periods", help="Later rounds omit the rows since the table in force was built.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Refuse a held round. The previous table stays in force."""
+    _print_report(create_publishing_client(context).reject_round(round_id, discard_periods=discard_periods), as_json)
+
+
+@app.command("restore-periods")
+def restore_periods(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Let the next uploads hold the rows of all discarded periods again."""
+    print_reply({"restored_range_count": create_admin_client(context).restore_periods()}, as_json)
 
 
 @app.command("cancel")
@@ -66,7 +97,7 @@ def delete_uploads(context: typer.Context, round_id: RoundArgument = None, as_js
 
 @app.command("show")
 def show_round(context: typer.Context, round_id: RoundArgument = None, as_json: JsonOption = False) -> None:
-    """Show a round's coverage, its missing and flagged firms, and why it was refused."""
+    """Show a round's coverage, its missing and flagged firms, and why it was held or refused."""
     _print_report(create_admin_client(context).get_round(round_id), as_json)
 
 

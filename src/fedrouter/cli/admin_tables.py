@@ -15,7 +15,7 @@ from fedrouter.formats.files import write_file_atomically
 if TYPE_CHECKING:
     from fedrouter.formats.table import TableData
 
-app = typer.Typer(help="Inspect, download and republish tables.", no_args_is_help=True)
+app = typer.Typer(help="Inspect, download, republish and roll back tables.", no_args_is_help=True)
 
 VersionArgument = Annotated[int, typer.Argument(min=0)]
 LatestArgument = Annotated[int | None, typer.Argument(min=0, help="Default: the latest table.")]
@@ -94,6 +94,20 @@ def compare_versions(
     _, old = _download_table(client, _get_recent_version(client, 1) if old_version is None else old_version)
     _, new = _download_table(client, _get_recent_version(client, 0) if new_version is None else new_version)
     print_reply(compare_tables(old, new) if cost_weight is None else compare_tables(old, new, cost_weight), as_json)
+
+
+@app.command("rollback")
+def roll_back_table(
+    context: typer.Context,
+    version: VersionArgument,
+    discard_periods: Annotated[
+        bool, typer.Option("--discard-periods", help="Later rounds omit the rows from that table's build until now.")
+    ] = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Restore an old table's estimates and prices under a new version, and refuse any unfinished round."""
+    record = create_publishing_client(context).roll_back_table(version, discard_periods=discard_periods)
+    print_reply({"table_version": record.version, "source_version": version, "digest": record.digest}, as_json)
 
 
 @app.command("republish")

@@ -185,7 +185,9 @@ def create_round_summary(
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
     table = fetch_table(session.connection, status, session.store.directory)
-    summary, statistics = create_summary(ledger, source, firm_id, pool, status.embedding_space, settings, table)
+    summary, statistics = create_summary(
+        ledger, source, firm_id, pool, status.embedding_space, settings, table, status.discarded_periods
+    )
     round_id = open_round.round_id if open_round else 0
     receipt = session.find_latest_receipt(ledger.header)
     return replace(summary, round_id=round_id, latest_receipt=receipt), statistics

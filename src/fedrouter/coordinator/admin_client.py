@@ -30,7 +30,7 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
     api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
-    api.CHANGE_URL,
+    api.CHANGE_URL, api.REJECT_ROUND, api.RESTORE_PERIODS, api.ROLL_BACK_TABLE,
 }  # fmt: skip
 
 logger = logging.getLogger(__name__)
@@ -255,13 +255,13 @@ class AdminClient:
     def close_round(
         self, round_id: int | None = None, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS
     ) -> api.RoundReport:
-        """Seal the round if it is open, and wait until it is published or refused."""
+        """Seal the round if it is open, and wait until it is published, held or refused."""
         return self.wait_for_round(self.seal_round(round_id).round_id, timeout_seconds)
 
     def wait_for_round(self, round_id: int, timeout_seconds: float = CLOSE_TIMEOUT_SECONDS) -> api.RoundReport:
-        """Wait, without sealing, until the round is published or refused."""
+        """Wait, without sealing, until the round is published, held or refused."""
         start_time = time.monotonic()
-        while not (report := self.get_round(round_id)).is_finished:
+        while (report := self.get_round(round_id)).state in ("open", "sealed"):
             elapsed_seconds = time.monotonic() - start_time
             if elapsed_seconds > timeout_seconds:
                 raise RetryLaterError(f"round_id={round_id} is still {report.state} after {timeout_seconds:g} s")
@@ -272,6 +272,16 @@ class AdminClient:
 
     def cancel_round(self, round_id: int | None = None) -> api.RoundReport:
         return self.call(api.CANCEL_ROUND, api.RoundSelector(round_id))
+
+    def approve_round(self, round_id: int | None = None) -> api.RoundReport:
+        """Release a held round, and wait for its outcome."""
+        return self.wait_for_round(self.call(api.APPROVE_ROUND, api.RoundSelector(round_id)).round_id)
+
+    def reject_round(self, round_id: int | None = None, *, discard_periods: bool = False) -> api.RoundReport:
+        return self.call(api.REJECT_ROUND, api.Rejection(round_id, discard_periods))
+
+    def restore_periods(self) -> int:
+        return self.call(api.RESTORE_PERIODS, api.Request())
 
     def get_round(self, round_id: int | None = None) -> api.RoundReport:
         return self.call(api.GET_ROUND, api.RoundSelector(round_id))
@@ -293,6 +303,9 @@ class AdminClient:
 
     def republish_table(self, version: int) -> api.TableRecord:
         return self.call(api.REPUBLISH_TABLE, api.TableSelector(version))
+
+    def roll_back_table(self, version: int, *, discard_periods: bool = False) -> api.TableRecord:
+        return self.call(api.ROLL_BACK_TABLE, api.Rollback(version, discard_periods))
 
     def close(self) -> None:
         self._connection.close()

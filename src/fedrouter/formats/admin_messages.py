@@ -30,7 +30,7 @@ MAX_MEMBER_COUNT = 50_000
 SampleWeight = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_WEIGHT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
 TokenCount = Annotated[int, msgspec.Meta(ge=1, le=2**31 - 1)]
-RoundState = Literal["open", "sealed", "published", "refused"]
+RoundState = Literal["open", "sealed", "held", "published", "refused"]
 MemberRole = Literal["firm", "node", "admin"]
 MemberState = Literal["active", "revoked", "removed"]
 NodeStatus = Literal["current", "lagging", "waiting", "silent", "refused", "outdated"]
@@ -130,6 +130,18 @@ class RoundSelector(Request, frozen=True):
 
 class TableSelector(Request, frozen=True):
     version: NonNegativeInteger
+
+
+class Rejection(RoundSelector, frozen=True):
+    """With `discard_periods`, later uploads omit the rows since the table in force was built."""
+
+    discard_periods: bool = False
+
+
+class Rollback(TableSelector, frozen=True):
+    """With `discard_periods`, later uploads omit the rows from between that table's build and the rollback."""
+
+    discard_periods: bool = False
 
 
 class Page(Request, frozen=True):
@@ -280,6 +292,7 @@ class RoundOverview(msgspec.Struct, frozen=True, kw_only=True):
     deadline_ms: int
     sealed_ms: int | None
     finished_ms: int | None
+    hold_reason: str | None = None
 
     @property
     def is_finished(self) -> bool:
@@ -298,6 +311,7 @@ class RoundReport(RoundOverview, frozen=True, kw_only=True):
     missing_firms: tuple[FirmWeight, ...]
     changed_models: tuple[ChangedModel, ...] = ()
     provisional_models: tuple[str, ...] = ()  # Their estimates in the round's table rest on few firms.
+    approved_by: str | None = None
 
 
 class TableRecord(msgspec.Struct, frozen=True):
@@ -346,6 +360,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     latest_table: TableRecord | None
     rubric: str = DEFAULT_RUBRIC
     embedder: EmbedderSpec | None = None
+    discarded_periods: tuple[tuple[int, int], ...] = ()
     key_rotation_count: int = 0
     key_chain: bytes = b""
 
@@ -409,10 +424,14 @@ OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
 SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)
 CANCEL_ROUND = Operation("rounds/cancel", RoundSelector, RoundReport)
 DELETE_UPLOADS = Operation("rounds/delete-uploads", RoundSelector, DeletedUploads)
+APPROVE_ROUND = Operation("rounds/approve", RoundSelector, RoundReport)
+REJECT_ROUND = Operation("rounds/reject", Rejection, RoundReport)
+RESTORE_PERIODS = Operation("rounds/restore-periods", Request, int)
 GET_ROUND = Operation("rounds/get", RoundSelector, RoundReport)
 GET_MANIFEST = Operation("rounds/manifest", RoundSelector, Manifest)
 LIST_ROUNDS = Operation("rounds/list", Page, list[RoundOverview])
 SET_SCHEDULE = Operation("rounds/schedule", ScheduleChange, FederationReport)
 LIST_TABLES = Operation("tables/list", Page, list[TableRecord])
 REPUBLISH_TABLE = Operation("tables/republish", TableSelector, TableRecord)
+ROLL_BACK_TABLE = Operation("tables/rollback", Rollback, TableRecord)
 LIST_NODES = Operation("nodes/list", Request, list[NodeRecord])

@@ -68,6 +68,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_ledger_restored: bool = False
     latest_receipt: Receipt | None = None
     rubric: str = DEFAULT_RUBRIC
+    discarded_periods: tuple[tuple[int, int], ...] = ()  # Half-open ranges of table versions that uploads omit.
     embedder: EmbedderSpec | None = None
 
 

@@ -121,7 +121,8 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     assert ">= 20" in run_admin("configure --min-centroid-size 19", 1)
     run_admin("configure --min-cell-size 10 --retained-rounds 1")
     run_admin("round schedule", 2)
-    run_admin("round schedule --interval-seconds 86400")
+    assert run_admin("round schedule --interval-seconds 20 --json")["schedule"]["deadline_seconds"] == 20
+    assert run_admin("round schedule --interval-seconds 86400 --json")["schedule"]["deadline_seconds"] == 3600
     status = run_admin("status --json")
     assert (status["min_cell_size"], status["schedule"]["interval_seconds"]) == (10, 86400)
     assert run_admin("round schedule --off --json") == {"schedule": None}

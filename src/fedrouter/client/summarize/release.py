@@ -27,6 +27,7 @@ def sum_live_evidence(
     cell_liveness: Liveness,
     pool: Sequence[ModelSpec],
     table_header: TableHeader | None,
+    discarded_periods: Sequence[tuple[int, int]],
 ) -> Summary:
     """Return the content of the next release, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
@@ -42,6 +43,8 @@ def sum_live_evidence(
     is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
     # A price factor near 0 can put a cost beyond the format's limit.
     is_sent &= entries["cost"] <= MAX_MEAN_COST * entries["count"]
+    for start_version, end_version in discarded_periods:
+        is_sent &= (entries["period"] < start_version) | (entries["period"] >= end_version)
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(cells := ledger.cells.values, is_sent, header.sequence + 1)
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)

@@ -244,6 +244,7 @@ def create_summary(
     embedding_space: EmbeddingSpace,
     settings: ReleaseSettings,
     table: TableData | None = None,
+    discarded_periods: Sequence[tuple[int, int]] = (),
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory from the log, and return the content of its next release.
 
@@ -274,7 +275,7 @@ def create_summary(
     coverage, groups, cells = _freeze_evidence(
         ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor
     )
-    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, table.header if table else None)
+    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods)
     entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)

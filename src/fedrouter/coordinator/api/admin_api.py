@@ -20,6 +20,7 @@ from fedrouter.coordinator.store import (
     nodes,
     recovery,
     retention,
+    review,
     rounds,
     tables,
 )
@@ -54,12 +55,16 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.SEAL_ROUND: rounds.seal_round,
     api.CANCEL_ROUND: rounds.cancel_round,
     api.DELETE_UPLOADS: retention.delete_uploads,
+    api.APPROVE_ROUND: review.approve_round,
+    api.REJECT_ROUND: review.reject_round,
+    api.RESTORE_PERIODS: review.restore_periods,
     api.GET_ROUND: rounds.get_round,
     api.GET_MANIFEST: rounds.get_manifest,
     api.LIST_ROUNDS: rounds.list_rounds,
     api.SET_SCHEDULE: federation.set_schedule,
     api.LIST_TABLES: tables.list_tables,
     api.REPUBLISH_TABLE: tables.republish_table,
+    api.ROLL_BACK_TABLE: review.roll_back_table,
     api.LIST_NODES: nodes.list_nodes,
 }
 

@@ -21,7 +21,7 @@ from pathlib import Path
 
 from fedrouter.coordinator.rounds.rules import compute_manifest_digest
 from fedrouter.coordinator.settings import open_store, retry_while_unavailable
-from fedrouter.coordinator.store.builds import BuildInput, StaleBuildError, publish_round, read_build_input
+from fedrouter.coordinator.store.builds import BuildInput, StaleBuildError, hold_round, publish_round, read_build_input
 from fedrouter.coordinator.store.rounds import get_manifest
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Store
@@ -32,6 +32,7 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.logging_setup import configure_logging
 from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder.plausibility import find_hold_reason
 
 READ_BATCH_SIZE = 32
 PREFETCH_INTERVAL_SECONDS = 1.0
@@ -41,7 +42,7 @@ logger = logging.getLogger("fedrouter.coordinator.rounds.build_worker")
 
 
 def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | None = None) -> TableRecord | None:
-    """Build and publish a sealed round's table. Return None if the round ended otherwise in the meantime.
+    """Build and publish a sealed round's table. Return None if it is held, or if the round has ended otherwise.
 
     `prefetched` holds uploads that were already read, by digest. Only those in the sealed manifest are used.
     """
@@ -50,7 +51,8 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
     manifest = build_input.manifest
     summaries_by_digest = dict(prefetched or {})
     summaries_by_digest.update(_read_summaries(store, manifest, summaries_by_digest))
-    summaries = [summaries_by_digest[entry.upload_digest or ""] for entry in manifest.uploads]
+    entries = (entry for entry in manifest.uploads if entry.firm_id in build_input.uploader_ids)
+    summaries = [summaries_by_digest[entry.upload_digest or ""] for entry in entries]
     reused = dict(_read_reusable_summaries(store, build_input))
     read_time = time.monotonic()
     # `publish_round` assigns the version and the parent, under the exclusive lock.
@@ -63,6 +65,10 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         manifest_digest=compute_manifest_digest(round_id, manifest.uploads, list(reused)),
         sample_weights=build_input.sample_weights,
     )
+    if build_input.reference and (reason := find_hold_reason(build_input.reference, result.data, summaries)):
+        retry_while_unavailable(partial(store.run, hold_round, round_id, reason, result.flagged_firms), math.inf)
+        logger.warning("round_held", extra={"round_id": round_id, "reason": reason})
+        return None
     build_time = time.monotonic()
 
     def publish_result() -> TableRecord | None:

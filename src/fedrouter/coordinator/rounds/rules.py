@@ -1,7 +1,8 @@
 """The rules of a round, free of I/O.
 
 A round is `open`, then `sealed`, then `published` or `refused`. It seals at its deadline, when every firm is in, or
-on command, and never merely because its coverage suffices: the largest firms could reach that alone.
+on command, and never merely because its coverage suffices: the largest firms could reach that alone. An implausible
+table leaves it `held`, and the operator's approval has it built again.
 """
 
 import math
@@ -28,7 +29,8 @@ TICK_MS, MAX_TICK_MS = 1000, 2000
 
 _TRANSITIONS: dict[RoundState, tuple[RoundState, ...]] = {
     "open": ("sealed", "refused"),
-    "sealed": ("published", "refused"),
+    "sealed": ("held", "published", "refused"),
+    "held": ("sealed", "refused"),
     "published": (),
     "refused": (),
 }
@@ -107,6 +109,8 @@ def decide_round_action(
         return RoundAction.SEAL if progress.remaining_ms <= 0 or not progress.has_pending_firm else RoundAction.WAIT
     if progress.state == "sealed":
         return RoundAction.BUILD if has_lease_expired(progress.build_lease_ms, now_ms) else RoundAction.WAIT
+    if progress.state == "held":
+        return RoundAction.WAIT
     # Another coordinator may have opened the round since `age` was measured.
     age_ms = age.age_ms if age is not None and age.round_id == progress.round_id else 0
     is_due = schedule is not None and age_ms >= 1000 * schedule.interval_seconds

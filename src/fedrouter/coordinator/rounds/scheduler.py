@@ -80,7 +80,7 @@ class RoundScheduler:
                 fields = {"round_id": report.round_id, "state": report.state, "reason": report.refusal_reason}
                 logger.info("round_advanced", extra=fields)
             self._follower.request_read()
-        elif progress is None or not is_unfinished(progress.state):
+        elif progress is None or progress.state not in ("open", "sealed"):
             await self._stop_worker()
         elif self._worker is None:
             # Starting early takes the worker's imports off the path from seal to publication.

@@ -1,6 +1,7 @@
 """Finishing a sealed round. The lease only avoids duplicate work: publishing is a compare-and-set on the round."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
@@ -16,6 +17,7 @@ from fedrouter.coordinator.store.retention import list_reusable_uploads
 from fedrouter.coordinator.store.rounds import (
     change_state,
     get_manifest,
+    list_active_participants,
     list_participants,
     require_round,
 )
@@ -24,7 +26,7 @@ from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record, publish_table, read_table_data
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.coordinator.store.uploads import get_round_models
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, InvalidTableError, SignatureError
 from fedrouter.formats.admin_messages import Manifest, ReusedUpload, RoundSelector, TableRecord
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
@@ -32,7 +34,10 @@ from fedrouter.formats.table import TableData
 
 @dataclass(frozen=True)
 class BuildInput:
-    """`reusable_uploads` are those of absent firms. The build omits any that violates the settings in `state`."""
+    """`reusable_uploads` are those of absent firms. The build omits any that violates the settings in `state`.
+
+    `uploader_ids` are the firms whose uploads to this round it uses. The table must be plausible after `reference`.
+    """
 
     manifest: Manifest
     models: tuple[ModelSpec, ...]
@@ -40,6 +45,8 @@ class BuildInput:
     state: FederationState
     reusable_uploads: list[ReusedUpload]
     sample_weights: dict[str, int]
+    uploader_ids: set[str]
+    reference: TableData | None
 
 
 class StaleBuildError(ConflictError):
@@ -73,18 +80,23 @@ def renew_build_lease(transaction: Transaction, round_id: int, owner: str) -> bo
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
 def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
-    previous = find_table_record(transaction)
+    row, record, state = require_round(transaction, round_id), find_table_record(transaction), transaction.state
     # A sequential update of the previous table would keep a removed firm's evidence.
-    if previous is not None and previous.round_id <= transaction.state.removal_round_id:
-        previous = None
-    data = None if previous is None else read_table_data(transaction, previous.version)
+    is_usable, data = record is not None and record.round_id > state.removal_round_id, None
+    # A damaged table that the build does not need must not prevent its replacement.
+    with suppress(*() if is_usable else (InvalidTableError, SignatureError)):
+        data = record and read_table_data(transaction, record.version)
+    data = data if data and data.header.embedding_space == state.embedding_space else None
+    entries = (list_participants if row.approved_by is None else list_active_participants)(transaction, round_id)
     return BuildInput(
         manifest=get_manifest(transaction, RoundSelector(round_id)),
-        models=get_round_models(transaction.state, require_round(transaction, round_id)),
-        previous=data if data and data.header.embedding_space == transaction.state.embedding_space else None,
-        state=transaction.state,
+        models=get_round_models(state, row),
+        previous=data if is_usable else None,
+        state=state,
         reusable_uploads=list_reusable_uploads(transaction, round_id),
-        sample_weights={entry.firm_id: entry.registered_weight for entry in list_participants(transaction, round_id)},
+        sample_weights={entry.firm_id: entry.registered_weight for entry in entries},
+        uploader_ids={entry.firm_id for entry in entries if entry.upload_digest},
+        reference=data if row.approved_by is None else None,
     )
 
 
@@ -116,6 +128,14 @@ def publish_round(
     record = publish_table(transaction, data, "round", round_row=row)
     change_state(transaction, row, "published", table_version=record.version, flagged_firms=encode_json(flagged_firms))
     return record
+
+
+@procedure("exclusive")
+def hold_round(transaction: Transaction, round_id: int, reason: str, flagged_firms: dict[str, str]) -> None:
+    """Leave the round to the operator, unless it has ended or another build's hold was approved meanwhile."""
+    row = require_round(transaction, round_id)
+    if row.state == "sealed" and row.approved_by is None:
+        change_state(transaction, row, "held", hold_reason=reason, flagged_firms=encode_json(flagged_firms))
 
 
 @procedure("exclusive")

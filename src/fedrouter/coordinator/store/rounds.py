@@ -68,7 +68,10 @@ def get_progress(transaction: Transaction) -> RoundProgress | None:
 
 def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState, **changes: Any) -> None:
     round_logic.check_transition(row.round_id, row.state, new_state)
-    changes["sealed_ms" if new_state == "sealed" else "finished_ms"] = transaction.now_ms
+    if not round_logic.is_unfinished(new_state):
+        changes["finished_ms"] = transaction.now_ms
+    elif row.state == "open":
+        changes["sealed_ms"] = transaction.now_ms
     transaction.execute(update(rounds).where(rounds.c.round_id == row.round_id).values(state=new_state, **changes))
 
 
@@ -87,7 +90,8 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     transaction.state.check_alarm()
     latest = find_round(transaction)
     if latest is not None and round_logic.is_unfinished(latest.state):
-        raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; close it first", "round_unfinished")
+        verb = "approve or reject" if latest.state == "held" else "close"
+        raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; {verb} it first", "round_unfinished")
     if count_active_firms(transaction) == 0:
         raise ConflictError("no firm is enrolled, and a round freezes the firms at its opening; add firms first")
     round_id = transaction.allocate_identifier(0 if latest is None else latest.round_id)
@@ -161,6 +165,15 @@ def list_participants(transaction: Transaction, round_id: int) -> list[Participa
     return sorted((Participant(*row) for row in rows), key=lambda entry: entry.firm_id)
 
 
+def list_active_participants(transaction: Transaction, round_id: int) -> list[Participant]:
+    """Return the participants as if the firms that are no longer active had not uploaded."""
+    active_ids = set(transaction.execute(select(members.c.name).where(_IS_ACTIVE_FIRM)).scalars())
+    return [
+        entry if entry.firm_id in active_ids else Participant(entry.firm_id, entry.registered_weight, 0, None)
+        for entry in list_participants(transaction, round_id)
+    ]
+
+
 def _list_reused_uploads(transaction: Transaction, round_id: int) -> tuple[ReusedUpload, ...]:
     absent, earlier = participants.alias(), participants.c
     query = (
@@ -210,6 +223,7 @@ def get_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
         firm_coverage=upload_count / len(entries),
         weight_deficit=round_logic.compute_weight_deficit(credited_weight, registered_weight),
         models=get_model_names(row),
+        approved_by=row.approved_by,
         coverage_by_size=round_logic.compute_size_coverage(entries),
         flagged_firms=tuple(FlaggedFirm(*entry) for entry in msgspec.json.decode(row.flagged_firms).items()),
         partly_credited_firms=tuple(firm for firm in uncredited_firms if firm.credited_weight > 0),

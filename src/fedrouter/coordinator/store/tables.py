@@ -311,13 +311,13 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     source = find_table_record(transaction, request.version)
     if source is None:
         raise NotFoundError(f"table version={request.version} does not exist")
-    _check_removed_firms(transaction, source.version)
+    check_removed_firms(transaction, source.version)
     refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
     data = read_table_data(transaction, source.version)
     return publish_table(transaction, data, f"republish {source.version}", is_chosen=True)
 
 
-def _check_removed_firms(transaction: Transaction, version: int) -> None:
+def check_removed_firms(transaction: Transaction, version: int) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
     origin = read_origin(transaction, version)
     if origin.round_id > transaction.state.removal_round_id:

@@ -104,6 +104,7 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         table_version=None if table is None else table.version,
         embedder=state.embedder,
         rubric=state.rubric,
+        discarded_periods=state.discarded_periods,
     )
     if caller.role != "firm":
         return status

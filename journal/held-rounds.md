@@ -1,0 +1,33 @@
+# An implausible table is held, and a rollback stays
+
+## The problem
+
+A judge that all firms share broke. The builder took that for a loss of every model in use and moved the traffic to those without new grades. Quality fell from 0.93 to 0.57, and nothing was flagged, because
+screening compares firms with each other. `table republish` helped for one round, since the next uploads held the same grades.
+
+## What is held
+
+The uploads cannot say whether the models or the judge changed. So the coordinator takes the safe side reversibly, and the operator states the fact.
+
+The new table is compared with the one in force at the centroids of the latest evaluations. An estimate has changed if it moved by 0.04 plus twice its error. With the most affected model set aside, a round is held if 40% of the other
+models' evaluations fell, or rose. With two set aside, the same holds for inverted scores and for threefold costs, so two models may swap places. New models and new topics are left out.
+
+| Option | Objection |
+|---|---|
+| The share of traffic that moves | One model that degrades, or a good new one, moves most of it |
+| Weigh all models and regions alike | Only the models in use get new grades, so a broken judge changes a minority of the estimates. Not built |
+| Any large change in either direction | Built first. It held rounds of the fault tests, whose scores are random in each round. Requiring a move toward one minus the old value held none of 144 such rounds |
+
+## Approval builds again
+
+No held table is stored. `round approve` returns the round to `sealed` and records the operator, and the next build skips the check. It thereby uses the pool, prices and revocations of that moment
+through the ordinary path, at the cost of one more build. It needs 60% coverage without the revoked firms.
+
+## Discarding periods
+
+A rejected round's grades are frozen in the firms' ledgers, so every later round would be held too. The change log therefore records ranges of table versions, and clients omit the cells of those periods, as they omit those of a retired model.
+That is reversible. The rejection publishes a new version, which ends the period, so grades from the repaired judge count.
+
+Dropping the sums in the builder would need every client to keep those periods apart, also across a change of the embedder. A cell has the period of its middle row, so a few rows on either side of a boundary go the wrong way.
+
+A rollback logs the old table's price history as commands. A later entry with the old price would leave the mistyped one in force for the time between, and clients would divide the true costs of that time by it.

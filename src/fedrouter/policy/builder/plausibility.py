@@ -1,0 +1,78 @@
+"""Whether a change of one or two models explains a new table. If not, its round is held. See journal/held-rounds.md."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedrouter.formats.summary import Summary
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.builder.incremental.residuals import find_new_topics
+from fedrouter.policy.derivation import derive_table_data
+from fedrouter.policy.table.reference import compute_center_estimates
+
+# An estimate has changed if it moved by this much quality plus twice its error, or if its cost moved by this factor.
+MIN_QUALITY_STEP, _MIN_COST_FACTOR = 0.04, 3.0
+# Of the evaluations of the models that remain once the one or two most affected are set aside.
+MAX_CHANGED_SHARE = 0.4
+_MAX_CENTROID_COUNT = 8192
+_MIN_EVALUATION_COUNT = 20
+_NAMED_MODEL_COUNT = 5
+
+
+def find_hold_reason(previous: TableData, table: TableData, summaries: Sequence[Summary]) -> str | None:
+    """Return why `table`, which was built from `summaries`, is implausible after `previous`, or None.
+
+    The tables are compared where the latest evaluations are, because no other estimate had a reason to move.
+    """
+    if previous.header.embedding_space != table.header.embedding_space:
+        return None
+    previous = derive_table_data(previous, table.header.models, version=0, parent_digest="")
+    centroids, counts = _count_latest_evaluations(summaries, previous)
+    old, new = (compute_center_estimates(data, centroids) for data in (previous, table))
+    counts *= (old.margins < NO_EVIDENCE_MARGIN) & ~find_new_topics(previous.arrays, centroids, old.regions)[:, None]
+    steps, limits = new.quality - old.quality, MIN_QUALITY_STEP + 2 * previous.arrays.quality_deviations[old.regions]
+    is_inverted = np.abs(steps) > np.maximum(limits, 2 * np.abs(new.quality - (1 - old.quality)))
+    is_cost_known = (old.cost > 0) & (new.cost > 0)
+    # The first two need a common cause as soon as two models show them.
+    for description, is_changed, explained_count in (
+        ("quality fell", steps < -limits, 1),
+        ("quality rose", steps > limits, 1),
+        ("quality was inverted", is_inverted, 2),
+        (f"cost rose over {_MIN_COST_FACTOR:g}-fold", is_cost_known & (new.cost > _MIN_COST_FACTOR * old.cost), 2),
+        (f"cost fell over {_MIN_COST_FACTOR:g}-fold", is_cost_known & (old.cost > _MIN_COST_FACTOR * new.cost), 2),
+    ):
+        changed_counts, totals = (counts * is_changed).sum(axis=0), counts.sum(axis=0)
+        order = np.argsort(-changed_counts, kind="stable")
+        others = order[explained_count:]
+        if changed_counts[others].sum() > max(MAX_CHANGED_SHARE * totals[others].sum(), _MIN_EVALUATION_COUNT):
+            values = (old.quality, new.quality) if description.startswith("quality") else (old.cost, new.cost)
+            details = [
+                "{} from {:.3g} to {:.3g}".format(
+                    table.header.models[model].name,
+                    *(np.average(entry[:, model], weights=(counts * is_changed)[:, model]) for entry in values),
+                )
+                for model in order[: min(_NAMED_MODEL_COUNT, np.count_nonzero(changed_counts))]
+            ]
+            return (
+                f"{description} for {changed_counts.sum() / totals.sum():.0%} of the latest evaluations, which no "
+                f"change of a few models explains ({', '.join(details)})"
+            )
+    return None
+
+
+def _count_latest_evaluations(summaries: Sequence[Summary], previous: TableData) -> tuple[Array, Array]:
+    """Return a sample of the centroids, and their counts [n, M] in the periods after `previous`, or else in all."""
+    stride = 1 + sum(len(summary.sizes) for summary in summaries) // _MAX_CENTROID_COUNT
+    indices_by_name = {model.name: index for index, model in enumerate(previous.header.models)}
+    centroids, parts = [], []
+    for summary in summaries:
+        entries, counts = summary.list_entries(), np.zeros((2, len(summary.sizes), len(indices_by_name) + 1))
+        # The spare last column is for the models outside the pool.
+        models = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
+        is_latest = (entries["period"] > previous.header.latest_period).astype(np.intp)
+        np.add.at(counts, (is_latest, entries["centroid"], models), entries["count"])
+        centroids.append(summary.centroids[::stride])
+        parts.append(counts[:, ::stride, :-1])
+    earlier_counts, latest_counts = np.concatenate(parts, axis=1)
+    return np.concatenate(centroids), latest_counts if latest_counts.any() else earlier_counts

@@ -1,0 +1,100 @@
+"""Held rounds and rollbacks in the store."""
+
+import pytest
+
+from fedrouter.coordinator.rounds import build_worker
+from fedrouter.coordinator.store import builds, federation, members, review, rounds, tables
+from fedrouter.errors import ConflictError, NotFoundError
+from fedrouter.formats import admin_messages as api
+from tests.support.samples import create_table_data
+
+
+@pytest.fixture
+def first_version(driver):
+    driver.add_firms(x=800, y=100, z=100)
+    return driver.publish_round().version
+
+
+@pytest.fixture
+def held_round_id(driver, first_version):
+    driver.run(builds.hold_round, round_id := driver.seal_full_round(), "quality fell", {"y": "inverted"})
+    return round_id
+
+
+def get_status(driver):
+    return driver.run(federation.get_status, api.Request())
+
+
+def test_held_round_waits_whatever_the_schedule_and_late_builds_do(driver, first_version, held_round_id):
+    driver.run(federation.set_schedule, api.ScheduleChange(api.Schedule(1, 1)))
+    assert driver.run(rounds.advance_round, rounds.RoundAge(held_round_id, 1e9)) is None
+    assert not driver.run(builds.claim_build, held_round_id, "owner")
+    assert driver.run(builds.publish_round, held_round_id, create_table_data(), {}) is None
+    report = driver.seal_round()
+    assert (report.state, report.hold_reason, report.finished_ms) == ("held", "quality fell", None)
+    assert report.flagged_firms == (api.FlaggedFirm("y", "inverted"),)
+    assert get_status(driver).latest_table.version == first_version
+
+
+def test_approval_applies_the_pool_prices_and_revocations_of_its_moment(driver, held_round_id):
+    sealed_ms = driver.get_round().sealed_ms
+    driver.now_ms += 1000
+    driver.run(tables.retire_model, api.ModelSelector("c"))
+    driver.run(tables.set_price, api.NewPrice("a", 1.2))
+    driver.run(members.revoke_member, api.MemberName("firm", "y"))
+    driver.run(review.approve_round, api.RoundSelector())
+    driver.run(builds.hold_round, held_round_id, "from a build that began before the approval", {})
+    header = driver.read_table(build_worker.finish_round(driver.store, held_round_id).version)[0].header
+
+    assert [(model.name, model.price_factor) for model in header.models] == [("a", 1.2), ("b", 1)]
+    assert (header.firm_count, driver.get_round().sealed_ms) == (2, sealed_ms)
+
+
+def test_approval_needs_the_coverage_without_revoked_firms(driver, held_round_id):
+    driver.run(members.revoke_member, api.MemberName("firm", "x"))
+    with pytest.raises(ConflictError, match="coverage is 20%"):
+        driver.run(review.approve_round, api.RoundSelector())
+    assert driver.get_round().state == "held"
+
+
+def test_rejected_uploads_are_never_reused_and_the_decision_is_final(driver, held_round_id):
+    assert "quality fell" in driver.run(review.reject_round, api.Rejection()).refusal_reason
+    with pytest.raises(ConflictError, match="state=refused, expected held"):
+        driver.run(review.approve_round, api.RoundSelector())
+    assert driver.run(builds.read_build_input, driver.open_round()).reusable_uploads == []
+    assert get_status(driver).discarded_periods == ()
+
+
+def test_table_in_force_is_the_reference_after_a_firm_is_removed(driver, first_version):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    build_input = driver.run(builds.read_build_input, driver.seal_full_round())
+    assert (build_input.previous, build_input.reference.header.version) == (None, first_version)
+
+
+@pytest.mark.parametrize("discard_periods", [False, True])
+def test_rollback_restores_estimates_and_prices_but_no_retired_model(driver, first_version, discard_periods):
+    driver.now_ms += 1000
+    driver.run(tables.set_price, api.NewPrice("a", 1.2))
+    driver.publish_round(seed=1)
+    driver.run(tables.retire_model, api.ModelSelector("c"))
+    driver.open_round()
+    record = driver.run(review.roll_back_table, api.Rollback(first_version, discard_periods))
+    old, new = (driver.read_table(version)[0] for version in (first_version, record.version))
+
+    assert new.header.models == old.header.models[:2] == get_status(driver).models
+    for name in ("quality_scores", "costs"):
+        assert getattr(new.arrays, name).tolist() == getattr(old.arrays, name)[:, :2].tolist()
+    assert driver.get_round().state == "refused"
+    assert get_status(driver).discarded_periods == ((first_version, record.version),) * discard_periods
+    assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == 3 * (not discard_periods)
+
+
+def test_refused_rollback_changes_nothing(driver, first_version):
+    driver.run(members.remove_member, api.MemberName("firm", "y"))
+    driver.run(tables.set_price, api.NewPrice("a", 1.2))
+    driver.publish_round(seed=1)
+    status = get_status(driver)
+    for version, error_type in ((first_version, ConflictError), (1, NotFoundError)):
+        with pytest.raises(error_type, match=f"version={version}"):
+            driver.run(review.roll_back_table, api.Rollback(version, discard_periods=True))
+    assert get_status(driver) == status
