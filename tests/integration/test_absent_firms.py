@@ -76,7 +76,7 @@ def test_erasure_removes_only_the_erased_evidence_after_refused_rounds(federatio
 def test_reset_of_a_lost_ledger_replaces_the_firms_evidence(federation, logs):
     shutil.rmtree(state_directory := federation.directory / "firm-0")
     reset_ledger(federation.directory / "firm-0.parquet", federation.credentials["firm-0"], state_directory)
-    federation.run_round([create_log(9, range(1, 6)), *logs[1:3]])
+    federation.run_round([logs[0] + create_log(9, range(1, 6)), *logs[1:3]])
     assert count_firms_by_topic(federation) == [3, 6, 3]
 
 

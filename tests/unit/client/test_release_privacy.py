@@ -11,11 +11,12 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, Phase, given, settings
+from hypothesis import HealthCheck, Phase, example, given, settings
 from hypothesis import strategies as st
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.reset import withhold_existing_queries
+from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import NOT_ROUTED
@@ -28,7 +29,6 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.client_logs import resolve_holds
 from tests.support.leak_checker import INPUT_PRICE, QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
 from tests.support.samples import change_table, create_table_data
 
@@ -158,8 +158,7 @@ class History:
         pool = [ModelSpec(name, input_price=self.input_price) for name in self.models]
         with suppress(InvalidLogError), store.hold_lock():
             with store.update_ledger() as ledger:
-                # No operation rewrites a row.
-                resolve_holds(ledger, "new")
+                self._answer_holds(ledger)
                 follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
                 arguments = "firm", pool, self.space, self.settings, table
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
@@ -167,6 +166,15 @@ class History:
             self.uploads.append(content)
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
+
+    @staticmethod
+    def _answer_holds(ledger):
+        """Answer truthfully. A row that was absent at a change of the embedder returns as a copy, with its ID."""
+        records, evaluations = ledger.query_ids.values, ledger.evaluations.values
+        copies = np.delete(records["query"], np.unique(records["hash"], return_index=True)[1])
+        for hold in [hold for hold in ledger.header.holds if hold.resolution is None]:
+            has_copy = np.isin(evaluations["query"][evaluations["hold_id"] == hold.hold_id], copies).any()
+            resolve_hold(ledger, hold.hold_id, "rewritten" if has_copy else "new")
 
     def _append_evaluations(self, queries, models):
         for query, model in zip(queries, models, strict=True):
@@ -209,6 +217,17 @@ STEPS = st.tuples(
     st.integers(0, 2**16),
     st.sampled_from([True, True, True, False]),
 )
+# Rows that missed a change of the embedder return among new ones, without a declaration.
+RETURNING_ROW_STEPS = [
+    ("rotate_log", 55, 308, True), ("toggle_table_use", 1, 13769, True), ("edit_values", 28, 32767, False),
+    ("repeat_rows", 19, 30, True), ("change_pool", 48, 363, True), ("change_pool", 46, 1094, True),
+    ("toggle_list_prices", 58, 7973, True), ("repeat_rows", 19, 30, True), ("change_pool", 46, 1094, True),
+    ("rotate_log", 31, 306, True), ("change_pool", 46, 1094, True), ("export_again", 32, 242, True),
+    ("change_embedder", 51, 24468, True), ("append_queries", 21, 4010, True),
+    ("crash_during_release", 25, 25000, True), ("toggle_row_identity", 43, 2, True),
+    ("delete_rows", 46, 3434, False), ("restore_rows", 53, 65, False), ("append_queries", 28, 4007, True),
+    ("append_queries", 28, 4007, True),
+]  # fmt: skip
 
 
 @pytest.mark.parametrize("history_class", [History, RoutedHistory])
@@ -217,10 +236,11 @@ STEPS = st.tuples(
     derandomize=True,
     deadline=None,
     database=None,
-    phases=[Phase.generate],
+    phases=[Phase.explicit, Phase.generate],
     suppress_health_check=list(HealthCheck),
 )
-@given(st.integers(60, 200), st.lists(STEPS, min_size=6, max_size=20))
+@example(initial_count=126, steps=RETURNING_ROW_STEPS)
+@given(initial_count=st.integers(60, 200), steps=st.lists(STEPS, min_size=6, max_size=20))
 def test_no_combination_of_uploads_isolates_too_few_queries(history_class, initial_count, steps):
     with tempfile.TemporaryDirectory() as directory:
         history = history_class(directory, initial_count)
