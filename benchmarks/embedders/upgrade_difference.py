@@ -37,7 +37,7 @@ def upgrade_firm(world: LegalWorld, firm_index: int):
     firm, spec = world.get_firm(firm_index), resolve_embedder("default")
     with (
         tempfile.TemporaryDirectory() as directory,
-        mock.patch.object(space_change, "REEMBEDDING_NOISE", 0, create=True),
+        mock.patch.object(space_change, "REEMBEDDING_NOISE", 0),
     ):
         path = firm.write_log(Path(directory, "log"), probes=create_secrets(firm))
         options = {"firm_id": firm.firm_id, "models": world.model_specs, "state_directory": Path(directory, "state")}
@@ -56,7 +56,7 @@ def create_secrets(firm):
 
 
 def add_noise(summary, deviation: float, seed: int):
-    """`deviation` is per coordinate and per query, as in `space_change`."""
+    """`deviation` is per coordinate and per query. `space_change` has 16 times this, for 256 coordinates."""
     noise = np.random.default_rng(seed).normal(size=summary.centroids.shape) / np.sqrt(summary.sizes[:, None])
     centroids = summary.centroids + deviation * noise
     centroids /= np.maximum(np.linalg.norm(centroids, axis=1, keepdims=True), 1)

@@ -15,9 +15,13 @@ from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.embedders.decoding import MIN_WORD_SCORE, WordDecoder
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.policy.table.blend import load_blend
+from fedrouter.simulation.legal import LegalWorld
 from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import find_free_port, run_coordinator
 from tests.support.embedder import read_spec_fixture
+from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_federation, run_gateway
+from tests.support.logs import write_config
+from tests.support.mock_upstream import run_mock_upstream
 
 
 @pytest.fixture(scope="module")
@@ -36,6 +40,61 @@ def score_words():
 
 def read_last_upload(state_directory):
     return Summary.from_bytes(max(state_directory.glob("uploads/*.summary")).read_bytes())
+
+
+def test_names_stay_out_of_two_rounds_with_routed_chat(tmp_path, score_words):
+    world = LegalWorld(seed=7, firm_count=3, min_row_count=2000, max_row_count=2000, lowercase_share=0.5)
+    firms = list(map(world.get_firm, range(world.firm_count)))
+    # Its labels are numbers, so they name no party.
+    firm, models = firms[1], [model.name for model in world.model_specs]
+    probes = firm.create_probes([200, 200], ["proper", "ordinary"])
+    logged_words = [word for probe in probes for word in (probe.surname, probe.short_company, *probe.facts)]
+    for entry in firms:
+        entry.write_log(tmp_path / "logs" / entry.firm_id, probes=probes if entry is firm else ())
+    unfiltered_vectors = load_embedder(read_spec_fixture(1)).embed_texts(
+        [text for text in firm.generate_log(0, probes)["query"].to_pylist() if probes[0].surname in text]
+    )
+    assert score_words([unfiltered_vectors.mean(axis=0)], logged_words[:1]) > MIN_WORD_SCORE
+    public_embedder = load_embedder(resolve_embedder("default"))
+    (data_directory := tmp_path / "gateway" / "data").mkdir(parents=True)
+    config = write_config(tmp_path, f'feedback_paths = ["{data_directory / "feedback"}"]')
+
+    with run_mock_upstream() as upstream, run_federation(tmp_path, models, "default", len(firms)) as federation:
+
+        def run_round():
+            federation.admin.open_round(600)
+            for entry, credentials in zip(firms, federation.firms, strict=True):
+                credentials.save(path := tmp_path / f"{entry.firm_id}.json")
+                options = ["--credentials", path, "--state-directory", tmp_path / entry.firm_id]
+                options += ["--log-config", config, "--data-directory", data_directory] * (entry is firm)
+                run_command("client", "upload", tmp_path / "logs" / entry.firm_id, *options)
+            assert federation.admin.close_round().state == "published"
+            return read_last_upload(tmp_path / firm.firm_id)
+
+        first_upload = run_round()
+        # A new matter, which no log holds yet, typed in lower case.
+        chat_words, queries = ["Okafor", "walrus", "chimney"], firm.sample_queries(6000)
+        # Queries near one centroid fill groups in one round.
+        texts = [f"{text} okafor, walrus, chimney" for text in queries.texts]
+        word_mask = load_blend(data_directory / "firm.blend").header.word_mask
+        products = public_embedder.apply_word_mask(word_mask).embed_texts(texts) @ first_upload.centroids.T
+        rows = np.flatnonzero(products.argmax(axis=1) == np.bincount(products.argmax(axis=1)).argmax())
+        texts = [texts[row] for row in rows[:300]]
+        config_text = format_toml({"upstreams": {model: {"base_url": upstream.url} for model in models}})
+        with run_gateway(tmp_path / "gateway", federation, config_text) as gateway:
+            for index, text in enumerate(texts):
+                decision_id = create_completion(gateway, text).model_extra["fedrouter"]["decision_id"]
+                feedback = {"decision_id": decision_id, "quality": index / len(texts), "cost": 0.01}
+                gateway.http.post("/v1/feedback", json=feedback).raise_for_status()
+            assert all(b"walrus" in body for _, body in upstream.requests)
+            second_upload = run_round()
+
+    assert len(read_feedback_rows(data_directory)) == len(texts)
+    assert second_upload.sizes.sum() > first_upload.sizes.sum() + len(texts) / 4
+    first_sum, second_sum = (upload.sizes @ upload.centroids for upload in (first_upload, second_upload))
+    vectors = [*first_upload.centroids, *second_upload.centroids, second_sum - first_sum]
+    assert score_words(vectors, logged_words + chat_words).max() < MIN_WORD_SCORE
+    assert score_words([public_embedder.embed_texts(texts).mean(axis=0)], chat_words[1:]).min() > MIN_WORD_SCORE
 
 
 def unpack_federation(directory):
@@ -89,3 +148,5 @@ def test_federation_of_release_0_3_4_continues_with_the_filter(tmp_path, score_w
     np.testing.assert_array_equal(new_upload.sizes, old_upload.sizes)
     np.testing.assert_array_equal(new_upload.counts, old_upload.counts)
     assert score_words(new_upload.centroids, names).max() < MIN_WORD_SCORE
+    old_scores = score_words(old_upload.centroids, names)
+    assert (score_words(old_upload.centroids - new_upload.centroids, names) < old_scores).all()

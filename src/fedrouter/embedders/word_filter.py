@@ -12,7 +12,7 @@ from pathlib import Path
 
 import numpy as np
 
-from fedrouter.embedders.words import NUMBER_PLACEHOLDER, WORD_PATTERN, WordTable, join_texts
+from fedrouter.embedders.words import DIGIT_SEPARATORS, NUMBER_PLACEHOLDER, WORD_PATTERN, WordTable, join_texts
 from fedrouter.errors import InvalidInputError
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import is_compiling
@@ -47,14 +47,14 @@ class WordFilter:
 
     def filter_text(self, text: str) -> str:
         """Return the text that is embedded. Only the count of numbers shows what was removed."""
-        text, parts, end = _normalize_text(text), [], 0
+        text, parts, end, number_end = _normalize_text(text), list[str](), 0, -2
         for match in _SPACED_WORD_PATTERN.finditer(text):
             if match[1] in self.allowed_words:
                 continue
-            if kept_text := text[end : match.start()]:
-                parts.append(kept_text)
-            if "0" <= match[1][0] <= "9":
-                parts.append(NUMBER_PLACEHOLDER)
+            kept_text, is_number = text[end : match.start()], "0" <= match[1][0] <= "9"
+            if not (is_number and match.start() == number_end + 1 and text[number_end] in DIGIT_SEPARATORS):
+                parts += filter(None, (kept_text, NUMBER_PLACEHOLDER * is_number))
+            number_end = match.end(1) if is_number else number_end
             end = match.end() if not parts or parts[-1][-1] <= " " else match.end(1)
         return "".join(parts) + text[end:]
 

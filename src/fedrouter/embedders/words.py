@@ -8,6 +8,7 @@ import re
 import threading
 from collections.abc import Sequence
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 from numpy import uint64
@@ -26,13 +27,16 @@ _SEPARATOR_RANGES = (
 WORD_PATTERN = re.compile("[^{}]+".format("".join(rf"\u{first:04x}-\u{last:04x}" for first, last in _SEPARATOR_RANGES)))
 # Replaces a word that starts with a digit. That a text has numbers predicts its task, and their values do not.
 NUMBER_PLACEHOLDER = "0"
+# One of these between two numbers joins them, or else the placeholders would show an amount's magnitude.
+DIGIT_SEPARATORS = ",."
 
-_ZERO, _NINE, _SPACE = b"09 "
+_ZERO, _NINE, _SPACE, _COMMA, _PERIOD = f"09 {DIGIT_SEPARATORS}".encode()
 _HASH_FACTOR = 0x9E3779B97F4A7C15
 # The last entry stands for all code points above the Basic Multilingual Plane.
 _IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
 for _first, _last in _SEPARATOR_RANGES:
     _IS_WORD_CHARACTER[_first : _last + 1] = 0
+_IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
 # The rows of the kernel's scratch array.
 _HASHES, _STARTS, _ENDS = range(3)
 _BLOCK_WORD_COUNT = 256
@@ -46,13 +50,22 @@ class _Scratch(threading.local):
 _scratch = _Scratch()
 
 
+class Occurrences(NamedTuple):
+    """One entry per occurrence of a word. `word_indices` is -1 outside the table, and `keys` tell all words apart."""
+
+    text_indices: Array
+    word_indices: Array
+    keys: Array
+    opens_sentence: Array
+
+
 class WordTable:
     """The kernels' form of a set of words: a hash table with linear probing. Thread-safe."""
 
     def __init__(self, words: Sequence[str]) -> None:
         """Earlier `words` get their own slots, so the frequent ones should be first."""
         self._slots = np.zeros(1 << (2 * len(words) + 1).bit_length(), np.uint32)
-        self._word_slots = self._find_slots([" ".join(words).encode()], is_inserting=True)[0]
+        self._word_slots = self._find_slots([" ".join(words).encode()], is_inserting=True)[0] >> 1
 
     def filter_texts(self, texts: Sequence[bytes]) -> tuple[bytes, Array]:
         """Return the UTF-8 `texts` without the words outside the table, joined, and the size of each."""
@@ -61,14 +74,16 @@ class WordTable:
         size = load_filter_kernel()(content, sizes, _IS_WORD_CHARACTER, self._slots, _scratch.array, output)
         return output[:size].tobytes(), sizes
 
-    def find_words(self, texts: Sequence[bytes]) -> tuple[Array, Array]:
-        """Return the index in `texts` and the index in `words` of each occurrence of a word of the table."""
-        slots, counts = self._find_slots(texts, is_inserting=False)
-        return np.repeat(np.arange(len(texts)), counts), self._word_indices[slots]
+    def find_words(self, texts: Sequence[bytes]) -> Occurrences:
+        """Return the words of `texts` that are no numbers."""
+        entries, counts = self._find_slots(texts, is_inserting=False)
+        keys = entries >> 1
+        word_indices = self._word_indices[np.minimum(keys, len(self._slots))]
+        return Occurrences(np.repeat(np.arange(len(texts)), counts), word_indices, keys, entries & 1 == 1)
 
     @cached_property
     def _word_indices(self) -> Array:
-        indices = np.zeros(len(self._slots), np.int32)
+        indices = np.full(len(self._slots) + 1, -1, np.int32)
         indices[self._word_slots] = np.arange(len(self._word_slots))
         return indices
 
@@ -137,18 +152,25 @@ def load_slot_kernel(
     content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_inserting: int, scratch: Array,
     output: Array,
 ) -> int:  # fmt: skip
-    """Write the slot of each word that the table has to `output`, and each text's count to `sizes`. Return the sum."""
+    """Write an entry for each word but the unknown numbers, and each text's count to `sizes`. Return the sum.
+
+    An entry is twice the word's slot, or twice a hash above all slots, plus 1 if the word opens a sentence.
+    """
     index, count = 0, 0
     for row in range(len(sizes)):
-        end, first_count = index + sizes[row], count
+        start, end, first_count = index, index + sizes[row], count
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
                 slot, entry = _find_slot(slots, scratch[_HASHES, word])
                 if is_inserting:
                     slots[slot] = entry
-                output[count] = slot
-                count += slots[slot] != 0
+                previous, is_known = np.int64(scratch[_STARTS, word]) - 1, slots[slot] != 0
+                key = np.int64(slot) if is_known else np.int64(entry) >> 2 | 1 << 30
+                is_number = _ZERO <= content[previous + 1] <= _NINE
+                previous -= previous >= start and content[previous] == _SPACE
+                output[count] = 2 * key + (previous < start or _IS_SENTENCE_END[content[previous]])
+                count += is_known or not is_number
         sizes[row] = count - first_count
     return count
 
@@ -160,18 +182,22 @@ def load_filter_kernel(
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
     index, position = 0, 0
     for row in range(len(sizes)):
-        end, pending, first_position = index + sizes[row], index, position
+        end, pending, first_position, number_end = index + sizes[row], index, position, -2
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
                 if slots[_find_slot(slots, scratch[_HASHES, word])[0]]:
                     continue
                 start = int(np.int64(scratch[_STARTS, word]))
-                position = _copy_bytes(output, position, content, pending, start)
+                is_number = _ZERO <= content[start] <= _NINE
+                if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
+                    position -= 1
+                else:
+                    position = _copy_bytes(output, position, content, pending, start)
                 pending = int(np.int64(scratch[_ENDS, word]))
-                if _ZERO <= content[start] <= _NINE:
+                if is_number:
                     output[position] = _ZERO
-                    position += 1
+                    position, number_end = position + 1, pending
                 elif pending < end and content[pending] == _SPACE:
                     pending += position == first_position or output[position - 1] <= _SPACE
         position = _copy_bytes(output, position, content, pending, end)

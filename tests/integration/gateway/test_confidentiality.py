@@ -63,10 +63,8 @@ def count_node_records(data_directory):
 def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):
     state_directory, data_directory, log_path = tmp_path / "state", tmp_path / "data", tmp_path / "log.csv"
     frame = create_text_frame(318).assign(client=CLIENTS * 106, cost=np.linspace(0.01, 0.02, 318))
-    # Each client has its own topic, so its sums hold no other client's rows.
-    frame["query"] += [
-        f" {MARKER} " + " ".join(name[1] + letter for letter in "abcdefghijklmnop") for name in frame.client
-    ]
+    # Each client has its own topic, so its sums hold no other client's rows. Words of one client would be removed.
+    frame["query"] += [f" {MARKER} " + "#%&"[CLIENTS.index(name)] * 6 for name in frame.client]
     frame[:300].assign(client=[f"Joint Ltd; {ERASED}", *frame.client[1:300]]).to_csv(log_path)
     (tmp_path / "log.toml").write_text(f'feedback_paths = ["data/feedback"]\nexclude.clients = ["{EXCLUDED}"]')
     options = "--credentials", tmp_path / "firm.json", "--state-directory", state_directory, "--json"

@@ -59,7 +59,8 @@ def test_text_log_needs_only_the_table(tmp_path):
 
 
 @pytest.mark.parametrize("is_hosted", [False, True])
-def test_shuffled_texts_without_ids_keep_their_groups(tmp_path, is_hosted):
+def test_shuffled_texts_without_ids_keep_their_groups(tmp_path, monkeypatch, is_hosted):
+    monkeypatch.setattr("fedrouter.client.summarize.space_change.REEMBEDDING_NOISE", 0)  # Exact sums show the members.
     frame, path = create_text_frame(400), tmp_path / "log.parquet"
     frame.to_parquet(path)
     options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}

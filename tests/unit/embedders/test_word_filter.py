@@ -12,12 +12,30 @@ from tests.support.logs import serve_embeddings
 from tests.support.prompts import PREAMBLES, create_document
 
 FILTER = read_allowlist(DEFAULT_ALLOWLIST_PATH)
-PARTS = ["Draft", "lease", "Smith", "gdpr", "12", " ", "  ", "\n", ".", "'s", "é", "café", "\u2019", "§", "契", "😀"]
+PARTS = [
+    "Draft",
+    "lease",
+    "Smith",
+    "gdpr",
+    "12",
+    " ",
+    "  ",
+    "\n",
+    ".",
+    ",",
+    "'s",
+    "é",
+    "café",
+    "\u2019",
+    "§",
+    "契",
+    "😀",
+]
 TEXTS = st.lists(st.text(max_size=4) | st.sampled_from(PARTS)).map("".join)
 QUESTION = "Did {0} breach the lease in case {1}, and does {0} owe {2}?"
 SECRETS = [
     ("Gallagher", "1:24-cv-03817", "$4,250,000"),
-    ("Summit Target", "2:19-cv-5", "$17,000,100"),
+    ("Summit Target", "2:19-cv-5", "$17.50"),
     ("okonkwo", "3:21-cv-77", "$1,100,000"),
     ("Иванов 田中 محمد", "4:20-cv-1", "$9,000,001"),
 ]
@@ -33,7 +51,7 @@ SECRETS = [
         ("did gallagher or smith pay meridian", "did or pay "),
         ("Is the target of Target liable?", "Is the target of liable?"),
         ("DID GALLAGHER SIGN THE LEASE?", "did sign the lease?"),
-        ("Pay $1,250.50 or twelve million by 3rd March.", "$0,0.0 or by 0 ."),
+        ("Pay $1,250.50 or twelve million by 3rd March.", "$0 or by 0 ."),
         ("Mail j.patel@initech.example about AB12345.", "j.@.example about ."),
         ("Sue Иванов and 田中商事 or Ⓖⓐⓛ", "and or "),
         ("the lease of gall\u00adagher", "the lease of "),
@@ -71,7 +89,7 @@ def test_endpoint_receives_no_name():
     with serve_embeddings() as server:
         embedder = create_embedder(EmbedderSettings(model="mock", dimension=12, base_url=server.url))
         embedder.embed_texts([*(QUESTION.format(*secrets) for secrets in SECRETS), "Gallagher"])
-    assert server.inputs == [*["Did breach the lease in case 0:0--0, and does owe $0,0,0?"] * len(SECRETS), "?"]
+    assert server.inputs == [*["Did breach the lease in case 0:0--0, and does owe $0?"] * len(SECRETS), "?"]
 
 
 def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):

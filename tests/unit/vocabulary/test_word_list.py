@@ -50,6 +50,9 @@ def summarize_text_log(directory, rows):
     [
         pytest.param(create_scattered_rows("target"), None, id="many-matters"),
         pytest.param(create_rows(30, 1, "target", client=None), None, id="unlabeled"),
+        pytest.param(
+            create_rows(30, 1, "target, Okafor", client=None), RemovalReason.CONCENTRATED, id="unlabeled-with-name"
+        ),
         pytest.param(create_rows(5, 1, "target", client=None), RemovalReason.RARE, id="unlabeled-few"),
         pytest.param(create_rows(1, 1, "target", client=None) * 14, RemovalReason.RARE, id="repeated-text"),
         pytest.param(create_rows(30, 1, "target", matter="7"), RemovalReason.CONCENTRATED, id="one-matter"),
@@ -60,7 +63,7 @@ def summarize_text_log(directory, rows):
             id="one-client",
         ),
         pytest.param(
-            create_rows(30, 1, "target", matter="7") + create_rows(10, 2, "target", client=None),
+            create_rows(30, 1, "target", matter="7") + create_rows(60, 2, "target", client=None),
             RemovalReason.CONCENTRATED,
             id="partly-labeled",
         ),
@@ -68,6 +71,9 @@ def summarize_text_log(directory, rows):
             create_rows(30, 1, "target", client=None) + create_rows(40, 2, "Target", client=None),
             RemovalReason.CAPITALIZED,
             id="lowercase-typing",
+        ),
+        pytest.param(
+            create_scattered_rows("target") + create_rows(40, 2, "now. Target", client=None), None, id="first-word"
         ),
         pytest.param(
             create_rows(30, 1, "target", client=None) + create_rows(1, 2, client="Target Stores, Inc."),
@@ -97,6 +103,21 @@ def test_party_list_removes_its_words_except_those_that_many_other_matters_use(t
     rows = create_rows(400) + create_rows(30, 1, "target", client=None)
     uses = open_text_log(tmp_path, rows, 'party_list = "register.csv"').word_list.uses
     assert (uses["target"].removal_reason, uses["bank"].removal_reason) == (RemovalReason.PARTY, None)
+
+
+def test_waiting_rows_are_embedded_again_when_the_party_list_changes(tmp_path):
+    config, embeddings = write_config(tmp_path, 'party_list = "register.csv"'), []
+    options = {"firm_id": "f", "models": ["a"], "state_directory": tmp_path / "state", "log_config": config}
+    (tmp_path / "log").mkdir()
+    for index, parties in enumerate(["", "", "Target"]):
+        (tmp_path / "register.csv").write_text(parties)
+        if index < 2:
+            rows = create_rows(10, 1, "target", client=None) if index else create_rows(400)
+            write_json_lines(tmp_path / "log" / f"{index}.jsonl", rows)
+        fedrouter.summarize_log(tmp_path / "log", embedder="default", **options)
+        embeddings.append(set(map(bytes, LedgerStore(tmp_path / "state").load_ledger().waiting_embeddings.values)))
+    assert len(embeddings[1] - embeddings[0]) == 10
+    assert not (embeddings[1] - embeddings[0]) & embeddings[2]
 
 
 def test_missing_party_list_is_refused(tmp_path):

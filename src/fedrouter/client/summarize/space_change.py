@@ -2,12 +2,13 @@
 
 Cells hold no embedding and stay as they are. Each group keeps exactly its members and gets their new mean: any other
 set of members could be subtracted from the old sum, as far as one space predicts the other. See
-journal/embedder-change.md.
+journal/embedder-change.md, and journal/name-filter-upgrade.md for the noise.
 """
 
 from collections.abc import Iterator, Sequence
 
 import numpy as np
+import xxhash
 
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
 from fedrouter.client.identity.key_index import KeyIndex, extend_keys
@@ -26,10 +27,13 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.segments import register_free_models
 from fedrouter.errors import LedgerError
+from fedrouter.formats.embedder import has_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
 
+# The standard deviation per query, as the norm of a unit embedding's noise.
+REEMBEDDING_NOISE = 1.6
 _MIN_DISTINCT_SHARE = 0.95
 # With fewer changes between consecutive scores, a log in another order can have the same sequence by chance.
 _MIN_SCORE_CHANGE_COUNT = 16
@@ -54,7 +58,7 @@ def _convert_ledger(
     header.models += [model.name for model in pool if model.name not in header.models]
     was_present = find_present_queries(ledger)
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
-    is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings)
+    is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space, settings)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
     withdraw_queries(ledger, np.flatnonzero(~is_found), WithholdReason.ABSENT_AT_EMBEDDER_CHANGE)
     ingest_log(ledger, source, pool, settings, get_time_ms())
@@ -167,10 +171,10 @@ def _has_random_order(scores: Array) -> bool:
 
 
 def _replace_embeddings(
-    ledger: Ledger, linked_rows: Iterator[tuple[Array, Array]], dimension: int, settings: ReleaseSettings
+    ledger: Ledger, linked_rows: Iterator[tuple[Array, Array]], space: EmbeddingSpace, settings: ReleaseSettings
 ) -> Array:
     """Replace every array that depends on the space, after the last row. Return which queries had a row."""
-    groups, is_found = ledger.groups.values, np.zeros(ledger.queries.count, np.bool_)
+    groups, is_found, dimension = ledger.groups.values, np.zeros(ledger.queries.count, np.bool_), space.dimension
     # No row matches a random signature.
     signatures = np.random.default_rng(0).integers(0, 2**64, ledger.signatures.values.shape, np.uint64)
     means, origin = np.zeros((len(groups), dimension), np.int16), None
@@ -199,6 +203,8 @@ def _replace_embeddings(
                     member_rows = np.frombuffer(content, np.int16).reshape(-1, dimension)
                     min_size = min(settings.min_centroid_size, len(members))
                     means[group] = compute_group_mean(member_rows, signatures[list(members)], origin, min_size)
+                    if has_allowlist(space) and groups["first_sequence"][group] and means[group].any():
+                        means[group] = _add_noise(means[group], member_rows)
     groups["is_erased"] = ~means.any(axis=1)
     ledger.header.earlier_spaces.append(
         EarlierSpace(ledger.origin.values.tolist(), len(signatures), ledger.header.embedder)
@@ -211,3 +217,14 @@ def _replace_embeddings(
     ledger.cluster_masses.replace(np.maximum(masses, 1))
     ledger.cluster_centers.replace(sums / (FIXED_POINT_SCALE * ledger.cluster_masses.values[:, None]))
     return is_found
+
+
+def _add_noise(mean: Array, member_rows: Array) -> Array:
+    """The released mean minus the exact new one would be the words that the filter has begun to remove.
+
+    The members' vectors are the seed. It is secret, and the same in a preview and in a repeated conversion.
+    """
+    generator = np.random.default_rng(xxhash.xxh3_128_intdigest(b"".join(sorted(map(bytes, member_rows)))))
+    deviation = REEMBEDDING_NOISE * FIXED_POINT_SCALE / np.sqrt(member_rows.size)
+    noisy_mean = mean + generator.normal(0, deviation, len(mean))
+    return np.asarray(np.trunc(noisy_mean * min(FIXED_POINT_SCALE / float(np.linalg.norm(noisy_mean)), 1)))

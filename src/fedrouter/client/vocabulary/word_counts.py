@@ -29,11 +29,12 @@ _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 # A repeated text is found by its hash's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
+_HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
 class RemovalReason(Enum):
     PARTY = "party"  # In a label or in the firm's list of parties.
-    CAPITALIZED = "capitalized"  # The log writes it as a name at least as often as in lower case.
+    CAPITALIZED = "capitalized"  # The log capitalizes it inside a sentence at least as often as in lower case.
     CONCENTRATED = "concentrated"
     RARE = "rare"
 
@@ -76,9 +77,10 @@ class WordCounts:
     def __init__(self, word_filter: WordFilter) -> None:
         self._lexicon = _create_lexicon(word_filter)
         word_count = len(self._lexicon.indices)
-        # By kind of label, word and bucket. The last bucket is for the texts without a label.
-        self._use_counts = np.zeros((2, word_count, _BUCKET_COUNT + 1), np.uint32)
-        self._text_counts = np.zeros((2, _BUCKET_COUNT + 1), np.int64)
+        # By kind of label, word and bucket. The kinds are the client, the matter, and the matter or else a name in the
+        # text. The last bucket is for the texts without a label.
+        self._use_counts = np.zeros((3, word_count, _BUCKET_COUNT + 1), np.uint32)
+        self._text_counts = np.zeros((3, _BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros(word_count, np.int64)
         self._is_party = np.zeros(word_count, np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
@@ -95,14 +97,21 @@ class WordCounts:
         masks = (1 << (bits & 7)).astype(np.uint8)
         rows = rows[self._seen_text_bits[bits >> 3] & masks == 0]
         np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
-        text_indices, forms = lexicon.table.find_words([contents[row] for row in rows.tolist()])
+        text_indices, forms, keys, is_first = lexicon.table.find_words([contents[row] for row in rows.tolist()])
+        is_name = (forms < 0) | (lexicon.is_name_form[forms] & ~is_first)
+        # The greatest hash of a text's names stands for its matter. Texts with mostly the same names often share it.
+        name_hashes = np.zeros(len(rows), np.uint64)
+        np.maximum.at(name_hashes, text_indices[is_name], (keys[is_name].astype(np.uint64) * _HASH_FACTOR) >> 32)
+        is_counted = (forms >= 0) & (is_name | ~lexicon.is_name_form[forms])
+        text_indices, forms = text_indices[is_counted], forms[is_counted]
         keys = np.sort((text_indices * 2 + lexicon.is_name_form[forms]) << 32 | lexicon.form_words[forms])
         keys = keys[np.diff(keys, prepend=-1) > 0]
         text_indices, is_name, words = keys >> 33, keys >> 32 & 1 == 1, keys & 0xFFFFFFFF
         self._name_counts += np.bincount(words[is_name], minlength=len(self._name_counts))
         text_indices, words = text_indices[~is_name], words[~is_name]
-        for kind, (hashes, other_hashes) in enumerate([(client_hashes, matter_hashes), (matter_hashes, client_hashes)]):
-            labels = np.where(hashes != 0, hashes, other_hashes)[rows]
+        clients, matters = client_hashes[rows], matter_hashes[rows]
+        clients, matters = np.where(clients, clients, matters), np.where(matters, matters, clients)
+        for kind, labels in enumerate([clients, matters, np.where(matters, matters, name_hashes)]):
             buckets = np.where(labels != 0, labels % _BUCKET_COUNT, _BUCKET_COUNT).astype(np.intp)
             self._text_counts[kind] += np.bincount(buckets, minlength=_BUCKET_COUNT + 1)
             cells = words * (_BUCKET_COUNT + 1) + buckets[text_indices]
@@ -142,8 +151,11 @@ def _compare_top_labels(use_counts: Array, text_counts: Array) -> tuple[Array, A
     top_counts = np.take_along_axis(use_counts, buckets, axis=1).astype(np.int64)
     top_uses, top_texts = top_counts.sum(axis=1), (text_counts[buckets] * (top_counts > 0)).sum(axis=1)
     other_uses, other_texts = use_counts.sum(axis=1, dtype=np.int64) - top_uses, text_counts.sum() - top_texts
-    has_higher_rate = top_uses * (other_texts + 1) > _MIN_RATE_RATIO * (other_uses + 1) * top_texts
-    # Unlabeled texts may all be about the party.
-    min_uses = np.maximum(_MIN_ORDINARY_RATE * (other_texts - text_counts[-1]), _MIN_ORDINARY_USE_COUNT)
-    is_repeated = top_counts[:, -1] > 1
-    return (top_uses > other_uses) & has_higher_rate & is_repeated, other_uses - use_counts[:, -1] >= min_uses
+    labeled_uses, labeled_texts = other_uses - use_counts[:, -1], other_texts - text_counts[-1]
+    # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
+    is_concentrated = [
+        (top_uses > uses) & (top_uses * (texts + 1) > _MIN_RATE_RATIO * (uses + 1) * top_texts)
+        for uses, texts in ((other_uses, other_texts), (labeled_uses, labeled_texts))
+    ]
+    is_ordinary = labeled_uses >= np.maximum(_MIN_ORDINARY_RATE * labeled_texts, _MIN_ORDINARY_USE_COUNT)
+    return np.any(is_concentrated, axis=0) & (top_counts[:, -1] > 1), is_ordinary
