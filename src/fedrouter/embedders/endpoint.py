@@ -29,11 +29,10 @@ RETRY_DELAYS_SECONDS = (0.25, 1.0, 4.0, 15.0)
 MAX_RETRY_AFTER_SECONDS = 60
 # A live query waits for the async form, so it retries only briefly.
 ASYNC_RETRY_DELAYS_SECONDS = (0.05,)
-_MIN_SHORTENED_LENGTH = 32
 
 
-class _InputTooLongError(EmbedderError):
-    """A self-hosted model often takes only 512 tokens, which is far below `max_bytes`."""
+class _BatchTooLargeError(EmbedderError):
+    """A request with several inputs exceeds a limit of the server, which each input alone may fit."""
 
 
 class _Embedding(msgspec.Struct):
@@ -99,8 +98,8 @@ class EndpointEmbedder(ConfiguredEmbedder):
                 with self._client.stream("POST", self._url, content=self._encode_request(texts)) as response:
                     retry_after_seconds = parse_retry_after(response.headers.get("retry-after", ""))
                     return self._decode_reply(response.status_code, b"".join(_read_chunks(response, deadline)), texts)
-            except _InputTooLongError:
-                return [vector for inputs in _shorten_request(texts) for vector in self._send_request(inputs)]
+            except _BatchTooLargeError:
+                return [vector for text in texts for vector in self._send_request([text])]
             except (httpx.RequestError, RetryLaterError) as error:
                 failure = self._describe_failure(error)
         raise failure
@@ -114,8 +113,8 @@ class EndpointEmbedder(ConfiguredEmbedder):
                 async with asyncio.timeout(self._timeout_seconds):
                     body = await reply.read_body()
                 return self._decode_reply(reply.status, body, texts)
-            except _InputTooLongError:
-                return await self._send_requests_async(_shorten_request(texts))
+            except _BatchTooLargeError:
+                return await self._send_requests_async([text] for text in texts)
             except (TransferError, RetryLaterError, TimeoutError) as error:
                 failure = self._describe_failure(error)
             finally:
@@ -134,8 +133,14 @@ class EndpointEmbedder(ConfiguredEmbedder):
 
     def _decode_reply(self, status: int, body: bytes, texts: list[str]) -> list[NDArray[np.float32]]:
         # The body of an error reply can quote the input, so only the status is reported.
-        if is_length_error(status, body) and (len(texts) > 1 or len(texts[0]) > _MIN_SHORTENED_LENGTH):
-            raise _InputTooLongError(f"http_status={status}")
+        if is_length_error(status, body):
+            if len(texts) > 1:
+                raise _BatchTooLargeError(f"http_status={status}")
+            # A shorter prefix would have another vector than on a member's server with a higher limit.
+            raise EmbedderError(
+                f"{self._name} refused an input of size={len(texts[0].encode())} bytes as too long; all members must "
+                f"lower max_bytes={self._max_bytes} to one value that fits their servers, such as 1500 for 512 tokens"
+            )
         if status in (408, 409, 429) or status >= 500:
             raise RetryLaterError(f"http_status={status}")
         if not 200 <= status < 300:
@@ -170,11 +175,6 @@ def _read_chunks(response: httpx.Response, deadline: float) -> Iterator[bytes]:
 
 def _decode_vector(embedding: bytes | list[float]) -> NDArray[np.float32]:
     return np.frombuffer(embedding, "<f4") if isinstance(embedding, bytes) else np.array(embedding, np.float32)
-
-
-def _shorten_request(texts: list[str]) -> list[list[str]]:
-    """A text is halved only when it fails alone, so that its vector does not depend on the other inputs."""
-    return [[text] for text in texts] if len(texts) > 1 else [[texts[0][: len(texts[0]) // 2]]]
 
 
 def _split_requests(texts: list[str]) -> Iterator[list[str]]:

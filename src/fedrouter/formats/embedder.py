@@ -9,7 +9,7 @@ from fedrouter.formats.signatures import compute_digest
 
 EMBEDDER_FORMAT_VERSION = 2
 ALLOWLIST_FILE_NAME = "allowlist.txt"
-_FILTER_SEPARATOR = "+words-"
+_FILTER_SEPARATOR = ".words-"
 
 EmbedderName = Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x7e]{1,80}\Z")]
 
@@ -71,7 +71,7 @@ def create_filtered_space(unfiltered_space: EmbeddingSpace, allowlist_digest: st
 
 
 def has_allowlist(space: EmbeddingSpace) -> bool:
-    return _FILTER_SEPARATOR in space.name
+    return space.name[:-12].endswith(_FILTER_SEPARATOR)
 
 
 def adds_default_allowlist(old_space: EmbeddingSpace | None, new_space: EmbeddingSpace) -> bool:

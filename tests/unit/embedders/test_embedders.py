@@ -93,25 +93,20 @@ async def reply_like_llama_cpp(request, fields, max_length=100):
     return web.json_response({"data": [e | {"index": index} if index else e for index, e in enumerate(entries)]})
 
 
-def test_text_above_the_models_limit_is_halved_until_it_fits():
+def test_endpoints_with_different_limits_give_one_vector_or_a_refusal():
     texts = ["a" * 100, "0123456789" * 60, "short"]
-    expected_vectors = compute_expected_vectors([texts[0], texts[1][:75], texts[2]])
-    with run_mock_upstream() as server:
-        server.handlers["mock"] = reply_like_llama_cpp
-        embedder = create_endpoint_embedder(server)
-        np.testing.assert_allclose(embedder.embed_texts(texts), expected_vectors, atol=1e-6)
-        np.testing.assert_allclose(embed_texts_async(embedder, texts), expected_vectors, atol=1e-6)
-    assert json.loads(server.requests[0][1])["input"] == texts
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the prefix depends on the server's limit")
-def test_endpoints_with_different_limits_give_one_vector_in_one_space():
     with run_mock_upstream() as unlimited_server, run_mock_upstream() as limited_server:
         unlimited_server.handlers["mock"] = functools.partial(reply_like_llama_cpp, max_length=1000)
         limited_server.handlers["mock"] = reply_like_llama_cpp
-        embedders = [create_endpoint_embedder(server) for server in (unlimited_server, limited_server)]
-        vectors = [embedder.embed_texts(["0123456789" * 60]) for embedder in embedders]
-    assert embedders[0].embedding_space != embedders[1].embedding_space or np.allclose(*vectors, atol=1e-6)
+        vectors = create_endpoint_embedder(unlimited_server).embed_texts(texts)
+        np.testing.assert_allclose(vectors, compute_expected_vectors(texts), atol=1e-6)
+        embedder = create_endpoint_embedder(limited_server)
+        for embed_texts in embedder.embed_texts, functools.partial(embed_texts_async, embedder):
+            with pytest.raises(EmbedderError, match=r"size=600 bytes as too long.* max_bytes=8000"):
+                embed_texts(texts)
+        for server in unlimited_server, limited_server:
+            vectors = create_endpoint_embedder(server, max_bytes=100).embed_texts(texts)
+            np.testing.assert_allclose(vectors, compute_expected_vectors([text[:100] for text in texts]), atol=1e-6)
 
 
 @pytest.mark.parametrize(("status", "message"), [(413, ""), (422, "batch size 3 > maximum allowed batch size 2")])
