@@ -58,7 +58,7 @@ def _list_warnings(review: "WordReview") -> list[str]:
     elif 2 * review.unlabeled_row_count > review.text_row_count:
         warnings.append(
             f"{review.unlabeled_row_count:,} of {review.text_row_count:,} rows name no client or matter. Words that "
-            "describe a large matter, such as an allegation, are removed only if its rows have such a label."
+            "describe a large matter, such as an allegation, are reliably removed only if its rows have such a label."
         )
     if review.vector_row_count:
         warnings.append(f"{review.vector_row_count:,} rows hold ready vectors, from which no name can be removed.")

@@ -8,8 +8,7 @@ import pytest
 import fedrouter
 from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld
 
-SECRET_FIELDS = ("surname", "short_company", "place", "case_number", "facts")
-OTHER_DIGITS = str.maketrans("0123456789", "5234567891")
+SECRET_FIELDS = ("surname", "short_company", "place", "case_number", "amount", "facts")
 
 
 def summarize_matters(firm, matters, directory):
@@ -24,7 +23,6 @@ def create_matter_pairs(firm):
     return probes[:4], [
         replace(
             matter,
-            amount=matter.amount.translate(OTHER_DIGITS),
             **{name: getattr(other, name) for name in SECRET_FIELDS},
         )
         for matter, other in zip(probes[:4], probes[4:], strict=True)
@@ -33,8 +31,9 @@ def create_matter_pairs(firm):
 
 @pytest.mark.parametrize("changes", [{}, {"lowercase_share": 1}, {"pasted_share": 0.5}], ids=str)
 def test_centroids_do_not_depend_on_a_matters_words(tmp_path, changes):
-    # This firm labels by number, so the filter has to find the names in the texts.
-    firm = LegalWorld(7, 2, 1000, 1000, **changes).get_firm(1)
+    # This firm labels by number, so the filter has to find the names in the texts. Every matter row is labeled,
+    # because a name stands in for a missing label, and its hash can then change which other words are removed.
+    firm = LegalWorld(7, 2, 1000, 1000, unlabeled_share=0, **changes).get_firm(1)
     first, second = (
         summarize_matters(firm, matters, tmp_path / str(index))
         for index, matters in enumerate(create_matter_pairs(firm))

@@ -1,4 +1,5 @@
 import json
+from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet
@@ -15,7 +16,18 @@ WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=1500, max_row_count=1500)
 FIRM, MODELS = WORLD.get_firm(0), [model.name for model in WORLD.model_specs]
 (MATTER,) = FIRM.create_probes([400], ["proper"])
 LOG = FIRM.generate_log(0, [MATTER])
-UNLABELED_LOG = LOG.drop(["client", "matter"])
+# Neither a label nor a name in its texts shows that these queries belong together.
+NAMELESS_MATTER = replace(
+    MATTER,
+    given_name="the",
+    surname="claimant",
+    short_company="client",
+    company_suffix="",
+    place="local",
+    case_number="7",
+)
+RELABELED_LOG = FIRM.generate_log(0, [NAMELESS_MATTER])
+UNLABELED_LOG = RELABELED_LOG.drop(["client", "matter"])
 
 
 def preview_table(table, directory, embedder="default", log_config=None):
@@ -55,7 +67,7 @@ def test_facts_of_an_unlabeled_matter_are_shown_until_the_party_list_has_them(tm
 def test_removed_words_that_released_groups_hold_get_a_warning(tmp_path):
     pyarrow.parquet.write_table(UNLABELED_LOG, log_path := tmp_path / "log.parquet")
     summarize_log(log_path, firm_id="f", models=MODELS, state_directory=tmp_path / "state", embedder="default")
-    preview = preview_table(LOG, tmp_path)
+    preview = preview_table(RELABELED_LOG, tmp_path)
     assert set(MATTER.facts) <= set(preview.words.decoded_removed_words)
     assert "WARNING: these words are removed now" in get_first_page(preview)
 
