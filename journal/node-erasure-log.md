@@ -19,6 +19,9 @@ records have, such as a decision whose label came with a grade.
 Records of formats 2 to 4 hold untyped digests, but their column states the kind, and an entry has both digests of what the user named. So one matcher serves
 all formats. Decision IDs and feedback rows carry the labels as text, and needed no new format.
 
+A blend had the same room for one digest of each kind. It packed two labels as 28 bits each, and marked a row with more, which then went with the erasure of *any*
+client. Version 4 stores the set's ID and a table of its members, which loses a set with its last row. Earlier blends are matched as before.
+
 An entry that came from an earlier release has only untyped digests. It refuses new records as before, but redacts none by a label. Otherwise the upgrade would
 delete the grades of matter `103` for the erased client `102`, which 0.3.4 had kept.
 

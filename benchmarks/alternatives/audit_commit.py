@@ -31,7 +31,7 @@ def block_event_loop():
 
 
 def disable_commit_delay():
-    record_log._MAX_COMMIT_DELAY_SECONDS = 0
+    record_log._SLOW_FLUSH_SECONDS = float("inf")
 
 
 def delay_flushes(seconds):

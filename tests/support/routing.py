@@ -60,7 +60,7 @@ class TablePublisher:
         self.tables = {}
         self.file_paths = {}
         self.polls = []
-        self.is_available = True
+        self.is_available, self.refusal = True, (503, b"")
         self.clock_offset_seconds = 0
         self._latest = (0, b"")
         self._condition = threading.Condition()
@@ -142,7 +142,7 @@ class TablePublisher:
                 lambda: self._latest[0] > served_version or not self.is_available, min(poll.wait_seconds, 0.3)
             )
             if not self.is_available:
-                return 503, b""
+                return self.refusal
             return (200, self._latest[1]) if self._latest[0] > served_version else (204, b"")
 
 

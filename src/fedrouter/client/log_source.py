@@ -43,6 +43,9 @@ class LogBatch:
     price_factors: NDArray[np.float64] | None = None
     text_hashes: NDArray[np.uint64] | None = None  # [n]; from `hash_text`, or 0 for a row that has its own vector.
     text_digests: NDArray[np.uint64] | None = None  # [n]; from `compute_text_digest`, or 0 likewise.
+    # Only from `read_batches`: [k, 2]. For a row with several clients or matters, that column holds the ID of a set.
+    # Each pair is such an ID and the hash of one of its labels.
+    label_sets: NDArray[np.uint64] | None = None
     # Only from `read_segments`: ascending row indices, and the hashes of further values that may be their labels.
     possible_labels: tuple[NDArray[np.intp], NDArray[np.uint64]] | None = None
     # From `read_in_two_spaces`: [n, previous dimension], zero for a row whose previous vector is unknown.

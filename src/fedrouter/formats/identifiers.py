@@ -18,8 +18,6 @@ IdentifierKind = Literal["query_id", "client", "matter"]
 # The stream ID, the sequence number and, unless the ID is short, the encrypted record.
 DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})(?:\.(.*))?", re.DOTALL)
 HASH_PREFIX = "fedrouter-hash:"
-# Replaces the hash in a record that has room for one client or matter, if the row names over two.
-MULTIPLE_LABELS_HASH = 1
 
 _UNTYPED_SEEDS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 # No UTF-8 text has the byte 0xFF, so no two kinds hash the same bytes.

@@ -42,13 +42,8 @@ class BatchDecision(msgspec.Struct, frozen=True):
     decision_ids: Sequence[str] = ()
 
     def get_decision_id(self, row_index: int) -> str | None:
-        """Return the ID of one row's decision. A node of release 0.2 sends only the first of consecutive short IDs."""
-        if self.decision_ids:
-            return self.decision_ids[row_index]
-        if self.first_decision_id is None:
-            return None
-        stream_id, _, first_sequence = self.first_decision_id.partition("-")
-        return f"{stream_id}-{int(first_sequence) + range(len(self.models))[row_index]}"
+        """Return the ID of one row's decision, or None if no node has recorded it."""
+        return self.decision_ids[row_index] if self.decision_ids else None
 
 
 class ModelEstimate(msgspec.Struct, frozen=True, gc=False):

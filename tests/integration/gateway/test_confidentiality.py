@@ -104,7 +104,7 @@ def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):
                 gateway.client.post("/feedback", body={"decision_id": decision_id, "quality": 1}, cast_to=object)
             run_round()
             blend_paths = state_directory / "firm.blend", data_directory / "firm.blend"
-            assert list(map(count_blend_rows, blend_paths)) == [[104, 0, 105, 210]] * 2
+            assert list(map(count_blend_rows, blend_paths)) == [[105, 0, 105, 210]] * 2
             wait_until(lambda: list(data_directory.glob("blends/*.blend")))
             rows, record_counts = read_feedback_rows(data_directory), count_node_records(data_directory)
             month = rows[0]["timestamp"][:7]

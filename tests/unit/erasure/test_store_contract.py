@@ -85,6 +85,7 @@ def fill_node(directory, store_class):
 STORES = {
     "ledger": fill_ledger,
     "embedding_cache": fill_cache,
+    "blends": fill_blend,
     "usage": fill_usage,
     "feedback": lambda directory: fill_node(directory, FeedbackStore),
     "audit": lambda directory: fill_node(directory, AuditStore),

@@ -1,5 +1,6 @@
 """`client erase` removes what was asked, all of it and nothing else."""
 
+import dataclasses
 import json
 import os
 import shutil
@@ -23,11 +24,11 @@ from fedrouter.errors import NotFoundError
 from fedrouter.formats.erasure_log import ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import (
-    MULTIPLE_LABELS_HASH,
     get_short_decision_id,
     hash_identifier,
     list_untyped_digests,
 )
+from fedrouter.formats.migrations.label_pairs import MULTIPLE_LABELS_HASH
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, get_month, open_usage_store
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
@@ -50,11 +51,11 @@ def erase_matter(directory, *arguments, **keywords):
     return json.loads(run_command("client", "erase", *options, **keywords).stdout)
 
 
-def save_labeled_blend(table, path, embeddings, kind, hashes):
+def save_labeled_blend(table, path, embeddings, kind, hashes, **fields):
     zeros, values = np.zeros(len(hashes), np.uint64), np.ones(len(hashes), "f4")
     details = RowDetails(*[zeros] * len(RowDetails._fields))._replace(**{f"{kind}_hashes": np.uint64(hashes)})
     header, queries = BlendHeader(table.models, table.embedding_space), quantize_embeddings(np.float32(embeddings))
-    Blend(header, queries, zeros.astype("u1"), values, values, details).save(path)
+    Blend(header, queries, zeros.astype("u1"), values, values, details, **fields).save(path)
 
 
 def test_other_matters_with_the_same_query_stay(open_router, publisher, tmp_path):
@@ -263,10 +264,14 @@ def test_erasure_of_a_decision_keeps_the_same_query_under_other_labels(open_rout
     assert [row[kind] for row in read_feedback_rows(directory)] == ["B"]
 
 
-def test_blend_loses_the_rows_with_several_matters_unless_nothing_matches(open_router, publisher, tmp_path):
+def test_blend_of_version_3_loses_the_rows_with_several_matters_unless_nothing_matches(
+    open_router, publisher, tmp_path
+):
     table, directory = publisher.publish_table(5), tmp_path / "data"
     router, hashes = open_router(), [MULTIPLE_LABELS_HASH, hash_identifier("matter", "M-4"), 0]
-    save_labeled_blend(table, directory / "firm.blend", create_rows(3, seed=1).embedding, "matter", hashes)
+    save_labeled_blend(
+        table, directory / "firm.blend", create_rows(3, seed=1).embedding, "matter", hashes, format_version=3
+    )
     assert erase_matter(directory, expected_status=1)["error"]["code"] == "not_found"
     assert load_blend(directory / "firm.blend").details.matter_hashes.tolist() == hashes
     router.route(EMBEDDING, matter="M-3")
@@ -344,3 +349,38 @@ def test_unattributed_record_is_found_after_the_client_has_delivered_the_erasure
     assert erase_matter(directory, *state, "--unattributed", "erase")["audit_record_count"] == 1
     with pytest.raises(NotFoundError, match="was erased"):
         find_record(directory, decision_id)
+
+
+def test_blend_of_version_3_loses_the_row_of_either_label_of_a_pair(publisher, tmp_path):
+    table, path = publisher.publish_table(5), tmp_path / "own.blend"
+    first, second, other = (list_untyped_digests("matter", name)[0] % 2**28 for name in ("M-2", "M-3", "M-4"))
+    pairs = [first << 28 | second, second << 28 | first, first << 28 | other]
+    save_labeled_blend(table, path, create_rows(3).embedding, "matter", pairs, format_version=3)
+    run_command("client", "erase", "--blend", path, "--matter", "M-3")
+    assert load_blend(path).details.matter_hashes.tolist() == pairs[2:]
+
+
+def test_blend_loses_exactly_the_rows_and_the_label_sets_of_any_listed_client(publisher, tmp_path):
+    clients = ["A; B; C", "C|B; D; E", "A; B", "B", "D; E; F"] * 20
+    create_frame(100, 256).assign(client=clients).to_parquet(tmp_path / "log.parquet")
+    table, path = publisher.publish_table(5), tmp_path / "own.blend"
+    fedrouter.create_blend(tmp_path / "log.parquet", table).save(path)
+    for client, expected_count in (("C", 60), ("F", 40), ("A", 20)):
+        digest = hash_identifier("client", client).to_bytes(8, "little")
+        assert digest in path.read_bytes()
+        run_command("client", "erase", "--blend", path, "--client", client)
+        assert (len(load_blend(path).quality), digest in path.read_bytes()) == (expected_count, False)
+
+
+def test_blend_without_rows_keeps_the_firms_word_list(publisher, tmp_path):
+    save_labeled_blend(
+        publisher.publish_table(5),
+        path := tmp_path / "own.blend",
+        [EMBEDDING],
+        "matter",
+        [hash_identifier("matter", "M-3")],
+    )
+    blend = load_blend(path)
+    dataclasses.replace(blend, header=msgspec.structs.replace(blend.header, word_mask=b"mask")).save(path)
+    run_command("client", "erase", "--blend", path, "--matter", "M-3")
+    assert (len(load_blend(path).quality), load_blend(path).header.word_mask) == (0, b"mask")

@@ -424,3 +424,11 @@ def test_router_takes_a_retirement_while_the_follower_process_is_stopped(publish
         assert node.route(EMBEDDING).json()["table_version"] == 6
     finally:
         node.kill()
+
+
+def test_node_keeps_serving_and_restarts_while_the_coordinator_needs_another_protocol(publisher, open_router):
+    serve_version(publisher, open_router, 5)
+    publisher.refusal = 426, b'{"error": {"code": "upgrade_required", "message": "upgrade this node"}}'
+    publisher.set_available(False)
+    assert_version_stays(publisher, router := open_router(), 5)
+    assert router._member.follower.last_error.code == "upgrade_required"

@@ -44,13 +44,23 @@ def create_blend(
     set_model_pool(source, table.header.models)
     parsed_prices = _parse_prices(prices, table.header.models)
     header = BlendHeader(table.models, table.embedding_space, parsed_prices, _get_word_mask(source))
-    parts = [_create_empty_columns(table.embedding_space)]
+    parts, label_sets = [_create_empty_columns(table.embedding_space)], [np.zeros((0, 2), np.uint64)]
     for batch in source.read_batches(table.models, table.embedding_space):
         parts.append(_convert_batch(replace(batch, cost=restate_list_costs(batch, batch.cost, table.header.models))))
+        label_sets += [] if batch.label_sets is None else [batch.label_sets]
         if sum(len(part[0]) for part in parts) > 4 * max_row_count:
             parts = [_select_rows(parts, max_row_count)]
-    _, queries, models, quality, costs, *details = _select_rows(parts, max_row_count)
-    blend = Blend(header, queries, models, quality, costs, RowDetails(*details))
+            label_sets = [_select_label_sets(label_sets, parts[0])]
+    _, queries, models, quality, costs, *details = columns = _select_rows(parts, max_row_count)
+    blend = Blend(
+        header,
+        queries,
+        models,
+        quality,
+        costs,
+        RowDetails(*details),
+        label_sets=_select_label_sets(label_sets, columns),
+    )
     return reverse_inverted_groups(table.data, omit_placeholders(blend))
 
 
@@ -96,6 +106,11 @@ def _convert_batch(batch: LogBatch) -> Columns:
     details = details._replace(times_ms=np.where(details.times_ms > 0, details.times_ms, details.table_versions))
     values = batch.quality.astype(np.float32), batch.cost.astype(np.float32)
     return [keys, queries, batch.model_indices.astype(np.uint8), *values, *details]
+
+
+def _select_label_sets(parts: Sequence[Array], columns: Columns) -> Array:
+    details, label_sets = RowDetails(*columns[-len(RowDetails._fields) :]), np.concatenate(parts)
+    return np.unique(label_sets[np.isin(label_sets[:, 0], (details.client_hashes, details.matter_hashes))], axis=0)
 
 
 def _select_rows(parts: Sequence[Columns], max_row_count: int) -> Columns:

@@ -26,8 +26,7 @@ from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
-from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH, IdentifierKind
-from fedrouter.formats.label_pairs import pack_label_pairs
+from fedrouter.formats.identifiers import IdentifierKind
 
 EXCLUSION_PROBLEMS = (Problem.EXCLUDED, Problem.UNLABELED)
 # float32 rounds 1.0 + 1e-7; a score that far outside its range is still a score at the limit.
@@ -78,14 +77,20 @@ class ConvertedBatch:
         is_usable = self.problems == Problem.NONE
         return self.rows if is_usable.all() else self._select_rows(is_usable)
 
-    def mark_multiple_labels(self) -> None:
-        """For a consumer that gets each row once. Its first label alone would hide a row from erasure by another."""
+    def select_rows_with_label_sets(self) -> LogBatch:
+        """Return each usable row once. Its first label alone would hide a row from an erasure by another."""
+        label_sets = []
         for kind, labels in self.labels.items():
-            extra_rows, extra_hashes = labels.split_first(len(self.problems))[1]
-            if len(extra_rows):
-                hashes, is_pair = getattr(self.rows, f"{kind}_hashes"), np.bincount(extra_rows)[extra_rows] == 1
-                pairs = pack_label_pairs(hashes[extra_rows], extra_hashes)
-                hashes[extra_rows] = np.where(is_pair, pairs, np.uint64(MULTIPLE_LABELS_HASH))
+            is_member = np.isin(labels.rows, labels.split_first(len(self.problems))[1].rows)
+            if is_member.any():
+                pairs = np.column_stack([labels.rows.astype(np.uint64), labels.hashes])[is_member]
+                rows, hashes = np.unique(pairs, axis=0).T
+                # The sum of its hashes identifies a set, in any order.
+                column = getattr(self.rows, f"{kind}_hashes")
+                column[rows] = 0
+                np.add.at(column, rows, hashes)
+                label_sets.append(np.column_stack([column[rows], hashes]))
+        return replace(self.select_usable_rows(), label_sets=np.concatenate(label_sets) if label_sets else None)
 
     def list_ledger_rows(self) -> Iterator[LogBatch]:
         """Yield the usable rows, and then a label copy of a row for each of its further labels.

@@ -282,8 +282,7 @@ class FileLog:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
         for _, batch in self._read_embedded_batches(models, embedding_space, None, omits_erased_rows=True):
-            batch.mark_multiple_labels()
-            if len((rows := batch.select_usable_rows()).quality):
+            if len((rows := batch.select_rows_with_label_sets()).quality):
                 yield rows
 
     def read_segments(

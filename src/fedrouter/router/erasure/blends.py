@@ -10,8 +10,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
 from fedrouter.formats.files import BLEND_FILE_NAME, lock_directory, sync_directory, write_file_atomically
-from fedrouter.formats.identifiers import MULTIPLE_LABELS_HASH
-from fedrouter.formats.label_pairs import find_label_pairs
+from fedrouter.formats.migrations.label_pairs import MULTIPLE_LABELS_HASH, find_label_pairs
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.blend.rows import is_blend_damaged
 from fedrouter.router.erasure.records import LABEL_KINDS, QueryFilter, find_other_labels
@@ -22,8 +21,8 @@ from fedrouter.router.state.table_loader import save_blended_tables
 class BlendFilter:
     """What `client erase` knows beyond an entry. The defaults are for a node, which has no erased embedding.
 
-    `match_embeddings` finds the rows whose labels a blend lacks. `has_match` means that the ledger or a node has one
-    of the identifiers, so that they are not all misspelled.
+    `match_embeddings` finds the rows whose labels an earlier format lacks. `has_match` means that the ledger or a node
+    has one of the identifiers, so that they are not all misspelled.
     """
 
     match_embeddings: QueryFilter = lambda embeddings: np.ones(len(embeddings), np.bool_)
@@ -37,11 +36,13 @@ class BlendFilter:
         if (details := blend.details) is not None:
             is_erased |= np.isin(details.query_id_hashes, np.fromiter(erased_set.get_digests("query_id"), np.uint64))
             for kind, column in zip(LABEL_KINDS, (details.client_hashes, details.matter_hashes), strict=True):
-                digests, has_many_labels = erased_set.get_digests(kind), column == MULTIPLE_LABELS_HASH
-                is_erased |= np.isin(column, np.fromiter(digests, np.uint64)) | find_label_pairs(column, digests)
-                # Neither the ledger nor a node need have read a row with over two clients or matters.
-                is_erased |= has_many_labels & (kind in kinds and self.has_match)
-                is_uncertain |= has_many_labels & bool(kinds)
+                is_erased |= np.isin(column, blend.list_label_values(erased_set.get_digests(kind)))
+                if blend.format_version < 4:
+                    # Neither the ledger nor a node need have read a row whose labels the blend had no room for.
+                    has_many_labels = (column == MULTIPLE_LABELS_HASH) & bool(kinds)
+                    is_erased |= find_label_pairs(column, erased_set.get_digests(kind))
+                    is_erased |= has_many_labels & (kind in kinds and self.has_match)
+                    is_uncertain |= has_many_labels
             if self.erase_unattributed:
                 is_uncertain |= ~find_other_labels(entry, details.client_hashes != 0, details.matter_hashes != 0)
         if is_uncertain.any():
@@ -64,7 +65,7 @@ def erase_blend_rows(path: Path, entry: ErasureEntry, row_filter: BlendFilter, d
         blend = load_blend(path)
         is_erased = row_filter.find_rows(blend, entry)
         if not dry_run:
-            if is_erased.all() and not blend.header.prices:
+            if is_erased.all() and not (blend.header.prices or blend.header.word_mask):
                 path.unlink()
             elif is_erased.any():
                 write_file_atomically(path, blend.select_rows(~is_erased).to_bytes(), template=path)

@@ -1,7 +1,7 @@
 """The content and the bytes of a blend."""
 
 from collections.abc import Collection
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -31,14 +31,15 @@ class RowDetails(NamedTuple):
     times_ms: NDArray[np.uint64]
     table_versions: NDArray[np.uint64]  # Of the table that routed the row.
     query_id_hashes: NDArray[np.uint64]
-    client_hashes: NDArray[np.uint64]
+    client_hashes: NDArray[np.uint64]  # A label's digest, or the ID of one of the blend's `label_sets`.
     matter_hashes: NDArray[np.uint64]
 
     def select_rows(self, selection: NDArray[Any]) -> "RowDetails":
         return RowDetails(*(column[selection] for column in self))
 
 
-# Version 3 has the layout of version 2, and more cautious margins. Version 4 adds `word_mask`.
+# Version 3 has the layout of version 2, and more cautious margins.
+# Version 4 adds `word_mask` and `label_sets`.
 _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
 _EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
 _COLUMN_DTYPES: dict[str, Any] = {
@@ -60,10 +61,15 @@ class Blend:
     costs: NDArray[np.float32]  # [n]; USD as paid. In format version 1, at the price at registration.
     details: RowDetails | None = None  # None in format version 1.
     format_version: int = _FORMAT.format_version  # Ignored without `details`.
+    # [k, 2]; the ID of a row's several clients or matters, and the digest of one of them.
+    label_sets: NDArray[np.uint64] = field(default_factory=lambda: np.zeros((0, 2), np.uint64))
 
     def __post_init__(self) -> None:
         arrays, shape = self._get_arrays(), (self.quality.size,)
-        shapes = {"queries": (*shape, self.header.embedding_space.dimension)}
+        shapes = {
+            "queries": (*shape, self.header.embedding_space.dimension),
+            "label_sets": (self.label_sets.size // 2, 2),
+        }
         _FORMAT.check_arrays(
             arrays, {name: (_COLUMN_DTYPES.get(name, np.uint64), shapes.get(name, shape)) for name in arrays}
         )
@@ -79,7 +85,7 @@ class Blend:
         container = _EARLIER_FORMATS.get(bytes(content[len(_FORMAT.magic) :][:2]), _FORMAT)
         header, arrays = container.decode(content)
         detail_names = RowDetails._fields if container.format_version > 1 else ()
-        if arrays.keys() != {*_COLUMN_DTYPES, *detail_names}:
+        if arrays.keys() - {"label_sets"} != {*_COLUMN_DTYPES, *detail_names}:
             raise InvalidInputError(f"blend has {len(arrays)} arrays, expected {[*_COLUMN_DTYPES, *detail_names]}")
         details = RowDetails(*map(arrays.pop, detail_names)) if detail_names else None
         return cls(header, **arrays, details=details, format_version=container.format_version)
@@ -97,17 +103,26 @@ class Blend:
 
     def select_rows(self, selection: NDArray[Any]) -> "Blend":
         columns = {name: getattr(self, name)[selection] for name in _COLUMN_DTYPES}
-        return replace(self, **columns, details=self.details and self.details.select_rows(selection))
+        details, is_used = self.details and self.details.select_rows(selection), np.zeros(len(self.label_sets), bool)
+        if details is not None:
+            is_used = np.isin(self.label_sets[:, 0], (details.client_hashes, details.matter_hashes))
+        return replace(self, **columns, details=details, label_sets=self.label_sets[is_used])
 
     def find_rows(self, hashes: Collection[int]) -> NDArray[np.bool_]:
         """Return whether each row's query ID, client or matter is among the `hash_identifier` values `hashes`."""
         if self.details is None:
             return np.zeros(len(self.quality), bool)
         columns = self.details.query_id_hashes, self.details.client_hashes, self.details.matter_hashes
-        return np.asarray(np.isin(columns, np.fromiter(hashes, np.uint64)).any(axis=0))
+        return np.asarray(np.isin(columns, self.list_label_values(hashes)).any(axis=0))
+
+    def list_label_values(self, digests: Collection[int]) -> NDArray[np.uint64]:
+        """Return `digests`, and the IDs of the label sets that have one of them."""
+        values = np.fromiter(digests, np.uint64)
+        return np.append(values, self.label_sets[np.isin(self.label_sets[:, 1], values), 0])
 
     def _get_arrays(self) -> dict[str, NDArray[Any]]:
-        return {name: getattr(self, name) for name in _COLUMN_DTYPES} | (self.details._asdict() if self.details else {})
+        names = [*_COLUMN_DTYPES, *(["label_sets"] if self.label_sets.size else [])]
+        return {name: getattr(self, name) for name in names} | (self.details._asdict() if self.details else {})
 
 
 def load_blend(path: PathLike) -> Blend:
