@@ -1,5 +1,6 @@
 """The pinned description of a federation's embedder."""
 
+import re
 from typing import Annotated
 
 import msgspec
@@ -9,7 +10,6 @@ from fedrouter.formats.signatures import compute_digest
 
 EMBEDDER_FORMAT_VERSION = 2
 ALLOWLIST_FILE_NAME = "allowlist.txt"
-_FILTER_SEPARATOR = ".words-"
 
 EmbedderName = Annotated[str, msgspec.Meta(pattern=r"^[\x21-\x7e]{1,80}\Z")]
 
@@ -66,12 +66,13 @@ def create_embedding_space(model: str, dimension: int, *identity_terms: object) 
 
 def create_filtered_space(unfiltered_space: EmbeddingSpace, allowlist_digest: str) -> EmbeddingSpace:
     """Return the space of the same model's vectors for texts that hold only the words of an allowlist."""
-    name = f"{unfiltered_space.name}{_FILTER_SEPARATOR}{allowlist_digest[:12]}"
-    return EmbeddingSpace(name, unfiltered_space.dimension)
+    model, _, digest = unfiltered_space.name.rpartition("@")
+    return create_embedding_space(model, unfiltered_space.dimension, digest, allowlist_digest)
 
 
-def has_allowlist(space: EmbeddingSpace) -> bool:
-    return space.name[:-12].endswith(_FILTER_SEPARATOR)
+def is_text_space(space: EmbeddingSpace) -> bool:
+    """Return whether `create_embedding_space` gave the name. A federation of ready vectors chooses its own."""
+    return bool(re.fullmatch(".+@[0-9a-f]{12}", space.name))
 
 
 def adds_default_allowlist(old_space: EmbeddingSpace | None, new_space: EmbeddingSpace) -> bool:

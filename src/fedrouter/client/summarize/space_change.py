@@ -26,8 +26,8 @@ from fedrouter.client.log_source import UNKNOWN_TIMESTAMP, DescribedLogSource, L
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.segments import register_free_models
+from fedrouter.embedders import Embedder
 from fedrouter.errors import LedgerError
-from fedrouter.formats.embedder import has_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
@@ -51,6 +51,11 @@ def follow_embedding_space(
         ledger.header.embedder = source.embedder_spec
 
 
+def get_text_embedder(source: LogSource) -> Embedder | None:
+    embedder = getattr(source, "embedder", None)
+    return embedder if isinstance(embedder, Embedder) else None
+
+
 def _convert_ledger(
     ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
 ) -> None:
@@ -58,7 +63,8 @@ def _convert_ledger(
     header.models += [model.name for model in pool if model.name not in header.models]
     was_present = find_present_queries(ledger)
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
-    is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space, settings)
+    is_filtered = bool((embedder := get_text_embedder(source)) and embedder.word_filter)
+    is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings, is_filtered)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
     withdraw_queries(ledger, np.flatnonzero(~is_found), WithholdReason.ABSENT_AT_EMBEDDER_CHANGE)
     ingest_log(ledger, source, pool, settings, get_time_ms())
@@ -171,10 +177,14 @@ def _has_random_order(scores: Array) -> bool:
 
 
 def _replace_embeddings(
-    ledger: Ledger, linked_rows: Iterator[tuple[Array, Array]], space: EmbeddingSpace, settings: ReleaseSettings
+    ledger: Ledger,
+    linked_rows: Iterator[tuple[Array, Array]],
+    dimension: int,
+    settings: ReleaseSettings,
+    is_filtered: bool,
 ) -> Array:
     """Replace every array that depends on the space, after the last row. Return which queries had a row."""
-    groups, is_found, dimension = ledger.groups.values, np.zeros(ledger.queries.count, np.bool_), space.dimension
+    groups, is_found = ledger.groups.values, np.zeros(ledger.queries.count, np.bool_)
     # No row matches a random signature.
     signatures = np.random.default_rng(0).integers(0, 2**64, ledger.signatures.values.shape, np.uint64)
     means, origin = np.zeros((len(groups), dimension), np.int16), None
@@ -203,7 +213,7 @@ def _replace_embeddings(
                     member_rows = np.frombuffer(content, np.int16).reshape(-1, dimension)
                     min_size = min(settings.min_centroid_size, len(members))
                     means[group] = compute_group_mean(member_rows, signatures[list(members)], origin, min_size)
-                    if has_allowlist(space) and groups["first_sequence"][group] and means[group].any():
+                    if is_filtered and groups["first_sequence"][group] and means[group].any():
                         means[group] = _add_noise(means[group], member_rows)
     groups["is_erased"] = ~means.any(axis=1)
     ledger.header.earlier_spaces.append(

@@ -50,9 +50,9 @@ from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
-from fedrouter.client.summarize.space_change import follow_embedding_space
+from fedrouter.client.summarize.space_change import follow_embedding_space, get_text_embedder
 from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
-from fedrouter.embedders import Embedder, resolve_embedder
+from fedrouter.embedders import resolve_embedder
 from fedrouter.embedders.cache import delete_cached_space
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
 from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, adds_default_allowlist
@@ -228,8 +228,7 @@ def detect_embedding_space(source: LogSource) -> EmbeddingSpace:
 
 
 def _get_text_space(source: LogSource) -> EmbeddingSpace | None:
-    embedder = getattr(source, "embedder", None)
-    return embedder.embedding_space if isinstance(embedder, Embedder) else None
+    return embedder.embedding_space if (embedder := get_text_embedder(source)) else None
 
 
 def get_excluded_hashes(source: LogSource) -> Sequence[int]:

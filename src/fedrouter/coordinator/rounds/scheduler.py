@@ -26,7 +26,7 @@ from fedrouter.coordinator.store.nodes import delete_expired_nodes
 from fedrouter.coordinator.store.retention import delete_expired_uploads
 from fedrouter.coordinator.store.rounds import advance_round, record_remaining_time
 from fedrouter.errors import NotFoundError, RetryLaterError
-from fedrouter.formats.embedder import has_allowlist
+from fedrouter.formats.embedder import is_text_space
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 
 LEASE_RENEWAL_SECONDS = BUILD_LEASE_MS / 3000
@@ -62,7 +62,7 @@ class RoundScheduler:
         age = self._schedule_timer.measure_age(snapshot.progress, get_time_ms(), time.monotonic())
         snapshot.state.check_alarm()
         self._follower.check_caught_up()
-        if (space := snapshot.state.embedding_space) != self._checked_space and has_allowlist(space):
+        if (space := snapshot.state.embedding_space) != self._checked_space and is_text_space(space):
             await self._follower.run_procedure(publish_filtered_table)
             self._checked_space = space
             self._follower.request_read()
