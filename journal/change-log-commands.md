@@ -29,17 +29,20 @@ coordinator of 0.3.4 on its own backup would take their key for a model's name.
 
 | | 0.3.4 | Commands |
 |---|---|---|
-| Adopt all 4,200 lost entries | 2.63, 3.38, 3.33; 17,120 | 0.25, 0.31, 0.26; 20 |
-| Adopt one more | 0.022, 0.028, 0.024; 11 | 0.10, 0.10, 0.12; 13 |
-| Import the firms | 0.29, 0.31, 0.30; 11 | 0.46, 0.40, 0.34; 15 |
-| Revoke one firm | 0.005; 17 | 0.037; 16 |
-| Set a price | 0.004; 12 | 0.004; 12 |
+| Adopt all 4,200 lost entries | 4.14, 3.97, 4.22; 17,120 | 0.24, 0.27, 0.39; 19 |
+| Adopt one more | 0.020, 0.027, 0.031; 11 | 0.08, 0.09, 0.11; 13 |
+| Import the firms | 0.47, 0.31, 0.42; 11 | 0.38, 0.45, 0.42; 14 |
+| Revoke one firm | 0.006, 0.003, 0.005; 17 | 0.06, 0.10, 0.09; 17 |
+| Set a price | 0.005, 0.003, 0.004; 12 | 0.003, 0.005, 0.005; 12 |
 
 A member's change reads all members, which is the price of one code path. With 20 round trips, an adoption no longer needs
 a timeout that grows with its input, nor the alarm that a long one committed in advance; both are deleted.
 
-`test_stores_converge_whatever_the_order_and_the_subsets_of_deliveries` sends generated requests to two copies of a store,
-and delivers random subsets and then all entries to three. After each step, the tables must equal a replay of the log.
+`test_stores_converge_whatever_the_order_and_the_subsets_of_deliveries` sends 80 random requests to two copies of a store,
+delivers random subsets of the log meanwhile, and at the end all entries to three stores. After each step, the tables must
+equal a replay of the log. Its first version drew at most 25 requests with Hypothesis, and passed with four of five
+deliberate faults in `commands.py`. The present one fails on four, and the migration tests on the fifth. It also found a real fault: one token under two names, on two stores, made the replay
+drop a member's row and the adoption fail on a unique key. It then converged on 300 seeds; 20 run in CI.
 
 ## The baseline
 

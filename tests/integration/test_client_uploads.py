@@ -341,7 +341,7 @@ def test_preview_shows_the_bytes_that_are_then_sent_and_records_nothing(firm):
     preview = preview_upload(ROWS, firm.credentials, firm.directory)
     with pytest.raises(ConflictError, match="nothing was sent"):
         firm.upload_rows(ROWS[1:], approved_digest=preview.content_digest)
-    assert [path.name for path in firm.directory.iterdir()] == ["lock"]
+    assert {path.name for path in firm.directory.iterdir()} == {"lock", "changes.json", ".changes.json.lock"}
     assert firm.upload_rows(ROWS, approved_digest=preview.content_digest).receipt.upload_digest == preview.upload_digest
 
 

@@ -99,7 +99,7 @@ def test_members_follow_the_coordinator_to_a_new_url(coordinator, tmp_path):
         run_admin(root, "round close")
         coordinator.process.kill()
         run_admin(root, "round open")
-        run_command("client", "upload", *client_arguments)
+        run_command("client", "run", *client_arguments, "--max-rounds", 1)
         run_admin(root, "round close")
         version = run_admin(root, "model retire b")["table_version"]
         wait_until(lambda: router.table.version == version)

@@ -12,6 +12,8 @@ from typing import Annotated
 import msgspec
 import typer
 
+from fedrouter.formats.changes import load_change_log
+from fedrouter.http.transport import record_url_commands
 from fedrouter.cli import client_blend, client_holds
 from fedrouter.cli.client_calibration import calibrate_models
 from fedrouter.cli.client_erasure import erase_queries, format_release
@@ -208,6 +210,7 @@ def run_client(
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
+    record_url_commands(load_credentials(credentials).public_key, load_change_log(state_directory / "changes.json"))
     with erasure_sender.send_periodically(poll_seconds):
         round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
     print_result({"round_ids": round_ids}, as_json)

@@ -170,6 +170,9 @@ def _set_member(federation: Federation, member: MemberRecord) -> None:
     """Store `member`, unless its token is another's. Its previous token ends, and a revoked one stays revoked."""
     key, digest = (member.role, member.name), member.token_digest
     if federation.holders.get(digest, key) != key:
+        # A member's row is never lost. This value is unique, and the digest of no token.
+        if key not in federation.members:
+            _set_member(federation, replace(member, state="revoked", token_digest=" ".join(key)))
         return
     previous = federation.members.get(key)
     if (

@@ -1,13 +1,10 @@
 """The change log's commands give one federation, in whichever order and batches a restored store receives them."""
 
-import itertools
 import random
 import shutil
-from contextlib import closing, suppress
+from contextlib import suppress
 
 import pytest
-from hypothesis import HealthCheck, given, settings
-from hypothesis import strategies as st
 
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.coordinator.commands import list_effective_commands, replay_commands
@@ -19,45 +16,37 @@ from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import ChangeLog
-from fedrouter.formats.commands import SetUrl, apply_url_commands, read_url_commands, sign_commands
+from fedrouter.formats.commands import RevokeToken, SetUrl, apply_url_commands, read_url_commands, sign_commands
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.signatures import generate_private_key
 from tests.support.coordinator import MODELS, START_TIME_MS, StoreDriver
 
-FIRMS = st.sampled_from("xyz")
-MEMBERS = st.sampled_from([*itertools.product(["firm"], "xyz"), ("node", "edge"), ("admin", "ada")])
-MODEL_NAMES = st.sampled_from("abcd")
-DIGESTS = st.sampled_from([str(digit) * 64 for digit in range(8)])
-PRICES = st.sampled_from([None, 0, 1, 4])
-TIMES = st.sampled_from([None, START_TIME_MS - 1000, START_TIME_MS + 1500])
+MEMBERS = ("firm", "x"), ("firm", "y"), ("firm", "z"), ("node", "edge"), ("admin", "ada")
+STEP_COUNT = 80
 
 
-def create_enrolment(member, digest, weight, firm):
-    role, name = member
-    return api.NewMembers(
-        (api.NewMember(role, name, digest, weight * (role == "firm") or None, firm if role == "node" else None),)
+def draw_request(rng, step_index):
+    """Return a procedure and its request. Nearby steps share tokens, so that both stores can use one."""
+    (role, name), firm, model = rng.choice(MEMBERS), rng.choice("xyz"), rng.choice("abcd")
+    digest, weight = f"{step_index // 4 + rng.randrange(3):064x}", rng.randint(1, 3)
+    prices = [rng.choice([None, 0, 1, 4]) for _ in range(2)]
+    since_ms = rng.choice([None, START_TIME_MS + 1000 * rng.randint(-1, step_index // 2)])
+    member = api.NewMember(role, name, digest, weight if role == "firm" else None, firm if role == "node" else None)
+    return rng.choice(
+        [
+            *[(members.add_members, api.NewMembers((member,)))] * 3,
+            *[(members.replace_token, api.NewToken(role, name, digest, rng.choice([0, 600])))] * 2,
+            (members.set_weight, api.WeightChange(firm, weight)),
+            (members.revoke_member, api.MemberName(role, name)),
+            (members.remove_member, api.MemberName(role, name)),
+            (tables.add_model, api.NewModel(model, rng.choice([None, 1000]), *prices)),
+            *[(tables.retire_model, api.ModelSelector(model))] * 2,
+            (tables.set_price, api.NewPrice(model, rng.choice([0.5, 2]), since_ms)),
+            (tables.set_price, api.NewPrice(model, None, since_ms, *prices)),
+            (federation.change_settings, api.SettingsChange(rng.randint(20, 24))),
+            (federation.set_schedule, api.ScheduleChange(rng.choice([None, api.Schedule(60, 6)]))),
+        ]
     )
-
-
-REQUESTS = st.one_of(
-    st.tuples(st.just(target), requests)
-    for target, requests in [
-        (members.add_members, st.builds(create_enrolment, MEMBERS, DIGESTS, st.integers(1, 3), FIRMS)),
-        (members.set_weight, st.builds(api.WeightChange, FIRMS, st.integers(1, 3))),
-        (
-            members.replace_token,
-            st.builds(lambda member, *rest: api.NewToken(*member, *rest), MEMBERS, DIGESTS, st.sampled_from([0, 600])),
-        ),
-        (members.revoke_member, MEMBERS.map(lambda member: api.MemberName(*member))),
-        (members.remove_member, MEMBERS.map(lambda member: api.MemberName(*member))),
-        (tables.add_model, st.builds(api.NewModel, MODEL_NAMES, st.sampled_from([None, 1000]), PRICES, PRICES)),
-        (tables.retire_model, st.builds(api.ModelSelector, MODEL_NAMES)),
-        (tables.set_price, st.builds(api.NewPrice, MODEL_NAMES, st.sampled_from([0.5, 2]), TIMES)),
-        (tables.set_price, st.builds(api.NewPrice, MODEL_NAMES, st.none(), TIMES, PRICES, PRICES)),
-        (federation.change_settings, st.builds(api.SettingsChange, st.integers(20, 24))),
-        (federation.set_schedule, st.builds(api.ScheduleChange, st.sampled_from([None, api.Schedule(60, 6)]))),
-    ]
-)
 
 
 @pytest.fixture(scope="module")
@@ -77,45 +66,43 @@ def describe_federation(value):
 
 @procedure("read")
 def read_checked_federation(transaction):
-    """Return the stored federation, which must equal a replay of the stored log."""
-    stored = read_federation(transaction)
-    replayed = replay_commands(transaction.state, list_effective_commands(read_changes(transaction)))
-    assert describe_federation(stored) == describe_federation(replayed)
+    """Return the stored federation, after checking it against the stored log."""
+    stored, log = read_federation(transaction), list_effective_commands(read_changes(transaction))
+    assert describe_federation(stored) == describe_federation(replay_commands(transaction.state, log))
+    assert stored.state.models
+    active_digests = {member.token_digest for member in stored.members.values() if member.state == "active"}
+    for command in (entry.command for _, entry in log if isinstance(entry.command, RevokeToken)):
+        assert stored.former_tokens[command.token_digest].expires_ms <= command.expires_ms
+        assert command.token_digest not in active_digests
     return stored
 
 
-@settings(max_examples=60, deadline=None, derandomize=True, database=None, suppress_health_check=list(HealthCheck))
-@given(st.lists(st.tuples(st.booleans(), REQUESTS), min_size=5, max_size=25), st.integers(0, 2**32).map(random.Random))
+@pytest.mark.parametrize("seed", range(20))
 def test_stores_converge_whatever_the_order_and_the_subsets_of_deliveries(
-    backup_directory, tmp_path_factory, history, rng
+    backup_directory, open_driver, tmp_path, seed
 ):
-    """Two copies of one store take the requests, as before and after a restore. A third one only receives."""
-    directory = tmp_path_factory.mktemp("stores")
+    """Two copies of a store take requests and parts of each other's logs, as around restores. A third only receives."""
+    rng, changes = random.Random(seed), set()
     drivers = [
-        StoreDriver(shutil.copytree(backup_directory, directory / name)) for name in ("lost", "restored", "empty")
+        open_driver(shutil.copytree(backup_directory, tmp_path / name)) for name in ("lost", "restored", "empty")
     ]
-    with closing(drivers[0].store), closing(drivers[1].store), closing(drivers[2].store):
-        expiries_ms = {}
-        for index, (is_restored, (target, request)) in enumerate(history):
-            driver = drivers[is_restored]
-            driver.now_ms = START_TIME_MS + 1000 * (index // 2)
-            with suppress(ConflictError, InvalidInputError, NotFoundError):
-                driver.run(target, request)
-            for digest, token in driver.run(read_checked_federation).former_tokens.items():
-                expiries_ms[digest] = min(token.expires_ms, expiries_ms.get(digest, token.expires_ms))
-        changes = sorted({change for driver in drivers for change in driver.run(procedure("read")(read_changes))})
-        for driver in drivers:
-            for _ in range(rng.randrange(4)):
-                driver.run(adopt_changes, rng.sample(changes, rng.randrange(len(changes))), is_admin=True)
-                assert driver.run(read_checked_federation).state.models
-            driver.run(adopt_changes, rng.sample(changes, len(changes)), is_admin=True)
-        first, *others = (driver.run(read_checked_federation) for driver in drivers)
-        assert [describe_federation(other) for other in others] == [describe_federation(first)] * 2
-        for digest, expires_ms in expiries_ms.items():
-            assert first.former_tokens[digest].expires_ms <= expires_ms
-        active_digests = {member.token_digest for member in first.members.values() if member.state == "active"}
-        assert not active_digests & expiries_ms.keys()
-    shutil.rmtree(directory)
+
+    def deliver_changes(driver, count):
+        driver.run(adopt_changes, rng.sample(sorted(changes), count), is_admin=True)
+        return driver.run(read_checked_federation)
+
+    for step_index in range(STEP_COUNT):
+        driver = rng.choice(drivers[:2])
+        driver.now_ms = START_TIME_MS + 1000 * (step_index // 2)
+        with suppress(ConflictError, InvalidInputError, NotFoundError):
+            driver.run(*draw_request(rng, step_index))
+        driver.run(read_checked_federation)
+        changes.update(driver.run(procedure("read")(read_changes)))
+        if rng.random() < 0.15:
+            deliver_changes(rng.choice(drivers), rng.randrange(len(changes)))
+    assert len(changes) > STEP_COUNT / 3
+    first, *others = (describe_federation(deliver_changes(driver, len(changes))) for driver in drivers)
+    assert others == [first, first]
 
 
 @pytest.mark.parametrize(("later_floors", "expected_floor"), [([30], 50), ([60], 60), ([60, 25], 25)])

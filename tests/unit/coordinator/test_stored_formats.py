@@ -279,3 +279,13 @@ def test_round_that_spans_the_upgrade_does_not_restate_an_earlier_price(tmp_path
     published = driver.read_table(driver.run(builds.publish_round, round_id, data, {}).version)[0].arrays
     np.testing.assert_array_equal(published.sample_counts, data.arrays.sample_counts)
     np.testing.assert_array_equal(published.costs, data.arrays.costs)
+
+
+def test_price_that_release_0_3_4_has_backdated_during_a_round_applies_once(tmp_path, open_driver):
+    """The round's uploads already show the halved cost, and were prepared before the command."""
+    driver = open_migrated_store(open_driver, tmp_path, "backdated")
+    driver.now_ms += 86_400_000
+    models = driver.run(federation.get_status, Request()).models
+    data = change_table(create_table_data(), models=models, costs=[0.005, 0.01, 0.01])
+    version = driver.run(builds.publish_round, driver.get_round().round_id, data, {}).version
+    assert driver.read_table(version)[0].compute_current_costs()[0][-1] == pytest.approx([0.005, 0.01, 0.01])

@@ -1,10 +1,11 @@
 """The change log: writing commands to it, and keeping the state and the members equal to its replay."""
 
 from collections.abc import Collection, Sequence
+from operator import itemgetter
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, Table, bindparam, delete, exists, insert, select, update
+from sqlalchemy import ColumnElement, Table, bindparam, delete, exists, insert, select
 
 from fedrouter.coordinator.commands import (
     Federation,
@@ -155,15 +156,15 @@ def _read_records(
 def _write_records(
     transaction: Transaction, table: Table, old: dict[Any, Any], new: dict[Any, Any], defaults: dict[str, Any]
 ) -> None:
-    """Write the records of `new` that differ from `old`. No command deletes a record."""
-    rows = {key: msgspec.structs.asdict(record) for key, record in new.items() if record != old.get(key)}
-    if changed := [
-        row | {f"old_{name}": value for name, value in row.items()} for key, row in rows.items() if key in old
-    ]:
-        conditions = (column == bindparam(f"old_{column.name}") for column in table.primary_key)
-        transaction.execute(update(table).where(*conditions), changed)
-    if added := [defaults | row for key, row in rows.items() if key not in old]:
-        transaction.execute(insert(table), added)
+    """Replace the rows that differ, and keep their other columns. A token may move between rows, so none is updated."""
+    get_key = itemgetter(*(column.name for column in table.primary_key))
+    stored = {}
+    if stale_rows := [msgspec.structs.asdict(record) for key, record in old.items() if record != new.get(key)]:
+        stored = {get_key(row): dict(row) for row in transaction.execute(select(table)).mappings()}
+        conditions = (column == bindparam(column.name) for column in table.primary_key)
+        transaction.execute(delete(table).where(*conditions), stale_rows)
+    if rows := [msgspec.structs.asdict(record) for key, record in new.items() if record != old.get(key)]:
+        transaction.execute(insert(table), [stored.get(get_key(row), defaults) | row for row in rows])
 
 
 @procedure("read", LONG_TIMEOUT_SECONDS)

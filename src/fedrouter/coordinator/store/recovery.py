@@ -2,6 +2,7 @@
 
 import logging
 from collections.abc import Collection, Sequence
+from functools import partial
 
 import msgspec
 from sqlalchemy import func, select, update
@@ -17,7 +18,7 @@ from fedrouter.coordinator.store.change_log import (
 )
 from fedrouter.coordinator.store.migrations.earlier_stores import estimate_origin
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
-from fedrouter.coordinator.store.origins import find_latest_estimates
+from fedrouter.coordinator.store.origins import find_latest_estimates, read_origin
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
@@ -195,7 +196,9 @@ def adopt_table(transaction: Transaction, data: TableData, proof: TableProof, co
     """Store a verified table that the store has lost."""
     if can_adopt_table(transaction, proof):
         _record_loss(transaction, proof.version, LostProofError(proof).evidence)
-        origin = data.header.origin or estimate_origin(transaction, proof.version, data.header)
+        origin = data.header.origin or estimate_origin(
+            transaction, proof.version, data.header, partial(read_origin, transaction)
+        )
         insert_table(transaction, data, content, origin, "adopted")
         _check_lost_rotation(transaction, data.header.key_chain)
         if find_latest_estimates(transaction) == proof.version:

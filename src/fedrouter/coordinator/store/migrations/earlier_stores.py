@@ -1,14 +1,14 @@
 """Records what the stores of releases up to 0.3.4 left implicit: the tables' origins, and the change log's baseline."""
 
+from collections.abc import Callable
 from contextlib import suppress
 
 import msgspec
 from sqlalchemy import func, insert, select, update
 
 from fedrouter.coordinator.store.change_log import log_baseline, read_changes, read_federation
-from fedrouter.coordinator.store.origins import insert_origin, read_origin
 from fedrouter.coordinator.store.rounds import refuse_unfinished_round
-from fedrouter.coordinator.store.schema import admin_requests, embedder_files, rounds, routing_tables
+from fedrouter.coordinator.store.schema import admin_requests, embedder_files, rounds, routing_tables, table_origins
 from fedrouter.coordinator.store.transactions import Transaction
 from fedrouter.errors import InvalidTableError
 from fedrouter.formats.admin_messages import NewEmbeddingSpace
@@ -44,7 +44,9 @@ def _add_name_filter(transaction: Transaction) -> None:
         transaction.execute(insert(embedder_files).values(digest=DEFAULT_ALLOWLIST.digest, content=content))
 
 
-def estimate_origin(transaction: Transaction, version: int, header: TableHeader | None) -> TableOrigin:
+def estimate_origin(
+    transaction: Transaction, version: int, header: TableHeader | None, get_origin: Callable[[int], TableOrigin]
+) -> TableOrigin:
     """Return the origin of an adopted table from before format version 6.
 
     Unless it repeats its stored parent's estimates, it counts as built before every removal of a firm.
@@ -55,7 +57,7 @@ def estimate_origin(transaction: Transaction, version: int, header: TableHeader 
     if header and (parent_version := transaction.execute(query).scalar()):
         parent = _read_header(transaction, parent_version)
         if parent and parent.manifest_digest == header.manifest_digest:
-            return read_origin(transaction, parent_version)
+            return get_origin(parent_version)
     round_id = transaction.execute(select(func.max(rounds.c.round_id)).where(rounds.c.round_id < version)).scalar()
     return TableOrigin(round_id or 0, version, 0, version)
 
@@ -74,17 +76,18 @@ def _record_origins(transaction: Transaction) -> None:
     latest_origins: dict[int, TableOrigin] = {}
     for version, cause, round_id, sealed_ms in transaction.execute(query).all():
         if cause == "adopted":
-            origin = estimate_origin(transaction, version, _read_header(transaction, version))
+            origin = estimate_origin(transaction, version, _read_header(transaction, version), origins.__getitem__)
         elif cause.startswith("republish "):
             origin = msgspec.structs.replace(origins[int(cause.split()[1])], estimates_version=version)
         elif cause == "round" or round_id not in latest_origins:
             origin = TableOrigin(round_id, sealed_ms or version, version, version)
         else:
             origin = latest_origins[round_id]
-        insert_origin(transaction, version, origin)
         origins[version] = origin
         if origin.estimates_version >= latest_origins.get(round_id, origin).estimates_version:
             latest_origins[round_id] = origin
+    if rows := [{"version": version, **msgspec.structs.asdict(origin)} for version, origin in origins.items()]:
+        transaction.execute(insert(table_origins), rows)
 
 
 def _record_baseline(transaction: Transaction) -> None:
