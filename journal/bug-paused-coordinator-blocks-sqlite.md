@@ -1,4 +1,4 @@
-# A paused coordinator blocks a shared SQLite store (open)
+# A paused coordinator blocks a shared SQLite store
 
 **Found by** a review of the docs (by a model), which admitted it.
 
@@ -15,4 +15,4 @@
 
 A write that survives any writer's pause needs a commit that can be fenced: the paused writer must find, on resuming, that its write is void. SQLite checks its lock before it writes the WAL and not afterwards, so only the writer's death fences it. A second store beside it, such as one file per upload, would need the seal's lock to acknowledge, and that is the lock that is held. The 503 is therefore the safe answer, and PostgreSQL is the store that has such fencing.
 
-**Test.** `test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store`, in `tests/faults/test_round_scenarios.py`, is expected to fail.
+**Test.** This is [an inherent limit](inherent-store-limits.md). `test_paused_coordinator_delays_but_loses_no_write_on_a_shared_sqlite_store` checks the safe side.

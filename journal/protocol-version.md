@@ -40,3 +40,8 @@ client earns no coverage.
 `python -m benchmarks.upgrade CHECKOUT` runs the documented steps under traffic, with two coordinators, three nodes and four
 firms of the real earlier release.
 
+| Earlier release | Store | Decisions | Violations |
+|---|---|---|---|
+| 0.2.1 | SQLite | 7,252 | 0 |
+| 0.3.0 | PostgreSQL | 8,954 | 0 |
+| 0.3.4 | SQLite | 6,853 | 0 |

@@ -186,10 +186,7 @@ def test_rebooted_store_waits_for_a_slow_node_that_holds_a_revocation(federation
     download_table(other, version, retry_seconds=0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="a rebooted coordinator cannot tell that a node will return"
-)
-def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
+def test_revocation_returns_with_its_only_holder_after_the_wait_has_ended(federation):
     admin, control, leaked = federation.admin, federation.control, federation.firms[0]
     version, node_directory = admin.list_tables()[0].version, Path(control.get_info("router-0").data_directory)
     wait_until(admin.list_nodes)
@@ -198,8 +195,12 @@ def test_revocation_holds_while_its_only_holder_stays_unreachable(federation):
     wait_until(lambda: has_revocation(node_directory))
     control.kill("router-0")
     reboot_coordinator_on_old_disk(federation)
-    with pytest.raises((AuthenticationError, RetryLaterError)):
-        download_table(leaked, version, retry_seconds=120)
+    # The store cannot tell this from a current disk and a node that is gone, so it resumes.
+    download_table(federation.firms[1], version, retry_seconds=120)
+    control.start("router-0")
+    wait_until(lambda: admin.get_status().restore_alarm)
+    with pytest.raises(AuthenticationError):
+        download_table(leaked, version, retry_seconds=60)
 
 
 @pytest.mark.parametrize("has_admin_copy", [True, False])

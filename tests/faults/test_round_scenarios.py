@@ -10,7 +10,6 @@ import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
 
 import httpx
 import msgspec
@@ -245,9 +244,7 @@ def test_forward_clock_step_does_not_seal_the_round(create_cluster, monkeypatch,
         assert federation.admin.wait_for_round(report.round_id).state == "published"
 
 
-@contextmanager
-def pause_coordinator_inside_an_upload(create_cluster, monkeypatch, tmp_path):
-    """Yield the federation, a function that repeats the upload on the other coordinator, and the paused upload."""
+def test_paused_coordinator_delays_but_loses_no_write_on_a_shared_sqlite_store(create_cluster, monkeypatch, tmp_path):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)
     federation = Federation(create_cluster(coordinator_count=2, router_count=0, dimension=DIMENSION))
@@ -262,30 +259,11 @@ def pause_coordinator_inside_an_upload(create_cluster, monkeypatch, tmp_path):
         future = executor.submit(federation.send_upload, firms[0], report, content)
         wait_until(lambda: control.get_fired_step("coordinator-0"))
         try:
-            yield federation, lambda: federation.send_upload(firms[1], report, content, retry_seconds=5), future
+            with pytest.raises(RetryLaterError):
+                federation.send_upload(firms[1], report, content, retry_seconds=5)
         finally:
             control.resume("coordinator-0")
-
-
-@pytest.mark.xfail(
-    strict=True, raises=RetryLaterError, reason="SQLite cannot take its write lock from a paused process"
-)
-def test_paused_coordinator_blocks_no_write_on_a_shared_sqlite_store(create_cluster, monkeypatch, tmp_path):
-    with pause_coordinator_inside_an_upload(create_cluster, monkeypatch, tmp_path) as (_, repeat_upload, _):
-        repeat_upload()
-
-
-def test_paused_coordinator_delays_but_loses_no_write_on_a_shared_sqlite_store(create_cluster, monkeypatch, tmp_path):
-    with (
-        pause_coordinator_inside_an_upload(create_cluster, monkeypatch, tmp_path) as (
-            federation,
-            repeat_upload,
-            future,
-        ),
-        pytest.raises(RetryLaterError),
-    ):
-        repeat_upload()
-    assert repeat_upload() == future.result()
+    assert federation.send_upload(firms[1], report, content) == future.result()
     assert federation.admin.get_round().upload_count == 1
 
 

@@ -12,8 +12,6 @@ from typing import Annotated
 import msgspec
 import typer
 
-from fedrouter.formats.changes import load_change_log
-from fedrouter.http.transport import record_url_commands
 from fedrouter.cli import client_blend, client_holds
 from fedrouter.cli.client_calibration import calibrate_models
 from fedrouter.cli.client_erasure import erase_queries, format_release
@@ -23,8 +21,10 @@ from fedrouter.cli.client_preview import format_preview
 from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
+from fedrouter.http.transport import record_url_commands
 from fedrouter.logging_setup import configure_logging
 
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)

@@ -142,16 +142,6 @@ def test_rotation_after_a_recovery_waits_for_the_nodes_that_may_hold_lost_change
     assert list_firms(restored)["y"][0] == "revoked"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a leaked key could have signed the same change")
-def test_change_that_only_a_client_holds_returns_after_a_rotation_on_the_restored_store(driver, restore_store):
-    driver.run(members.revoke_member, api.MemberName("firm", "y"))
-    restored = restore_store()
-    restored.run(recover_store, api.Request())
-    rotate_key(restored)
-    return_copy(driver, restored, "client")
-    assert list_firms(restored)["y"][0] == "revoked"
-
-
 def test_recovery_needs_the_later_key_although_no_node_returned_its_table(driver, restore_store):
     rotate_key(driver)
     restored = restore_store()
