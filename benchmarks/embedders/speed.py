@@ -47,12 +47,8 @@ def main() -> None:
         load_embedder(spec),
         Tokenizer.from_file(str(fetch_embedder_files(spec)[spec.files[0].digest])),
     )
-    cyrillic = str.maketrans("abcdefghijklmnopqrstuvwxyz", "абцдефгхийклмнопярстувшжыз")
-    ideographs = [*map(chr, range(0x4E00, 0x5600)), *"。" * 80]
     cases = {
         f"Questions of {np.mean(list(map(len, questions))):.0f} characters": questions,
-        "The same in Cyrillic letters": [text.translate(cyrillic) for text in questions[:5000]],
-        "600 ideographs": ["".join(row) for row in rng.choice(ideographs, (2000, 600))],
         "A question after 250 words": [f"{PREAMBLES['hospital']}\n\n{text}" for text in questions[:5000]],
         "A question after 150 KB": [
             f"{create_document('judgment', row, 150_000)}\n\n{questions[row]}" for row in range(160)

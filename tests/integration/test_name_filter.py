@@ -141,6 +141,10 @@ def test_federation_of_release_0_3_4_continues_with_the_filter(tmp_path, score_w
         run_command(*admin_command, "delete-uploads")
         assert count_stored_uploads(tmp_path) == 1
         assert admin.close_round().state == "published"
+        (allowlist := tmp_path / "words.txt").write_text("Vertrag")
+        run_command(*admin_command[:-1], "set-embedder", "default", "--allowlist", allowlist)
+        with Router(tmp_path / "firm.json", tmp_path / "node", floor_directory=tmp_path / "floor") as router:
+            wait_until(lambda: router.embedder.word_filter.filter_text("the Vertrag") == "Vertrag")
 
     new_upload = read_last_upload(tmp_path / "state")
     assert load_blend(tmp_path / "node" / "firm.blend").header.word_mask

@@ -3,7 +3,7 @@
 import itertools
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence, Set
 from contextlib import ExitStack, closing, contextmanager
 from hashlib import blake2b
 from pathlib import Path
@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
+from fedrouter.embedders.word_filter import fold_word, split_words
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory, inherit_owner
@@ -28,12 +29,13 @@ QUERY_ID_MASK = 0x9E3779B97F4A7C15
 # `secure_delete` overwrites deleted content, which SQLite would otherwise leave in free pages.
 _SETUP_SCRIPT = """
     PRAGMA secure_delete = ON;
-    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT);
+    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT, parties BLOB);
     CREATE TABLE IF NOT EXISTS identifiers (hash BLOB, key BLOB, PRIMARY KEY (hash, key)) WITHOUT ROWID;
 """
 _UPGRADE_SCRIPT = """
     CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
     ALTER TABLE embeddings ADD COLUMN space TEXT;
+    ALTER TABLE embeddings ADD COLUMN parties BLOB;
 """
 
 
@@ -142,8 +144,9 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
 class EmbeddingCache:
     """A context manager that maps a hash of (embedding space, text) to a vector. It stores no text."""
 
-    def __init__(self, embedder: Embedder, directory: Path | None = None) -> None:
-        self._embedder = embedder
+    def __init__(self, embedder: Embedder, directory: Path | None = None, party_words: Set[str] = frozenset()) -> None:
+        """`party_words` are those that `embedder` removes because they name the firm's parties."""
+        self._embedder, self._party_words = embedder, party_words
         path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
         path.touch(0o600)
         inherit_owner(path)
@@ -158,13 +161,20 @@ class EmbeddingCache:
         for start in range(0, len(missing_entries), _COMMIT_TEXT_COUNT):
             new_keys, new_texts = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
             new_vectors = map(bytes, self._embedder.embed_texts(new_texts).astype("<f4"))
-            rows = zip(new_keys, new_vectors, itertools.repeat(self._embedder.embedding_space.name), strict=False)
+            names = itertools.repeat(self._embedder.embedding_space.name)
+            rows = zip(new_keys, new_vectors, names, map(self._hash_parties, new_texts), strict=False)
             with self._connection:
-                self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?)", rows)
+                self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?)", rows)
             # A concurrent process may have stored a slightly different vector first.
             vectors |= self._read_vectors(new_keys)
         content = b"".join(map(vectors.__getitem__, keys))
         return np.frombuffer(content, "<f4").reshape(len(keys), self._embedder.embedding_space.dimension)
+
+    def delete_outdated_vectors(self, texts: Iterable[str]) -> None:
+        """Delete the vectors that may hold a word which has become a party's since. Other words cost no new call."""
+        rows = [(self._compute_key(text), parties) for text in texts if (parties := self._hash_parties(text))]
+        with self._connection:
+            self._connection.executemany("DELETE FROM embeddings WHERE key = ? AND parties IS NOT ?", rows)
 
     def has_text(self, text: str) -> bool:
         return bool(self._read_vectors([self._compute_key(text)]))
@@ -185,6 +195,10 @@ class EmbeddingCache:
         with self._connection:
             statement = "INSERT OR IGNORE INTO identifiers SELECT ?, key FROM embeddings WHERE key = ?"
             self._connection.executemany(statement, rows)
+
+    def _hash_parties(self, text: str) -> bytes | None:
+        words = self._party_words and sorted(self._party_words & set(map(fold_word, split_words(text))))
+        return self._compute_key("\n".join([text, *words])) if words else None
 
     def _compute_key(self, text: str) -> bytes:
         return _compute_key(self._embedder.embedding_space, text)

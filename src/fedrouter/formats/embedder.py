@@ -75,6 +75,10 @@ def is_text_space(space: EmbeddingSpace) -> bool:
     return bool(re.fullmatch(".+@[0-9a-f]{12}", space.name))
 
 
+def changes_only_allowlist(old: EmbedderSpec | None, new: EmbedderSpec | None) -> bool:
+    return bool(old and new and new.allowlist and old != new and old.replace_allowlist(new.allowlist) == new)
+
+
 def adds_default_allowlist(old_space: EmbeddingSpace | None, new_space: EmbeddingSpace) -> bool:
     """Return whether `new_space` is `old_space` with the default filter. A table of one routes the other's vectors."""
     return old_space is not None and create_filtered_space(old_space, DEFAULT_ALLOWLIST.digest) == new_space

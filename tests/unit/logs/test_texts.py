@@ -16,7 +16,7 @@ from fedrouter.client.logs.texts import extract_texts
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.embedders import EmbedderSettings, create_embedder
-from tests.support.embedder import get_test_spec
+from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.logs import create_text_frame, serve_embeddings, write_config
 
 QUESTION = """Is the "tenant's" notice\nvalid?"""
@@ -92,6 +92,18 @@ def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
         assert count_evaluations(frame[:400].sample(frac=1, random_state=0)) == 400
         assert count_evaluations(frame[200:]) == 400
         assert set(server.inputs) == set(questions if is_hosted else ())
+
+
+def test_messages_that_were_embedded_whole_keep_their_groups_in_another_space(tmp_path, monkeypatch):
+    frame = create_text_frame(200)
+    frame["query"] = [[MESSAGES[0], {"role": "user", "content": " ".join([text] * 3)}] for text in frame["query"]]
+    frame.to_csv(path := tmp_path / "log.csv", index=False)
+    options = {"firm_id": "f", "models": ["small"], "state_directory": tmp_path / "state"}
+    with monkeypatch.context() as patch:
+        patch.setattr("fedrouter.client.logs.texts._MESSAGES_PATTERN", re.compile("(?!)"))
+        old_summary = summarize_log(path, embedder=str(get_test_model_directory()), **options)
+    new_summary = summarize_log(path, embedder=str(get_test_model_directory(1)), **options)
+    assert new_summary.sizes.tolist() == old_summary.sizes.tolist()
 
 
 def test_messages_that_an_earlier_release_erased_whole_are_not_embedded_again(tmp_path, monkeypatch):

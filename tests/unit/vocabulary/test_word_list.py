@@ -1,5 +1,9 @@
+import itertools
 import random
+import string
+from dataclasses import replace
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -9,8 +13,10 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.vocabulary.word_counts import RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
+from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.policy.table.blend import Blend
+from tests.support.embedder import read_spec_fixture
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
 
 TOPICS = """lease loan bank merger permit invoice pension wage fence cargo patent visa will deed audit fraud debt bond
@@ -164,9 +170,72 @@ def test_new_rows_have_the_vectors_that_the_nodes_gave_them(tmp_path):
     np.testing.assert_array_equal(batch.embeddings[400:], node_embedder.embed_texts([row["query"] for row in new_rows]))
 
 
+def test_cached_text_is_embedded_again_without_a_new_partys_word(tmp_path):
+    path = write_json_lines(tmp_path / "log.jsonl", create_rows(400) + create_rows(30, 1, "target", client=None))
+    with serve_embeddings() as server:
+        settings = server.config.replace("filter_words = false", "filter_words = true")
+        config, new_inputs = write_config(tmp_path, f'{settings}party_list = "register.csv"'), []
+        for parties in "", "Target", "Target":
+            (tmp_path / "register.csv").write_text(parties)
+            log = open_log(path, config, cache_directory=tmp_path)
+            list(log.read_batches(["a"], log.detect_embedding_space()))
+            new_inputs.append((len(server.inputs), sum("target" in text for text in server.inputs)))
+            server.inputs.clear()
+    assert new_inputs == [(430, 30), (30, 0), (0, 0)]
+
+
 def test_hosted_embedder_receives_no_word_of_a_matter(tmp_path):
     path = write_json_lines(tmp_path / "log.jsonl", create_rows(400) + create_rows(30, 1, "target", matter="7"))
     with serve_embeddings() as server:
         config = write_config(tmp_path, server.config.replace("filter_words = false", "filter_words = true"))
         fedrouter.summarize_log(path, firm_id="f", models=["a"], state_directory=tmp_path / "state", log_config=config)
     assert len(server.inputs) == 430 and not any("target" in text for text in server.inputs)
+
+
+def test_log_in_another_language_keeps_its_ledger_until_the_allowlist_fits(tmp_path, caplog):
+    cyrillic = str.maketrans(string.ascii_letters, "".join(map(chr, range(0x430, 0x430 + 26))) * 2)
+    rows = [row | {"query": row["query"].translate(cyrillic)} for row in create_rows(400)]
+    log = open_log(path := write_json_lines(tmp_path / "log.jsonl", rows))
+    log.set_default_embedder(read_spec_fixture(1))
+    options = {"firm_id": "f", "models": ["a"], "state_directory": tmp_path / "state"}
+    old_summary = fedrouter.summarize_log(log, **options)
+    with pytest.raises(LedgerError, match=r"only 0 of .* another allowlist"):
+        fedrouter.summarize_log(path, embedder="default", **options)
+    assert "allowlist keeps only 0%" in caplog.text
+    (allowlist := tmp_path / "words.txt").write_text(f"Explain the {TOPICS}".translate(cyrillic), "utf-8")
+    spec = resolve_embedder("default", allowlist=allowlist)
+    table = fedrouter.build_table([old_summary], ["a"]).data
+    header = msgspec.structs.replace(table.header, embedder=spec, embedding_space=spec.embedding_space)
+    new_summary = fedrouter.summarize_log(path, table=fedrouter.RoutingTable(replace(table, header=header)), **options)
+    assert new_summary.embedding_space == spec.embedding_space
+    assert new_summary.sizes.sum() > 0.9 * old_summary.sizes.sum()
+
+
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_unfiltered_ledger_moves_to_the_filter_by_default(tmp_path, is_hosted):
+    path = write_json_lines(tmp_path / "log.jsonl", create_rows(400, suffix="Okafor"))
+    options = {"firm_id": "f", "models": ["a"], "state_directory": tmp_path / "state"}
+    with serve_embeddings() as server:
+        log = open_log(
+            path, write_config(tmp_path, server.config) if is_hosted else None, cache_directory=tmp_path / "state"
+        )
+        log.set_default_embedder(read_spec_fixture(1))
+        old_summary = fedrouter.summarize_log(log, **options)
+        table = fedrouter.build_table([old_summary], ["a"]).data
+        table = replace(table, header=msgspec.structs.replace(table.header, embedder=log.embedder_spec))
+        options["log_config"] = write_config(tmp_path, server.config.replace("false", "true")) if is_hosted else None
+        server.inputs.clear()
+        new_summary = fedrouter.summarize_log(path, table=fedrouter.RoutingTable(table), **options)
+    assert adds_default_allowlist(old_summary.embedding_space, new_summary.embedding_space)
+    assert new_summary.counts.tolist() == old_summary.counts.tolist()
+    assert len(server.inputs) == 400 * is_hosted and not any("Okafor" in text for text in server.inputs)
+
+
+def test_texts_that_differ_only_in_names_count_once_toward_a_centroid(tmp_path):
+    names = ["".join(letters).capitalize() + "son" for letters in itertools.permutations("bdgkmp", 3)]
+    rows = [row | {"query": f"Is {name} liable?"} for row, name in zip(create_rows(120), names, strict=True)]
+    with pytest.raises(InvalidLogError, match="names and numbers do not count"):
+        summarize_text_log(tmp_path, rows)
+    summary = summarize_text_log(tmp_path, create_rows(400, 1) + rows)
+    (vector,) = load_embedder(resolve_embedder("default")).embed_texts(["Is liable?"])
+    assert (summary.centroids @ vector / np.linalg.norm(summary.centroids, axis=1)).max() < 0.99

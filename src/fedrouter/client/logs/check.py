@@ -102,7 +102,8 @@ def check_log(
     elif query_count < _MIN_DISTINCT_SHARE * (text_count := trial.count_texts()):
         errors.append(
             f"{text_count} different texts embed to distinct_query_count={query_count}: the embedder cannot tell them "
-            "apart, as when it reads only a beginning that they share; name a column with the question in [columns]"
+            "apart, as when they differ only in names, numbers or words outside the allowlist, or when it reads only a "
+            "beginning that they share; name a column with the question in [columns]"
         )
     elif not can_release:
         errors.append(_describe_too_few_queries(report, query_count, settings))
@@ -125,7 +126,7 @@ def check_log(
         unknown_models=report.list_model_names(-Problem.MODEL_NOT_IN_POOL),
         problems=[report.problems[problem] for problem in sorted(report.problems)],
         warnings=[
-            *report.list_warnings(),
+            *report.list_warnings() + log.word_list.list_warnings(),
             *trial.list_warnings(),
             *filter(None, [describe_pending_holds(ledger.header)]),
         ],

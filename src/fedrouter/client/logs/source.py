@@ -131,7 +131,7 @@ class FileLog:
     def word_list(self) -> WordList:
         """The firm's own words. This reads every text of the log."""
         if not (self.embedder and self.embedder.word_filter):
-            return WordList(b"", {})
+            return WordList()
         part = self._listed_parts[0]
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({name: names for name, names in candidates.items() if name != "embedding"}, ["model"])
@@ -171,7 +171,9 @@ class FileLog:
         directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
-        return CachedTexts(embedder, directory or self._cache_directory, self.erased_set.text_digests, space_names)
+        party_words = frozenset() if embedder is self.embedder else self.word_list.list_party_words()
+        directory = directory or self._cache_directory
+        return CachedTexts(embedder, directory, self.erased_set.text_digests, space_names, party_words)
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
         return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)
@@ -366,17 +368,24 @@ class FileLog:
         """Yield the rows of `read_segments` but no label copies, with the `previous_embeddings` of their texts."""
         embedder = load_embedder(previous_spec, fetch_file=self._fetch_file) if previous_spec else None
         directory, self._listed_parts = self.config.cache_directory or self._cache_directory, self._list_parts()
-        for _, batch in self._read_embedded_batches(models, space, None, omits_erased_rows=False):
-            vectors, texts = (
-                np.zeros((len(batch.problems), previous_space.dimension), np.float32),
-                [*batch.texts.values()],
-            )
+
+        def select_rows(batch: ConvertedBatch, texts: dict[int, str]) -> LogBatch:
+            vectors = np.zeros((len(batch.problems), previous_space.dimension), np.float32)
             if embedder and embedder.is_inline:
-                vectors[list(batch.texts)] = embed_distinct_texts(embedder, texts)
+                vectors[list(texts)] = embed_distinct_texts(embedder, list(texts.values()))
             elif texts and directory:
-                vectors[list(batch.texts)] = read_cached_texts(directory, previous_space, texts)
+                vectors[list(texts)] = read_cached_texts(directory, previous_space, list(texts.values()))
             batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
-            if len((rows := batch.add_text_digests().select_usable_rows()).quality):
+            return batch.add_text_digests().select_usable_rows()
+
+        has_python_cells = False
+        for _, batch in self._read_embedded_batches(models, space, None, omits_erased_rows=False):
+            has_python_cells |= bool(batch.python_cells)
+            if len((rows := select_rows(batch, batch.texts)).quality):
+                yield rows
+        # The ledger may know such a row by the vector of its whole cell.
+        for _, batch in self._read_embedded_batches(models, space, None, False) if has_python_cells else ():
+            if len((rows := select_rows(batch, batch.python_cells)).quality):
                 yield rows
 
     def hash_erased_texts(self) -> set[int]:

@@ -189,6 +189,7 @@ def _replace_embeddings(
     signatures = np.random.default_rng(0).integers(0, 2**64, ledger.signatures.values.shape, np.uint64)
     means, origin = np.zeros((len(groups), dimension), np.int16), None
     sums, masses = np.zeros((ledger.cluster_masses.count, dimension)), np.zeros(ledger.cluster_masses.count)
+    complete_count = 0
     members_by_group: dict[int, dict[int, bytes]] = {}
     group_sizes = np.where(groups["is_erased"], 0, groups["size"]).tolist()
     for values, row_queries in linked_rows:
@@ -213,9 +214,18 @@ def _replace_embeddings(
                     member_rows = np.frombuffer(content, np.int16).reshape(-1, dimension)
                     min_size = min(settings.min_centroid_size, len(members))
                     means[group] = compute_group_mean(member_rows, signatures[list(members)], origin, min_size)
+                    complete_count += 1
                     if is_filtered and groups["first_sequence"][group] and means[group].any():
                         means[group] = _add_noise(means[group], member_rows)
     groups["is_erased"] = ~means.any(axis=1)
+    if is_filtered and 2 * (kept_count := int(np.sum(groups["is_erased"] == 0))) < complete_count:
+        raise LedgerError(
+            f"only {kept_count} of the ledger's {complete_count} groups stay distinct queries without the words that "
+            "the filter removes, and the others would be lost for good. If the log is not in the allowlist's language, "
+            "ask the operator for another allowlist; otherwise run `fedrouter client reset-ledger --force` to release "
+            "only later rows",
+            "embedding_space_changed",
+        )
     ledger.header.earlier_spaces.append(
         EarlierSpace(ledger.origin.values.tolist(), len(signatures), ledger.header.embedder)
     )

@@ -3,7 +3,7 @@
 journal/firm-word-list.md has the options and the measurements.
 """
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from enum import Enum
 from functools import lru_cache
 from typing import NamedTuple
@@ -29,6 +29,7 @@ _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 # A repeated text is found by its hash's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
+_MIN_ALLOWED_SHARE = 0.5
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -47,10 +48,24 @@ class WordUse(NamedTuple):
 
 
 class WordList(NamedTuple):
-    """`uses` has every word that the log or its parties have. `mask` is for `Embedder.apply_word_mask`."""
+    """`uses` has every word that the log or its parties have. `mask` is for `Embedder.apply_word_mask`.
 
-    mask: bytes
-    uses: dict[str, WordUse]
+    `allowed_share` is the share of the log's words that the public allowlist keeps.
+    """
+
+    mask: bytes = b""
+    uses: Mapping[str, WordUse] = {}
+    allowed_share: float = 1.0
+
+    def list_party_words(self) -> frozenset[str]:
+        return frozenset(word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
+
+    def list_warnings(self) -> list[str]:
+        warning = (
+            f"the federation's allowlist keeps only {self.allowed_share:.0%} of the log's words, so routing hardly "
+            "sees what a query asks; a federation in another language needs its own allowlist"
+        )
+        return [warning] * (self.allowed_share < _MIN_ALLOWED_SHARE)
 
 
 class _Lexicon:
@@ -82,6 +97,7 @@ class WordCounts:
         self._use_counts = np.zeros((3, word_count, _BUCKET_COUNT + 1), np.uint32)
         self._text_counts = np.zeros((3, _BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros(word_count, np.int64)
+        self._word_count = self._removed_word_count = 0
         self._is_party = np.zeros(word_count, np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
@@ -99,6 +115,8 @@ class WordCounts:
         np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
         text_indices, forms, keys, is_first = lexicon.table.find_words([contents[row] for row in rows.tolist()])
         is_name = (forms < 0) | (lexicon.is_name_form[forms] & ~is_first)
+        self._word_count += len(is_name)
+        self._removed_word_count += int(is_name.sum())
         # The greatest hash of a text's names stands for its matter. Texts with mostly the same names often share it.
         name_hashes = np.zeros(len(rows), np.uint64)
         np.maximum.at(name_hashes, text_indices[is_name], (keys[is_name].astype(np.uint64) * _HASH_FACTOR) >> 32)
@@ -142,7 +160,8 @@ class WordCounts:
             words[index]: WordUse(reasons[reason_indices[index]], int(use_counts[index]))
             for index in np.flatnonzero(is_listed).tolist()
         }
-        return WordList(np.packbits(reason_indices == 0).tobytes() if reason_indices.any() else b"", uses)
+        mask = np.packbits(reason_indices == 0).tobytes() if reason_indices.any() else b""
+        return WordList(mask, uses, 1 - self._removed_word_count / max(self._word_count, 1))
 
 
 def _compare_top_labels(use_counts: Array, text_counts: Array) -> tuple[Array, Array]:

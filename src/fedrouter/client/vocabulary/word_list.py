@@ -1,5 +1,6 @@
 """Derives the firm's word list from its log, and selects the list under which new rows are released."""
 
+import logging
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import NamedTuple
@@ -18,6 +19,8 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import load_blend
+
+logger = logging.getLogger(__name__)
 
 
 class LabeledTexts(NamedTuple):
@@ -48,7 +51,9 @@ def create_word_list(word_filter: WordFilter, config: LogConfig, batches: Iterab
     for texts, client_hashes, matter_hashes, labels in batches:
         counts.add_parties(labels)
         counts.add_texts(texts, client_hashes, matter_hashes)
-    return counts.create_word_list()
+    for warning in (word_list := counts.create_word_list()).list_warnings():
+        logger.warning("%s", warning)
+    return word_list
 
 
 def read_party_list(config: LogConfig) -> str:

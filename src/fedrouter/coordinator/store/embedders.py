@@ -9,12 +9,16 @@ from fedrouter.coordinator.store.change_log import log_commands
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.rounds import find_round
 from fedrouter.coordinator.store.schema import embedder_files
-from fedrouter.coordinator.store.tables import find_table_record, read_table_data, republish_latest_table
+from fedrouter.coordinator.store.tables import (
+    find_table_record,
+    has_earlier_filter,
+    read_table_data,
+    republish_latest_table,
+)
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InputTooLargeError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import FederationReport, NewEmbeddingSpace, Request
 from fedrouter.formats.commands import SetEmbedder
-from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.signatures import compute_digest
 
 # SQLite and PostgreSQL limit a value to 1 GB, and PostgreSQL's text format doubles it.
@@ -56,11 +60,10 @@ def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> Fed
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def publish_filtered_table(transaction: Transaction) -> None:
-    """Make the nodes filter words without waiting for a round, to which their unfiltered feedback could not count."""
+    """Give the nodes a new allowlist without waiting for a round, to which their feedback could not count."""
     with suppress(InvalidTableError, SignatureError):  # A round replaces a damaged table.
-        if (latest := find_table_record(transaction)) and adds_default_allowlist(
-            read_table_data(transaction, latest.version).header.embedding_space, transaction.state.embedding_space
-        ):
+        latest = find_table_record(transaction)
+        if latest and has_earlier_filter(read_table_data(transaction, latest.version).header, transaction.state):
             republish_latest_table(transaction, "name filter")
 
 

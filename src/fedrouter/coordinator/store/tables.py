@@ -24,6 +24,7 @@ from fedrouter.coordinator.store.rounds import (
     refuse_unfinished_round,
 )
 from fedrouter.coordinator.store.schema import changes, participants, routing_tables, table_origins
+from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InvalidInputError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats import commands
@@ -40,12 +41,12 @@ from fedrouter.formats.admin_messages import (
     TableSelector,
 )
 from fedrouter.formats.commands import Command
-from fedrouter.formats.embedder import adds_default_allowlist
+from fedrouter.formats.embedder import adds_default_allowlist, changes_only_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.migrations.change_entries import list_earlier_price_changes
 from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
-from fedrouter.formats.table import TableData, decode_table
+from fedrouter.formats.table import TableData, TableHeader, decode_table
 from fedrouter.policy.comparison import compare_tables
 from fedrouter.policy.derivation import (
     PriceCorrection,
@@ -120,11 +121,17 @@ def publish_table(
         for change in data.header.model_changes
     )
     header = msgspec.structs.replace(data.header, key_chain=transaction.state.key_chain, model_changes=model_changes)
-    if adds_default_allowlist(header.embedding_space, space := transaction.state.embedding_space):
-        header = msgspec.structs.replace(header, embedding_space=space, embedder=transaction.state.embedder)
+    if has_earlier_filter(header, state := transaction.state):
+        header = msgspec.structs.replace(header, embedding_space=state.embedding_space, embedder=state.embedder)
     spaces = tuple(space for space in _list_published_spaces(transaction, version) if space != header.embedding_space)
     data = TableData(msgspec.structs.replace(header, earlier_embedding_spaces=spaces, origin=origin), data.arrays)
     return insert_table(transaction, data, data.to_bytes(transaction.private_key), origin, cause)
+
+
+def has_earlier_filter(header: TableHeader, state: FederationState) -> bool:
+    """Return whether the table has the federation's model with another allowlist, so that it routes the new vectors."""
+    spaces = header.embedding_space, state.embedding_space
+    return adds_default_allowlist(*spaces) or changes_only_allowlist(header.embedder, state.embedder)
 
 
 def _list_published_spaces(transaction: Transaction, next_version: int) -> list[EmbeddingSpace]:
