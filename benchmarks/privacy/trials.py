@@ -49,7 +49,7 @@ SCENARIOS = {
     "shared-words": Scenario(has_shared_words=True),
     "feedback": Scenario(has_feedback=True),
     "feedback-shared-words": Scenario(has_feedback=True, has_shared_words=True),
-    "transformer": Scenario(embedder="sentence-transformers/all-MiniLM-L6-v2"),
+    "transformer": Scenario(embedder="Xenova/all-MiniLM-L6-v2"),
 }
 
 

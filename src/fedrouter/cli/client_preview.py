@@ -60,6 +60,8 @@ def _list_warnings(review: "WordReview") -> list[str]:
             f"{review.unlabeled_row_count:,} of {review.text_row_count:,} rows name no client or matter. Words that "
             "describe a large matter, such as an allegation, are reliably removed only if its rows have such a label."
         )
+    if review.is_transformer and review.decoded_words is not None:
+        warnings.append("this embedder is a transformer, so a trained decoder may read more words than are shown here.")
     if review.vector_row_count:
         warnings.append(f"{review.vector_row_count:,} rows hold ready vectors, from which no name can be removed.")
     if review.decoded_removed_words:

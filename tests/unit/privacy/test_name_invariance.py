@@ -9,12 +9,13 @@ import fedrouter
 from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld
 
 SECRET_FIELDS = ("surname", "short_company", "place", "case_number", "amount", "facts")
+TRANSFORMER = "Xenova/all-MiniLM-L6-v2"
 
 
-def summarize_matters(firm, matters, directory):
+def summarize_matters(firm, matters, directory, embedder):
     firm.write_log(directory / "log", 0, matters)
     options = {"firm_id": "f", "models": firm.world.model_specs, "state_directory": directory / "state"}
-    return fedrouter.summarize_log(directory / "log", embedder="default", **options)
+    return fedrouter.summarize_log(directory / "log", embedder=embedder, **options)
 
 
 def create_matter_pairs(firm):
@@ -29,13 +30,17 @@ def create_matter_pairs(firm):
     ]
 
 
-@pytest.mark.parametrize("changes", [{}, {"lowercase_share": 1}, {"pasted_share": 0.5}], ids=str)
-def test_centroids_do_not_depend_on_a_matters_words(tmp_path, changes):
+@pytest.mark.parametrize(
+    ("embedder", "changes"),
+    [("default", {}), ("default", {"lowercase_share": 1}), ("default", {"pasted_share": 0.5}), (TRANSFORMER, {})],
+    ids=["default", "lowercase", "pasted", "transformer"],
+)
+def test_centroids_do_not_depend_on_a_matters_words(tmp_path, embedder, changes):
     # This firm labels by number, so the filter has to find the names in the texts. Every matter row is labeled,
     # because a name stands in for a missing label, and its hash can then change which other words are removed.
-    firm = LegalWorld(7, 2, 1000, 1000, unlabeled_share=0, **changes).get_firm(1)
+    firm = LegalWorld(7, 2, 600, 600, unlabeled_share=0, **changes).get_firm(1)
     first, second = (
-        summarize_matters(firm, matters, tmp_path / str(index))
+        summarize_matters(firm, matters, tmp_path / str(index), embedder)
         for index, matters in enumerate(create_matter_pairs(firm))
     )
     np.testing.assert_array_equal(first.centroids, second.centroids)

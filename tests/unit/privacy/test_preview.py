@@ -16,17 +16,15 @@ WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=1500, max_row_count=1500)
 FIRM, MODELS = WORLD.get_firm(0), [model.name for model in WORLD.model_specs]
 (MATTER,) = FIRM.create_probes([400], ["proper"])
 LOG = FIRM.generate_log(0, [MATTER])
-# Neither a label nor a name in its texts shows that these queries belong together.
-NAMELESS_MATTER = replace(
-    MATTER,
-    given_name="the",
-    surname="claimant",
-    short_company="client",
-    company_suffix="",
-    place="local",
-    case_number="7",
-)
-RELABELED_LOG = FIRM.generate_log(0, [NAMELESS_MATTER])
+
+
+def remove_names(matter):
+    """Without labels, nothing then shows that the matter's queries belong together."""
+    names = {"given_name": "the", "surname": "claimant", "short_company": "client", "company_suffix": ""}
+    return replace(matter, place="local", case_number="7", **names)
+
+
+RELABELED_LOG = FIRM.generate_log(0, [remove_names(MATTER)])
 UNLABELED_LOG = RELABELED_LOG.drop(["client", "matter"])
 
 
@@ -83,3 +81,8 @@ def test_ready_vectors_among_texts_get_a_warning_with_their_names(tmp_path):
     preview = preview_table(table, tmp_path, log_config=config)
     assert "WARNING: 1,800 rows hold ready vectors" in get_first_page(preview)
     assert MATTER.surname.lower() in preview.words.decoded_removed_words
+
+
+def test_transformer_gets_a_warning(tmp_path):
+    preview = preview_table(LOG.slice(0, 100), tmp_path, "Xenova/all-MiniLM-L6-v2")
+    assert "WARNING: this embedder is a transformer" in get_first_page(preview)

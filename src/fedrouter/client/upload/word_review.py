@@ -10,6 +10,7 @@ from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.decoding import MIN_WORD_SCORE, Means, WordDecoder, remove_word_filter, subtract_uploads
 from fedrouter.embedders.question import sample_text
+from fedrouter.embedders.static import StaticEmbedder
 from fedrouter.embedders.word_filter import fold_word, split_words
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means
@@ -36,6 +37,7 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
     removed_words: dict[str, list[str]]
     removed_word_counts: dict[str, int]
     has_filter: bool
+    is_transformer: bool
     text_row_count: int
     unlabeled_row_count: int
     vector_row_count: int
@@ -67,6 +69,7 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         removed_words={reason: words[:_MAX_REMOVED_WORD_COUNT] for reason, words in removed_words.items()},
         removed_word_counts={reason: len(words) for reason, words in removed_words.items()},
         has_filter=source.embedder.word_filter is not None,
+        is_transformer=not isinstance(source.embedder, StaticEmbedder),
         text_row_count=row_counts["text"],
         unlabeled_row_count=row_counts["unlabeled"],
         vector_row_count=row_counts["vector"],

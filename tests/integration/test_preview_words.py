@@ -1,0 +1,40 @@
+"""The preview's words against a real coordinator, over two rounds."""
+
+import pyarrow.parquet
+
+from fedrouter.client.upload.preview import preview_upload
+from fedrouter.client.uploader import prepare_upload, upload_log
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.simulation.legal import LegalWorld
+from tests.support.cluster import run_cluster
+from tests.unit.privacy.test_preview import remove_names
+
+WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=6000, max_row_count=6000, round_growth=0.01)
+
+
+def test_preview_decodes_what_the_second_upload_adds(tmp_path):
+    firm, log_directory, state_directory = WORLD.get_firm(0), tmp_path / "log", tmp_path / "state"
+    (matter,) = map(remove_names, firm.create_probes([1000]))
+    with (
+        run_cluster(tmp_path / "cluster", WORLD.model_specs, router_count=0, embedder="default") as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        credentials = admin.add_firms({firm.firm_id: firm.row_count})[firm.firm_id]
+        arguments = firm.write_log(log_directory), credentials, state_directory
+        admin.open_round(600)
+        first_preview = preview_upload(*arguments)
+        assert first_preview.words.decoded_words and set(matter.facts).isdisjoint(first_preview.words.decoded_words)
+        upload_log(*arguments, approved_digest=first_preview.content_digest)
+        assert admin.close_round().state == "published"
+
+        admin.open_round(600)
+        new_rows = firm.generate_log(1, [matter]).drop(["client", "matter"])
+        pyarrow.parquet.write_table(new_rows, log_directory / "unlabeled.parquet")
+        second_preview = preview_upload(*arguments)
+        assert set(matter.facts) <= set(second_preview.words.decoded_words)
+        # An upload that is prepared but not yet sent is previewed from its stored bytes.
+        prepare_upload(*arguments, approved_digest=second_preview.content_digest)
+        pending_preview = preview_upload(*arguments)
+        assert pending_preview.statistics is None
+        assert set(matter.facts) <= set(pending_preview.words.decoded_words)
