@@ -66,6 +66,21 @@ def test_new_models_and_new_topics_are_plausible():
     assert find_reason(cooperative.create_summaries(topics=range(4)), summaries) is None
 
 
+def test_changes_that_small_rounds_show_one_by_one_are_held_unless_the_first_was_approved(loop):
+    loop.run_rounds(1)
+    loop.quality /= 10
+    loop.route_period(100)
+    logs, loop.logs = loop.logs, [log[:-100] + log[-100:][log[-100:].model == "first"] for log in loop.logs]
+    tables = [loop.table.data]
+    for expected_changes in (["first"], ["first", "second"]):
+        loop.publish_table()
+        tables.append(loop.table.data)
+        assert [model for model, _ in loop.list_changes()] == expected_changes
+        assert bool(find_hold_reason(*tables[-2:], loop.summaries)) == (len(expected_changes) == 2)
+        loop.logs = logs
+    assert find_hold_reason(*tables[-2:], loop.summaries, approved_version=tables[1].header.version) is None
+
+
 @pytest.mark.parametrize(("steps", "is_held"), [([-0.3, 0, 0, 0], False), (-0.3, True)])
 def test_routed_period(loop, steps, is_held):
     loop.run_rounds(1)

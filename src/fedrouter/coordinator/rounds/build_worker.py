@@ -65,7 +65,8 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         manifest_digest=compute_manifest_digest(round_id, manifest.uploads, list(reused)),
         sample_weights=build_input.sample_weights,
     )
-    if build_input.reference and (reason := find_hold_reason(build_input.reference, result.data, summaries)):
+    reference = build_input.reference
+    if reference and (reason := find_hold_reason(reference, result.data, summaries, build_input.approved_version)):
         retry_while_unavailable(partial(store.run, hold_round, round_id, reason, result.flagged_firms), math.inf)
         logger.warning("round_held", extra={"round_id": round_id, "reason": reason})
         return None

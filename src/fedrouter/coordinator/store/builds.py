@@ -5,7 +5,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 
 import msgspec
-from sqlalchemy import bindparam, update
+from sqlalchemy import bindparam, func, select, update
 
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
@@ -31,6 +31,8 @@ from fedrouter.formats.admin_messages import Manifest, ReusedUpload, RoundSelect
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
 
+_SELECT_APPROVED_VERSION = select(func.max(rounds.c.table_version)).where(rounds.c.approved_by.is_not(None))
+
 
 @dataclass(frozen=True)
 class BuildInput:
@@ -47,6 +49,7 @@ class BuildInput:
     sample_weights: dict[str, int]
     uploader_ids: set[str]
     reference: TableData | None
+    approved_version: int  # Of the latest table that an operator has approved.
 
 
 class StaleBuildError(ConflictError):
@@ -97,6 +100,7 @@ def read_build_input(transaction: Transaction, round_id: int) -> BuildInput:
         sample_weights={entry.firm_id: entry.registered_weight for entry in entries},
         uploader_ids={entry.firm_id for entry in entries if entry.upload_digest},
         reference=data if row.approved_by is None else None,
+        approved_version=transaction.execute(_SELECT_APPROVED_VERSION).scalar() or 0,
     )
 
 

@@ -1,11 +1,12 @@
 """Whether a change of one or two models explains a new table. If not, its round is held. See journal/held-rounds.md."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
 
 from fedrouter.formats.summary import Summary
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange, TableData
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.incremental.residuals import find_new_topics
 from fedrouter.policy.derivation import derive_table_data
@@ -20,17 +21,27 @@ _MIN_EVALUATION_COUNT = 20
 _NAMED_MODEL_COUNT = 5
 
 
-def find_hold_reason(previous: TableData, table: TableData, summaries: Sequence[Summary]) -> str | None:
+def find_hold_reason(
+    previous: TableData, table: TableData, summaries: Sequence[Summary], approved_version: int = 0
+) -> str | None:
     """Return why `table`, which was built from `summaries`, is implausible after `previous`, or None.
 
     The tables are compared where the latest evaluations are, because no other estimate had a reason to move.
+    Small rounds show a common cause one model at a time, so overlapping changes after `approved_version` count too.
     """
     if previous.header.embedding_space != table.header.embedding_space:
         return None
     previous = derive_table_data(previous, table.header.models, version=0, parent_digest="")
-    centroids, counts = _count_latest_evaluations(summaries, previous)
+    changes = _list_overlapping_changes(table, approved_version)
+    first_period = min([previous.header.latest_period + 1, *(change.since_version for change in changes)])
+    centroids, counts = _count_latest_evaluations(summaries, previous, first_period)
     old, new = (compute_center_estimates(data, centroids) for data in (previous, table))
     counts *= (old.margins < NO_EVIDENCE_MARGIN) & ~find_new_topics(previous.arrays, centroids, old.regions)[:, None]
+    old_quality, names = old.quality.copy(), [model.name for model in table.header.models]
+    for change in changes:
+        if change.detected_version != table.header.version:
+            old_quality[:, names.index(change.model)] -= change.size
+    old = old._replace(quality=old_quality.clip(0, 1))
     steps, limits = new.quality - old.quality, MIN_QUALITY_STEP + 2 * previous.arrays.quality_deviations[old.regions]
     is_inverted = np.abs(steps) > np.maximum(limits, 2 * np.abs(new.quality - (1 - old.quality)))
     is_cost_known = (old.cost > 0) & (new.cost > 0)
@@ -49,7 +60,7 @@ def find_hold_reason(previous: TableData, table: TableData, summaries: Sequence[
             values = (old.quality, new.quality) if description.startswith("quality") else (old.cost, new.cost)
             details = [
                 "{} from {:.3g} to {:.3g}".format(
-                    table.header.models[model].name,
+                    names[model],
                     *(np.average(entry[:, model], weights=(counts * is_changed)[:, model]) for entry in values),
                 )
                 for model in order[: min(_NAMED_MODEL_COUNT, np.count_nonzero(changed_counts))]
@@ -61,8 +72,23 @@ def find_hold_reason(previous: TableData, table: TableData, summaries: Sequence[
     return None
 
 
-def _count_latest_evaluations(summaries: Sequence[Summary], previous: TableData) -> tuple[Array, Array]:
-    """Return a sample of the centroids, and their counts [n, M] in the periods after `previous`, or else in all."""
+def _list_overlapping_changes(table: TableData, approved_version: int) -> list[ModelChange]:
+    """Return the new changes of quality in most topics, and each that was detected after one of these had begun."""
+    changes, start_version = [], None
+    # A build gives version 0 to its table and to the changes that it detects.
+    for change in sorted(table.header.list_pool_changes(), key=lambda entry: -(entry.detected_version or math.inf)):
+        is_linked = start_version is not None and change.detected_version >= max(start_version, approved_version + 1)
+        is_new = change.detected_version == table.header.version
+        if change.metric == "quality" and change.query_share > 0.5 and (is_new or is_linked):
+            changes.append(change)
+            start_version = min(change.since_version, start_version or change.since_version)
+    return changes
+
+
+def _count_latest_evaluations(
+    summaries: Sequence[Summary], previous: TableData, first_period: int
+) -> tuple[Array, Array]:
+    """Return a sample of the centroids, and their counts [n, M] from `first_period` on, or else in all periods."""
     stride = 1 + sum(len(summary.sizes) for summary in summaries) // _MAX_CENTROID_COUNT
     indices_by_name = {model.name: index for index, model in enumerate(previous.header.models)}
     centroids, parts = [], []
@@ -70,7 +96,7 @@ def _count_latest_evaluations(summaries: Sequence[Summary], previous: TableData)
         entries, counts = summary.list_entries(), np.zeros((2, len(summary.sizes), len(indices_by_name) + 1))
         # The spare last column is for the models outside the pool.
         models = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
-        is_latest = (entries["period"] > previous.header.latest_period).astype(np.intp)
+        is_latest = (entries["period"] >= first_period).astype(np.intp)
         np.add.at(counts, (is_latest, entries["centroid"], models), entries["count"])
         centroids.append(summary.centroids[::stride])
         parts.append(counts[:, ::stride, :-1])
