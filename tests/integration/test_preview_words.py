@@ -6,6 +6,7 @@ from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import prepare_upload, upload_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.simulation.legal import LegalWorld
 from tests.support.cluster import run_cluster
 from tests.unit.privacy.test_preview import remove_names
@@ -34,7 +35,8 @@ def test_preview_decodes_what_the_second_upload_adds(tmp_path):
         second_preview = preview_upload(*arguments)
         assert set(matter.facts) <= set(second_preview.words.decoded_words)
         # An upload that is prepared but not yet sent is previewed from its stored bytes.
-        prepare_upload(*arguments, approved_digest=second_preview.content_digest)
+        with CoordinatorConnection(credentials) as connection:
+            prepare_upload(log_directory, connection, state_directory)
         pending_preview = preview_upload(*arguments)
         assert pending_preview.statistics is None
         assert set(matter.facts) <= set(pending_preview.words.decoded_words)
