@@ -41,4 +41,5 @@ grades whenever the client is down after a reboot. [What remains is inherent](lo
 
 **A wrong guess.** Delivery looked harmless to the command. But if the command stops to ask about unattributed records, the client can deliver meanwhile, and the
 node then no longer has the query to which those records were equal. The repeat would find none, and exit with 0. So the command keeps their decision IDs in the
-state directory before it asks (`test_unattributed_record_is_found_after_the_client_has_delivered_the_erasure`).
+state directory before it asks (`test_unattributed_record_is_found_after_the_client_has_delivered_the_erasure`). A delivery can also arrive while the command
+still reads the nodes, so it holds their erasure locks from its start (`test_delivery_during_the_command_hides_no_record_from_it`).

@@ -35,8 +35,8 @@ from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_recor
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.attempts import find_other_attempts
 from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
-from fedrouter.router.erasure.follower import apply_erasure
-from fedrouter.router.erasure.log import open_erasure_log
+from fedrouter.router.erasure.follower import apply_erasure, lock_erasures
+from fedrouter.router.erasure.log import append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, read_feedback_ids
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
 from fedrouter.router.state.release_lock import check_release
@@ -80,6 +80,11 @@ class FirmErasure:
             if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
                 raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
             check_release(directory)
+        # `client run` delivers the erasure as soon as the ledger has it, and a node would redact what is read here.
+        with lock_erasures(() if self.dry_run else self.data_directories):
+            return self._erase_locked_stores(identifiers)
+
+    def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         query_ids = identifiers.get("query_id", ())
         attempt_ids = [value for path in self.data_directories for value in _list_other_attempts(path, query_ids)]
         identifiers = {**identifiers, "query_id": [*query_ids, *attempt_ids]}
@@ -87,7 +92,8 @@ class FirmErasure:
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
         logs = map(open_erasure_log, self.data_directories)
         entry = replace(entry, decision_digests=_find_recorded_decisions(entry, list(logs)))
-        entry = resolve_links(entry, self._list_record_stores())
+        usage_stores = [store for path in self.data_directories for store in list_erasable_stores(path)]
+        entry = resolve_links(entry, [*self._list_record_stores(), *usage_stores])
         report, copies = self._erase_ledger_rows(identifiers, entry), None
         own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()
         blend_paths = list({path.resolve(): path for path in (*own_paths, *self.blend_paths)}.values())
@@ -156,6 +162,8 @@ class FirmErasure:
             sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths),
         )
         if not self.dry_run:
+            for path in self.data_directories:
+                append_erasures(path, [entry])
             # Only the nodes' records link a query that the ledger has not read to its identifiers, so they go last.
             for path in blend_paths:
                 erase_blend_rows(path, entry, blend_filter, dry_run=False)

@@ -10,9 +10,9 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
-from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry, resolve_links
+from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog, create_erasure_entry, resolve_links
 from fedrouter.formats.files import BLEND_FILE_NAME
-from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.identifiers import Identifier, get_short_decision_id, list_untyped_digests
 from fedrouter.integrations.usage.erasure import UsageLabels
 from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.integrations.usage.store import DIRECTORY_NAME, open_usage_store
@@ -154,3 +154,12 @@ def test_next_command_applies_an_erasure_that_the_ledger_lacks(tmp_path, cause):
         assert find_withheld_queries(ledger := store.load_ledger()).nonzero()[0].tolist() == [2]
     assert [release.kind for release in ledger.header.releases] == ["summary", "erasure"]
     assert list_remaining_records(open_cache, QUERY_IDS) == [0, 1]
+
+
+def test_untyped_entry_of_an_earlier_release_destroys_no_record_of_a_node(tmp_path):
+    """That release kept the matter 103 when it erased the client 102."""
+    entry = ErasureEntry(identifiers=frozenset([Identifier("untyped", list_untyped_digests("client", "102")[0])]))
+    for name in ("usage", "feedback", "audit"):
+        (directory := tmp_path / name).mkdir()
+        open_store, query_ids = STORES[name](directory)
+        assert (open_store().redact_records(entry), list_remaining_records(open_store, query_ids)) == (0, [0, 1, 2])

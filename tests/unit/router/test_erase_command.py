@@ -384,3 +384,20 @@ def test_blend_without_rows_keeps_the_firms_word_list(publisher, tmp_path):
     dataclasses.replace(blend, header=msgspec.structs.replace(blend.header, word_mask=b"mask")).save(path)
     run_command("client", "erase", "--blend", path, "--matter", "M-3")
     assert (len(load_blend(path).quality), load_blend(path).header.word_mask) == (0, b"mask")
+
+
+def test_delivery_during_the_command_hides_no_record_from_it(open_router, publisher, tmp_path, monkeypatch):
+    def erase_and_deliver(*arguments, **keywords):
+        report = erase_rows(*arguments, **keywords)
+        append_erasures(directory, ErasureLog(state_directory).read_entries())
+        time.sleep(1)  # The node would have redacted its records by now.
+        return report
+
+    publisher.publish_table(5)
+    router, directory, state_directory = open_router(), tmp_path / "data", tmp_path / "state"
+    fedrouter.summarize_log(create_rows(100, seed=1), firm_id="f", models=MODELS, state_directory=state_directory)
+    for matter in ("M-3", None):
+        router.route(EMBEDDING, matter=matter)
+    monkeypatch.setattr("fedrouter.cli.firm_erasure.erase_rows", erase_and_deliver)
+    _, copies = FirmErasure(state_directory, [directory], lambda _: True).erase_identifiers({"matter": ["M-3"]})
+    assert (copies.audit_record_count, copies.unattributed_audit_record_count) == (2, 1)

@@ -22,7 +22,7 @@ from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.erasure.blends import BlendFilter, erase_blend_rows
-from fedrouter.router.erasure.follower import apply_erasure, list_node_stores
+from fedrouter.router.erasure.follower import apply_erasure, list_node_stores, lock_erasures
 from fedrouter.router.erasure.unattributed import find_unattributed_records
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.table_loader import load_served_table
@@ -105,7 +105,8 @@ def erase_matter(directories, matter, erase_unattributed=False):
         entry = msgspec.structs.replace(entry, decision_digests=entry.decision_digests | others.decision_digests)
     names = "feedback", "audit"
     counts = [sum(store.find_records(entry).record_count for store in stores if store.name == name) for name in names]
-    apply_erasure(entry, {directory: list_node_stores(directory) for directory in directories})
+    with lock_erasures(directories):
+        apply_erasure(entry, {directory: list_node_stores(directory) for directory in directories})
     return *counts, *msgspec.structs.astuple(others)[:3]
 
 

@@ -27,7 +27,8 @@ class UsageLabels:
         erased_set = ErasedSet([entry])
         with open_usage_store(self._data_directory, is_read_only=is_dry_run) as store:
             counts = store.count_labeled_requests()
-            labels = [pair for pair in counts if erased_set.has_labels(parse_labels(*pair))]
+            # An untyped digest may be another kind's, whose labels would be lost for good.
+            labels = [pair for pair in counts if not entry.identifiers.isdisjoint(parse_labels(*pair).identifiers)]
             linked_ids, other_ids = store.list_decision_ids(labels), []
             if not is_dry_run:
                 store.remove_labels(labels)

@@ -3,7 +3,7 @@
 import contextlib
 import logging
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -26,26 +26,23 @@ def list_node_stores(data_directory: Path) -> list[ErasableStore]:
 
 
 def apply_erasure(entry: ErasureEntry, stores_by_directory: Mapping[Path, Sequence[ErasableStore]]) -> None:
-    """Append `entry` to every log, and only then redact any store."""
-    with contextlib.ExitStack() as stack:
-        for directory in sorted({path.resolve() for path in stores_by_directory}):
-            stack.enter_context(_lock_erasures(directory))
-        for directory in stores_by_directory:
-            append_erasures(directory, [entry])
-        # The nodes now refuse grades, so these links include every grade that has arrived since the caller's.
-        stores = [store for stores in stores_by_directory.values() for store in stores]
-        entries = list(dict.fromkeys([entry, resolve_links(entry, stores)]))
-        for directory in stores_by_directory:
-            append_erasures(directory, entries)
-        for directory, directory_stores in stores_by_directory.items():
-            for each_entry in entries:
-                open_erasure_log(directory).apply_entry(each_entry, directory_stores)
+    """Append `entry` to every log, and only then redact any store. Call this inside `lock_erasures`."""
+    for directory in stores_by_directory:
+        append_erasures(directory, [entry])
+    # The nodes now refuse grades, so these links include every grade that has arrived since the caller's.
+    stores = [store for stores in stores_by_directory.values() for store in stores]
+    entries = list(dict.fromkeys([entry, resolve_links(entry, stores)]))
+    for directory in stores_by_directory:
+        append_erasures(directory, entries)
+    for directory, directory_stores in stores_by_directory.items():
+        for each_entry in entries:
+            open_erasure_log(directory).apply_entry(each_entry, directory_stores)
 
 
 def finish_erasures(data_directory: Path) -> None:
     """Apply the entries that a killed command has left, or that have come from another log."""
     log, stores = open_erasure_log(data_directory), list_node_stores(data_directory)
-    with _lock_erasures(data_directory):
+    with lock_erasures([data_directory]):
         entries = {entry for store in stores for entry in log.list_incomplete_entries(store.name)}
         # This node's records can link further decisions to an entry, and redaction destroys those links.
         append_erasures(data_directory, [resolve_links(entry, stores) for entry in entries])
@@ -53,12 +50,15 @@ def finish_erasures(data_directory: Path) -> None:
 
 
 @contextlib.contextmanager
-def _lock_erasures(data_directory: Path) -> Iterator[None]:
-    """Only a node creates the file, so that a command leaves none that the node's user cannot open."""
-    path = data_directory / _LOCK_NAME
+def lock_erasures(data_directories: Iterable[Path]) -> Iterator[None]:
+    """Keep other processes from redacting these nodes' records.
+
+    Only a node creates the lock file, so that a command leaves none that the node's user cannot open.
+    """
     with contextlib.ExitStack() as stack:
-        if path.exists():
-            stack.enter_context(hold_lock(stack.enter_context(FileIO(path))))
+        for path in sorted({directory.resolve() / _LOCK_NAME for directory in data_directories}):
+            if path.exists():
+                stack.enter_context(hold_lock(stack.enter_context(FileIO(path))))
         yield
 
 

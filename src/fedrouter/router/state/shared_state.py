@@ -29,7 +29,7 @@ RETIREMENT_VERSION, RETIRED_MASK = 4, 5
 _INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
 # A lower bound of the time: that of a coordinator's last reply, plus the follower's running time since. It can fall.
 COORDINATOR_TIME_MS = 7
-HEARTBEAT = 8  # Each follower changes it several times a second.
+HEARTBEAT = 8  # Each follower changes it every few seconds.
 BLOCK_CHANGE = 9  # Whoever changes the block list changes it afterwards.
 AUDIT_START_MS = 10  # The time of the oldest audit record.
 # The version floor while the disk has no space for `floor.json`, or 0. It is overwritten in place, and flushed.

@@ -2,6 +2,7 @@
 
 import fcntl
 import functools
+import itertools
 import logging
 import random
 import threading
@@ -68,6 +69,7 @@ class TableFollower:
         self._erasures = ErasureFollower(settings)
         self._lock_files: dict[Path, FileIO] = {}
         self._heartbeat = self._silent_interval_count = 0
+        self._interval_counter = itertools.count()
         self._threads: dict[str, threading.Thread] = {}
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
@@ -128,7 +130,8 @@ class TableFollower:
         with self._lock_changes():
             self._state.repair_words()
             if self._threads or self._try_slots():
-                self._state.set_word(HEARTBEAT, self._state.get_word(HEARTBEAT) + 1)
+                if next(self._interval_counter) % max(_TAKEOVER_INTERVAL_COUNT // 4, 1) == 0:
+                    self._state.set_word(HEARTBEAT, self._state.get_word(HEARTBEAT) + 1)
                 self._ensure_thread("poll", self._follow_coordinator)
                 try:
                     self._erasures.merge_copies()
