@@ -15,10 +15,14 @@ from fedrouter.numerics.arrays import Array
 # The probability of a chance match in one pass, for each form of the values.
 _MAX_CHANCE_PROBABILITY = 1e-3
 _MAX_RUN_LENGTH = 128
+# Chance is estimated from this many of the latest rows.
+_SAMPLE_SIZE = 50_000
 # That two random float32 values of one magnitude are equal.
-FLOAT32_COLLISION_PROBABILITY = 2.0**-23
+_FLOAT32_COLLISION_PROBABILITY = 2.0**-23
 # Rounding moves some values to another bin, which ends a run. Gaps of up to this many run lengths count too.
 _MAX_GAP_RATIO = 4
+_MIN_MATCH_RATIO = 4
+_FILTER_BIT_COUNT = 20
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
@@ -42,17 +46,20 @@ def find_repeated_runs(
     Two keys are equal by chance with at least `min_probability`.
     """
     is_match = np.zeros(len(new_keys), np.bool_)
-    probability = max(min_probability, *map(compute_collision_probability, (new_keys, original_keys)))
-    if probability == 1 or not len(old_keys):
+    if not len(old_keys):
+        return is_match
+    original_keys = original_keys[-_SAMPLE_SIZE:]
+    probability = max(min_probability, *map(_compute_collision_probability, (new_keys[-_SAMPLE_SIZE:], original_keys)))
+    if probability == 1:
         return is_match
     max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * len(old_keys))
     length, max_length = math.ceil(math.log(max_probability, probability)), min(_MAX_RUN_LENGTH, len(new_keys))
     # Neighbors are not independent, as in a log that is sorted by model.
-    while length <= max_length and compute_collision_probability(_hash_runs(original_keys, length)) > max_probability:
+    while length <= max_length and _compute_collision_probability(_hash_runs(original_keys, length)) > max_probability:
         length *= 2
     if length > max_length:
         return is_match
-    if len(starts := np.flatnonzero(np.isin(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))):
+    if len(starts := np.flatnonzero(find_shared_keys(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))):
         for offset in range(length):
             is_match[starts + offset] = True
         gap_sizes = np.diff(np.flatnonzero(np.pad(is_match, 1, constant_values=True))) - 1
@@ -61,11 +68,19 @@ def find_repeated_runs(
 
 
 def find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
-    """Return which `new_values` equal one that `original_values` has once, if most do. Chance gives under 1 / e."""
+    """Return which `new_values` equal one that `original_values` has once, if far more do than by chance."""
     values, counts = np.unique(original_values, return_counts=True)
     distinct_values, indices = np.unique(new_values, return_inverse=True)
-    is_match = np.isin(distinct_values, values[counts == 1])
-    return is_match[indices] & exceeds_chance(is_match, 1 / math.e)
+    is_match = find_shared_keys(distinct_values, values[counts == 1])
+    # A new value equals a single one as often as a value has exactly one twin (Good and Turing), and under 1 / e.
+    chance_count = len(new_values) * 2 * (1 + np.count_nonzero(counts == 2)) / max(len(original_values), 1)
+    is_frequent = np.count_nonzero(is_match) > _MIN_MATCH_RATIO * (1 + chance_count)
+    return np.asarray(is_match[indices] & (is_frequent or exceeds_chance(is_match, 1 / math.e)))
+
+
+def estimate_collision_probability(values: Array) -> float:
+    """Return the probability that two rows have one of the exact `values`, also if this sample has no such pair."""
+    return max(_compute_collision_probability(values[-_SAMPLE_SIZE:]), _FLOAT32_COLLISION_PROBABILITY)
 
 
 def exceeds_chance(is_match: Array, chance_share: float) -> bool:
@@ -76,14 +91,26 @@ def exceeds_chance(is_match: Array, chance_share: float) -> bool:
     return 2 * share > 1 + chance_share and probability <= 10 * _MAX_CHANCE_PROBABILITY
 
 
-def compute_collision_probability(keys: Array) -> float:
+def _compute_collision_probability(keys: Array) -> float:
     counts = np.unique(keys, return_counts=True)[1]
     return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
 
 
+def find_shared_keys(keys: Array, old_keys: Array) -> NDArray[np.bool_]:
+    """Return `np.isin(keys, old_keys)` of hashes. It does not sort `old_keys`, which are usually far more."""
+    is_used = np.zeros(1 << _FILTER_BIT_COUNT, np.bool_)
+    is_used[_compute_filter_indices(keys)] = True
+    return np.isin(keys, old_keys[is_used[_compute_filter_indices(old_keys)]])
+
+
+def _compute_filter_indices(keys: Array) -> Array:
+    return np.asarray(extend_keys(keys, keys) & np.uint64((1 << _FILTER_BIT_COUNT) - 1))
+
+
 def _hash_runs(keys: Array, length: int) -> Array:
-    """Return a hash of the run of `length` keys that starts at each index."""
-    run_keys = np.zeros(max(len(keys) - length + 1, 0), np.uint64)
-    for offset in range(length):
-        run_keys = extend_keys(run_keys, keys[offset:][: len(run_keys)])
-    return run_keys
+    """Return a hash of the run of `length` keys that starts at each index. Two runs that overlap give a longer one."""
+    covered_length = 1
+    while covered_length < length:
+        step = min(covered_length, length - covered_length)
+        keys, covered_length = extend_keys(extend_keys(keys[:-step], keys[step:]), keys[step:]), covered_length + step
+    return keys

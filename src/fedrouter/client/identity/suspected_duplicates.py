@@ -4,15 +4,18 @@ Released again, such a row would be in two groups and two cells. Only the firm k
 declares `row_identity` or answers a hold. See journal/row-identity.md.
 """
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.key_index import extend_keys
 from fedrouter.client.identity.repeated_values import (
-    FLOAT32_COLLISION_PROBABILITY,
+    estimate_collision_probability,
     exceeds_chance,
     find_repeated_rare_values,
     find_repeated_runs,
+    find_shared_keys,
     list_value_keys,
 )
 from fedrouter.client.ledger.cells import count_current_rows
@@ -59,29 +62,34 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
     columns = {"query_id": id_hashes[queries], "timestamp": times}
     if identity:
         # The declaration does not cover rows that left the log before they had such a key.
-        keys = _clear_shared_keys(columns[identity], queries, is_original)
+        keys = _clear_shared_keys(columns[identity], queries, is_original if is_departed.any() else is_departed)
         is_reused = _find_reused_keys(columns[identity], new_rows, is_old)
         is_replacement = _find_replacements(evaluations, new_rows, is_departed & (keys == 0))
         return _list_first_causes(new_rows, {"reused_key": is_reused, "departed_rows": is_replacement})
     value_keys = list(list_value_keys(evaluations["logged_quality"], evaluations["logged_cost"]))
     is_repeat, is_reused = np.zeros((2, len(new_rows)), np.bool_)
+    # A small sample has too few pairs to show how often both values collide.
+    min_probability = math.prod(estimate_collision_probability(keys[is_original]) for keys in value_keys[1:3])
     for index, keys in enumerate([extend_keys(value_keys[0], evaluations["model"]), *value_keys]):
-        # The first two keys hold both exact values.
-        arguments = keys[is_original], FLOAT32_COLLISION_PROBABILITY ** (1 + (index < 2))
+        original_keys = keys[is_original]
+        probability = min_probability if index < 2 else estimate_collision_probability(original_keys)
         for is_source in (is_old, is_absent):
-            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], *arguments)
+            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], original_keys, probability)
     is_later = times[new_rows] > times[is_old].max()
     for keys in value_keys[1:3]:
         is_repeat |= find_repeated_rare_values(keys[new_rows], keys[is_original])
     for column in columns.values():
+        if not _find_reused_keys(column, new_rows, is_old).any():
+            continue
         keys = _clear_shared_keys(column, queries, is_original)
         if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
             has_same_values = _has_same_values(keys, value_keys, evaluations["model"], new_rows[is_selected], is_old)
             is_reused |= is_selected & (has_same_values | ~is_later)
-    # Even a shared ID identifies an absent row, together with a score that only its query has.
-    scores = _clear_shared_keys(value_keys[1], queries, is_old)
-    pairs = extend_keys(columns["query_id"], scores) * ((columns["query_id"] != 0) & (scores != 0))
-    is_reused |= _find_reused_keys(pairs, new_rows, is_absent)
+    if _find_reused_keys(columns["query_id"], new_rows, is_absent).any():
+        # Even a shared ID identifies an absent row, together with a score that only its query has.
+        scores = _clear_shared_keys(value_keys[1], queries, is_old)
+        pairs = extend_keys(columns["query_id"], scores) * ((columns["query_id"] != 0) & (scores != 0))
+        is_reused |= _find_reused_keys(pairs, new_rows, is_absent)
     is_replacement = _find_replacements(evaluations, new_rows, is_departed)
     causes: dict[HoldCause, Array] = {"repeated_values": is_repeat, "reused_key": is_reused}
     return _list_first_causes(new_rows, causes | {"departed_rows": is_replacement})
@@ -113,7 +121,7 @@ def _clear_shared_keys(keys: Array, queries: Array, is_original: Array) -> Array
 
 
 def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np.bool_]:
-    return np.isin(keys[new_rows], keys[is_old & (keys != 0)])
+    return find_shared_keys(keys[new_rows], keys[is_old & (keys != 0)])
 
 
 def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
