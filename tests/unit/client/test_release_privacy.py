@@ -23,7 +23,7 @@ from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import create_summary
-from fedrouter.errors import InvalidLogError
+from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
@@ -159,13 +159,21 @@ class History:
         with suppress(InvalidLogError), store.hold_lock():
             with store.update_ledger() as ledger:
                 self._answer_holds(ledger)
-                follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
+                self._follow_embedding_space(ledger, pool)
                 arguments = "firm", pool, self.space, self.settings, table
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
             self.uploads.append(content)
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
+
+    def _follow_embedding_space(self, ledger, pool):
+        """Without a declaration, a log whose rows were all replaced at a change of the embedder is refused."""
+        try:
+            follow_embedding_space(ledger, self.log, pool, self.space, self.settings)
+        except LedgerError as error:
+            assert error.code == "embedding_space_changed" and not self.settings.row_identity
+            raise InvalidLogError(str(error)) from error
 
     @staticmethod
     def _answer_holds(ledger):
