@@ -57,7 +57,7 @@ class PolicySettings:
     max_linear_dimension: int = 256
     linear_prior_count: float = 15.0
     # Within a region, it is halved where centroids have this multiple of the variance of single queries.
-    min_linear_penalty: float = 0.01
+    min_linear_penalty: float = 0.02
     # The rank at which the table stores the slopes and the linear term together.
     max_table_feature_count: int = 32
 
