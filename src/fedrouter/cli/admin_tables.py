@@ -10,6 +10,7 @@ from fedrouter.cli.admin_context import create_admin_client, create_publishing_c
 from fedrouter.cli.output import JsonOption
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import InvalidTableError, NotFoundError
+from fedrouter.formats.admin_messages import REFIT_TABLE, Request
 from fedrouter.formats.files import write_file_atomically
 
 if TYPE_CHECKING:
@@ -108,6 +109,13 @@ def roll_back_table(
     """Restore an old table's estimates and prices under a new version, and refuse any unfinished round."""
     record = create_publishing_client(context).roll_back_table(version, discard_periods=discard_periods)
     print_reply({"table_version": record.version, "source_version": version, "digest": record.digest}, as_json)
+
+
+@app.command("refit")
+def request_refit(context: typer.Context, as_json: JsonOption = False) -> None:
+    """Build the next table from its uploads alone. A sequential table loses all evidence that has left them."""
+    record = create_admin_client(context).call(REFIT_TABLE, Request())
+    print_reply({"last_unused_version": record.version}, as_json)
 
 
 @app.command("republish")

@@ -50,7 +50,6 @@ class TableDescription(msgspec.Struct, frozen=True):
     frontier: list[OperatingPoint]
     thin_region_count: int
     thin_traffic_share: float
-    carried_region_count: int
 
 
 class ModelShift(msgspec.Struct, frozen=True):
@@ -137,7 +136,6 @@ def describe_table(data: TableData, cost_weight: float = DEFAULT_COST_WEIGHT) ->
         frontier=[traffic.compute_point(weight) for weight in FRONTIER_COST_WEIGHTS],
         thin_region_count=int(is_thin.sum()),
         thin_traffic_share=float(traffic.weights @ is_thin),
-        carried_region_count=int(np.count_nonzero(arrays.region_ages)),
     )
 
 

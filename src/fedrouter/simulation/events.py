@@ -15,6 +15,7 @@ class Event:
     new_model_skill_change: float | None = None
     # The price of the most used model is multiplied by this factor, and that of a more expensive one divided by it.
     price_factor: float = 1.0
+    is_price_entered: bool = True
     # Share of every firm's traffic that moves to practice areas which no log held.
     new_topic_share: float = 0.0
 
@@ -39,12 +40,14 @@ WHOLE_YEAR_FIELDS = (
 EVENTS = {
     "unchanged": Event(),
     "worse": Event(skill_change=-1.0),
+    "slightly-worse": Event(skill_change=-0.4),
     "better": Event(skill_change=1.0),
     "worse-in-area": Event(skill_change=-1.0, is_in_one_area=True),
     "better-in-area": Event(skill_change=1.0, is_in_one_area=True),
     "good-model": Event(new_model_skill_change=0.0),
     "poor-model": Event(new_model_skill_change=-2.0),
     "prices": Event(price_factor=3.0),
+    "unentered-prices": Event(price_factor=3.0, is_price_entered=False),
     "new-topics": Event(new_topic_share=0.3),
     "expiry": Event(retained_period_count=6),
     "overrated": Event(overrating=0.3),

@@ -79,7 +79,7 @@ class Year:
         return tuple(
             ModelSpec(
                 MODEL_NAMES[index],
-                price_changes=() if factor == 1 else (PriceChange(change_time_ms, factor),),
+                price_changes=(PriceChange(change_time_ms, factor),) * (factor != 1 and self.event.is_price_entered),
                 input_price=float(self.input_prices[index]),
                 output_price=float(self.output_prices[index]),
             )

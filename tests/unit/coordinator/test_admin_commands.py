@@ -105,6 +105,7 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     models = [tuple(model.values()) for model in run_admin("model list --json")]
     assert models == [(*model, None, None, None) for model in (("a", None, 1000), ("c", 4096, 1), ("d", 8192, 1))]
     run_admin("round open")
+    assert run_admin("table refit --json")["last_unused_version"] >= version
     new_version = run_admin(f"table republish {version} --json")["table_version"]
     assert run_admin(f"table diff {version} {new_version} --json")["removed_models"] == ["b"]
     assert run_admin("table list --json")[0]["cause"] == f"republish {version}"

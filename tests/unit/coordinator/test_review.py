@@ -89,6 +89,17 @@ def test_rollback_restores_estimates_and_prices_but_no_retired_model(driver, fir
     assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == 3 * (not discard_periods)
 
 
+def test_refit_keeps_the_tables_so_far_out_of_the_next_build_only(driver, first_version):
+    round_id = driver.seal_full_round()
+    removal_round_id = driver.run(builds.read_build_input, round_id).state.removal_round_id
+    driver.run(review.request_refit, api.Request())
+    with pytest.raises(builds.StaleBuildError):
+        driver.run(builds.publish_round, round_id, create_table_data(), {}, removal_round_id)
+    assert driver.run(builds.read_build_input, round_id).previous is None
+    version = driver.run(builds.publish_round, round_id, create_table_data(), {}).version
+    assert driver.run(builds.read_build_input, driver.open_round()).previous.header.version == version
+
+
 def test_refused_rollback_changes_nothing(driver, first_version):
     driver.run(members.remove_member, api.MemberName("firm", "y"))
     driver.run(tables.set_price, api.NewPrice("a", 1.2))

@@ -339,6 +339,13 @@ def test_erased_scores_of_the_last_full_fit_leave_a_sequential_table(loop):
     np.testing.assert_allclose(*qualities, atol=1e-3)
 
 
+def test_refit_holds_nothing_of_the_last_full_fit(loop):
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.publish_table(has_previous=False)
+    assert not loop.table.header.is_sequential and not loop.table.data.arrays.prior_scores.any()
+    assert loop.table.data.arrays.sample_counts[-1].sum() <= sum(map(len, loop.logs))
+
+
 def test_erasure_keeps_the_evidence_of_other_firms_in_a_sequential_table(loop):
     drop_first_logs(loop, has_fresh_ledgers=True)
     loop.run_rounds(1)

@@ -22,7 +22,6 @@ def data():
         quality_margins=np.zeros((3, 2), np.float32),
         sample_counts=np.uint32([[100, 100], [100, 15], [200, 115]]),
         region_weights=np.float32([0.75, 0.25]),
-        region_ages=np.uint8([0, 2]),
     )
     return TableData(data.header, arrays)
 
@@ -33,7 +32,6 @@ def test_description_weights_regions_by_traffic(data):
     assert [model.traffic_share for model in description.models] == [0.75, 0.25]
     assert description.models[1].spend_share == pytest.approx(0.0025 / 0.00325)
     assert (description.thin_region_count, description.thin_traffic_share) == (1, 0.25)
-    assert description.carried_region_count == 1
     assert description.frontier[-1].expected_quality == pytest.approx(0.7, rel=1e-4)
 
 

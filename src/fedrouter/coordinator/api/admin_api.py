@@ -64,6 +64,7 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.SET_SCHEDULE: federation.set_schedule,
     api.LIST_TABLES: tables.list_tables,
     api.REPUBLISH_TABLE: tables.republish_table,
+    api.REFIT_TABLE: review.request_refit,
     api.ROLL_BACK_TABLE: review.roll_back_table,
     api.LIST_NODES: nodes.list_nodes,
 }

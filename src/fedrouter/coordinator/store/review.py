@@ -1,6 +1,6 @@
 """The operator's decisions on a held round, and the rollback of a published table. See journal/held-rounds.md."""
 
-from sqlalchemy import update
+from sqlalchemy import func, select, update
 
 from fedrouter.coordinator.rounds.rules import find_refusal_reason
 from fedrouter.coordinator.store.change_log import log_commands
@@ -13,15 +13,16 @@ from fedrouter.coordinator.store.rounds import (
     refuse_unfinished_round,
     require_round,
 )
-from fedrouter.coordinator.store.schema import rounds
+from fedrouter.coordinator.store.schema import rounds, routing_tables
 from fedrouter.coordinator.store.tables import (
     check_removed_firms,
+    find_table_record,
     publish_table,
     read_table_data,
     republish_latest_table,
 )
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
-from fedrouter.errors import ConflictError
+from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import Rejection, Request, Rollback, RoundReport, RoundSelector, TableRecord
 
@@ -75,6 +76,17 @@ def roll_back_table(transaction: Transaction, request: Rollback) -> TableRecord:
     record = publish_table(transaction, data, f"rollback {request.version}", is_chosen=True)
     if request.discard_periods:
         _discard_periods(transaction, record.version)
+    return record
+
+
+@procedure("exclusive")
+def request_refit(transaction: Transaction, request: Request) -> TableRecord:
+    """Have the next round take nothing from the tables so far. Return the latest of them."""
+    transaction.state.check_alarm()
+    if (record := find_table_record(transaction)) is None:
+        raise NotFoundError("no table has been published")
+    latest_round_id = transaction.execute(select(func.max(routing_tables.c.round_id))).scalar_one()
+    transaction.update_state(removal_round_id=max(transaction.state.removal_round_id, latest_round_id))
     return record
 
 
