@@ -1,4 +1,4 @@
-"""Microseconds per text of the default embedder, beside the `tokenizers` library's tokenization alone.
+"""CPU microseconds per text of the default embedder, beside the `tokenizers` library's tokenization alone.
 
 taskset -c 0-3 python -m benchmarks.embedders.speed routerbench_text.parquet
 
@@ -6,6 +6,7 @@ The Parquet file has a column `query`. Only the last line uses more than one cor
 """
 
 import argparse
+import copy
 import functools
 import time
 from collections.abc import Callable
@@ -29,10 +30,10 @@ def measure_microseconds(function: Callable[[list[str]], object], texts: list[st
     for run in range(_RUN_COUNT):
         run_texts = texts[run::_RUN_COUNT]
         batches = [run_texts[start : start + batch_size] for start in range(0, len(run_texts), batch_size)]
-        start_time = time.perf_counter()
+        start_time = time.thread_time()
         for batch in batches:
             function(batch)
-        times.append(1e6 * (time.perf_counter() - start_time) / len(run_texts))
+        times.append(1e6 * (time.thread_time() - start_time) / len(run_texts))
     return f"{np.median(times):,.1f} ({min(times):,.1f} to {max(times):,.1f})"
 
 
@@ -55,11 +56,16 @@ def main() -> None:
         ],
     }
     embed_batch = functools.partial(embedder.embed_into, vectors=np.empty((32, spec.dimension), np.float32))
-    print("| Text | One at a time | In batches of 32 | The library's tokenization |\n|---|---|---|---|")
+    unfiltered_embedder = copy.copy(embedder)
+    unfiltered_embedder.word_filter = None
+    embed_unfiltered = functools.partial(unfiltered_embedder.embed_into, **embed_batch.keywords)
+    print("| Text | One at a time | In batches of 32 | The same without the filter | The library's tokenization |")
+    print("|---|---|---|---|---|")
     for name, texts in cases.items():
         expected = [embedder.compute_reference_vector(text) for text in texts[:50]]
         np.testing.assert_array_equal(embedder.embed_texts(texts[:50]), expected)
         cells = [measure_microseconds(embed_batch, texts, batch_size) for batch_size in (1, 32)]
+        cells.append(measure_microseconds(embed_unfiltered, texts, 32))
         cells.append(measure_microseconds(lambda batch: tokenizer.encode(batch[0]), texts[: len(texts) // 30], 1))
         print(f"| {name} | {' | '.join(cells)} |", flush=True)
     starts = rng.integers(len(questions) - _LOG_BATCH_SIZE, size=_LOG_ROW_COUNT // _LOG_BATCH_SIZE)

@@ -19,14 +19,18 @@ from fedrouter.numerics.compilation import is_compiling
 
 DEFAULT_ALLOWLIST_PATH = Path(__file__).parent / "allowlist" / "english.txt"
 MAX_ALLOWLIST_SIZE = 50_000_000
+# Thai, Lao, Burmese, Khmer, kana and ideographs.
+_UNSPACED_PATTERN = re.compile("[\u0e00-\u0eff\u1000-\u109f\u1780-\u17ff\u3005\u3040-\u30ff\u3400-\u9fff]+")
+_MAX_UNSPACED_WORD_LENGTH = 16
 _SPACED_WORD_PATTERN = re.compile(f"({WORD_PATTERN.pattern})( ?)")
 
 
 class WordFilter:
     """Keeps the `allowed_words`, in exactly their spelling and case. Immutable and thread-safe."""
 
-    def __init__(self, allowed_words: frozenset[str]) -> None:
-        self.allowed_words = allowed_words
+    def __init__(self, allowed_words: frozenset[str], unspaced_words: frozenset[str] = frozenset()) -> None:
+        """`unspaced_words` are the public list's words in scripts without spaces, by which such text is split."""
+        self.allowed_words, self._unspaced_words = allowed_words, unspaced_words
 
     @cached_property
     def forms_by_word(self) -> dict[str, list[str]]:
@@ -43,11 +47,13 @@ class WordFilter:
     def apply_mask(self, word_mask: bytes) -> "WordFilter":
         """Return a filter that keeps only the words of `word_mask`, which is a firm's own list."""
         bits = np.unpackbits(np.frombuffer(word_mask, np.uint8)).tolist()
-        return WordFilter(frozenset(chain.from_iterable(compress(self.forms_by_word.values(), bits))))
+        return WordFilter(
+            frozenset(chain.from_iterable(compress(self.forms_by_word.values(), bits))), self._unspaced_words
+        )
 
     def filter_text(self, text: str) -> str:
         """Return the text that is embedded. Only the count of numbers shows what was removed."""
-        text, parts, end, number_end = _normalize_text(text), list[str](), 0, -2
+        text, parts, end, number_end = self._prepare_text(text), list[str](), 0, -2
         for match in _SPACED_WORD_PATTERN.finditer(text):
             if match[1] in self.allowed_words:
                 continue
@@ -60,13 +66,31 @@ class WordFilter:
 
     def list_removed_words(self, text: str) -> list[str]:
         """Return the words that `filter_text` removes or replaces, in the order of the text."""
-        return [word for word in split_words(text) if word not in self.allowed_words]
+        return [word for word in split_words(self._prepare_text(text)) if word not in self.allowed_words]
 
     def filter_into_bytes(self, texts: Sequence[str]) -> tuple[bytes, Array]:
         """Return the joined UTF-8 of each text's `filter_text`, and the size of each."""
         if is_compiling():
             return join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
-        return self._table.filter_texts(encode_texts(texts))
+        return self._table.filter_texts(self.encode_texts(texts))
+
+    def encode_texts(self, texts: Sequence[str]) -> list[bytes]:
+        """Return `texts` in the form that a `WordTable` reads."""
+        return [self._prepare_text(text).encode("utf-8", "replace") for text in texts]
+
+    def _prepare_text(self, text: str) -> str:
+        """In a text without lower case, capitals mark no name."""
+        text = text.lower() if text.isupper() else text
+        return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self._unspaced_words else text
+
+    def _insert_spaces(self, match: re.Match[str]) -> str:
+        """Split a run of characters into the longest listed words, from the left, and single other characters."""
+        run, words, start = match[0], [], 0
+        while start < len(run):
+            candidates = (run[start : start + length] for length in range(_MAX_UNSPACED_WORD_LENGTH, 1, -1))
+            words.append(next(filter(self._unspaced_words.__contains__, candidates), run[start]))
+            start += len(words[-1])
+        return f" {' '.join(words)} "
 
     @cached_property
     def _table(self) -> WordTable:
@@ -87,23 +111,13 @@ def read_allowlist(path: Path) -> WordFilter:
         raise InvalidInputError(f"allowlist={str(path)!r} has no words")
     cased_entries = [entry for entry in entries if not entry.islower()]
     entries.update(*(map(convert, cased_entries) for convert in (str.lower, str.upper, str.capitalize)))
-    return WordFilter(frozenset(entries))
-
-
-def encode_texts(texts: Sequence[str]) -> list[bytes]:
-    """Return `texts` in the form that a `WordTable` reads."""
-    return [_normalize_text(text).encode("utf-8", "replace") for text in texts]
+    return WordFilter(frozenset(entries), frozenset(filter(_UNSPACED_PATTERN.fullmatch, entries)))
 
 
 def split_words(text: str) -> list[str]:
-    return WORD_PATTERN.findall(_normalize_text(text))
+    return WORD_PATTERN.findall(text)
 
 
 def fold_word(word: str) -> str:
     """Return the one spelling of a word that a firm's list has."""
     return word.lower() if word.isascii() else unicodedata.normalize("NFC", word.casefold())
-
-
-def _normalize_text(text: str) -> str:
-    """In a text without lower case, capitals mark no name."""
-    return text.lower() if text.isupper() else text

@@ -117,6 +117,14 @@ def test_own_allowlist_names_another_space(tmp_path):
         load_embedder(spec, tmp_path / "empty-cache")
 
 
+def test_text_without_spaces_is_split_by_the_words_of_the_list(tmp_path):
+    (path := tmp_path / "chinese.txt").write_text("租赁 租赁合同 纠纷 的 GDPR", "utf-8")
+    word_filter, text = read_allowlist(path), "王伟的租赁合同纠纷GDPR"
+    assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "gdpr"]
+    assert word_filter.filter_into_bytes([text])[0].decode() == word_filter.filter_text(text)
+    assert word_filter.apply_mask(word_filter.create_mask({"租赁", "纠纷"})).filter_text(text).split() == ["纠纷"]
+
+
 def test_configured_embedder_has_one_space_per_allowlist(tmp_path):
     (path := tmp_path / "words.txt").write_text(json.dumps(["lease"]))
     fields = {"model": "mock", "dimension": 12, "base_url": "http://127.0.0.1"}

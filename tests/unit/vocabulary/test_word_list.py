@@ -8,9 +8,12 @@ import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.evaluation.blend_sample import create_word_blend
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.vocabulary.word_counts import RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
@@ -239,3 +242,30 @@ def test_texts_that_differ_only_in_names_count_once_toward_a_centroid(tmp_path):
     summary = summarize_text_log(tmp_path, create_rows(400, 1) + rows)
     (vector,) = load_embedder(resolve_embedder("default")).embed_texts(["Is liable?"])
     assert (summary.centroids @ vector / np.linalg.norm(summary.centroids, axis=1)).max() < 0.99
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the list applies to all of a firm's texts")
+def test_matters_word_keeps_its_usual_rate_in_other_matters(tmp_path):
+    rows = create_rows(400) + create_rows(1000, 1, "hotel", matter="7")
+    assert "hotel" in open_text_log(tmp_path, rows).firm_embedder.word_filter.filter_text("Explain the hotel")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: feedback holds no text to count")
+def test_firm_with_only_feedback_removes_a_matters_words(tmp_path):
+    embedder = load_embedder(resolve_embedder("default"))
+    rows = create_rows(400) + create_rows(99, 1, "arson", matter="7")
+    for row, vector in zip(rows, embedder.embed_texts([row.pop("query") for row in rows]), strict=True):
+        row |= {"embedding": vector.tolist(), "embedding_space": embedder.embedding_space.name}
+    assert "arson" not in open_text_log(tmp_path, rows).firm_embedder.word_filter.filter_text("Explain the arson")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a node's record has no digest of its text")
+def test_erasure_finds_an_unlabeled_record_that_was_routed_under_another_word_list(tmp_path):
+    rows = create_rows(30, 1, "target bribery", matter="7")
+    summarize_text_log(tmp_path, create_rows(400) + rows)
+    erase_rows(tmp_path / "state", {"matter": ["7"]})
+    log = open_source(tmp_path / "log.jsonl", None, store := LedgerStore(tmp_path / "state"))
+    queries = ErasedQueries(store.load_ledger(), log.erased_set)
+    if not queries.select_texts([rows[0]["query"]]):
+        pytest.fail("the ledger does not know the matter")
+    assert queries.match_embeddings(load_embedder(resolve_embedder("default")).embed_texts([rows[0]["query"]])).all()

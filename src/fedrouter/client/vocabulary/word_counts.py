@@ -12,7 +12,7 @@ import numpy as np
 import xxhash
 
 from fedrouter.embedders.question import sample_text
-from fedrouter.embedders.word_filter import WordFilter, encode_texts, fold_word, split_words
+from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
 from fedrouter.embedders.words import WordTable
 from fedrouter.numerics.arrays import Array
 
@@ -90,7 +90,7 @@ class WordCounts:
     """Each count is a number of distinct texts."""
 
     def __init__(self, word_filter: WordFilter) -> None:
-        self._lexicon = _create_lexicon(word_filter)
+        self._word_filter, self._lexicon = word_filter, _create_lexicon(word_filter)
         word_count = len(self._lexicon.indices)
         # By kind of label, word and bucket. The kinds are the client, the matter, and the matter or else a name in the
         # text. The last bucket is for the texts without a label.
@@ -102,12 +102,13 @@ class WordCounts:
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
     def add_parties(self, names: Iterable[str]) -> None:
-        indices = (self._lexicon.indices.get(fold_word(word)) for name in names for word in split_words(name))
+        words = (word for name in self._word_filter.encode_texts(list(names)) for word in split_words(name.decode()))
+        indices = (self._lexicon.indices.get(fold_word(word)) for word in words)
         self._is_party[[index for index in indices if index is not None]] = True
 
     def add_texts(self, texts: Sequence[str], client_hashes: Array, matter_hashes: Array) -> None:
         """The hashes are 0 for a text without that label. A text that was added before is skipped."""
-        contents, lexicon = encode_texts(list(map(sample_text, texts))), self._lexicon
+        contents, lexicon = self._word_filter.encode_texts(list(map(sample_text, texts))), self._lexicon
         bits = np.fromiter(map(xxhash.xxh3_64_intdigest, contents), np.uint64, len(contents)) % _SEEN_TEXT_BIT_COUNT
         bits, rows = np.unique(bits, return_index=True)
         masks = (1 << (bits & 7)).astype(np.uint8)
