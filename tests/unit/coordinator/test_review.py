@@ -65,6 +65,12 @@ def test_rejected_uploads_are_never_reused_and_the_decision_is_final(driver, hel
     assert get_status(driver).discarded_periods == ()
 
 
+def test_held_uploads_are_not_reused_after_a_rollback_has_ended_their_round(driver, first_version, held_round_id):
+    driver.run(review.roll_back_table, api.Rollback(first_version))
+    assert driver.get_round(held_round_id).state == "refused"
+    assert driver.run(builds.read_build_input, driver.open_round()).reusable_uploads == []
+
+
 def test_table_in_force_is_the_reference_after_a_firm_is_removed(driver, first_version):
     driver.run(members.remove_member, api.MemberName("firm", "y"))
     build_input = driver.run(builds.read_build_input, driver.seal_full_round())

@@ -52,7 +52,7 @@ def reject_round(transaction: Transaction, request: Rejection) -> RoundReport:
     """Refuse a held round. No later round reuses its uploads."""
     row = _require_held_round(transaction, request.round_id)
     reason = f"operator={transaction.operator!r} rejected its table: {row.hold_reason}"
-    change_state(transaction, row, "refused", refusal_reason=reason, is_discarded=True)
+    change_state(transaction, row, "refused", refusal_reason=reason)
     # A new version ends the period, so that the rows from now on count.
     if request.discard_periods and (version := republish_latest_table(transaction, f"reject {row.round_id}")):
         _discard_periods(transaction, version)

@@ -89,16 +89,18 @@ def _count_latest_evaluations(
     summaries: Sequence[Summary], previous: TableData, first_period: int
 ) -> tuple[Array, Array]:
     """Return a sample of the centroids, and their counts [n, M] from `first_period` on, or else in all periods."""
-    stride = 1 + sum(len(summary.sizes) for summary in summaries) // _MAX_CENTROID_COUNT
     indices_by_name = {model.name: index for index, model in enumerate(previous.header.models)}
+    has_latest = any((summary.period_sums["period"] >= first_period).any() for summary in summaries)
     centroids, parts = [], []
     for summary in summaries:
-        entries, counts = summary.list_entries(), np.zeros((2, len(summary.sizes), len(indices_by_name) + 1))
+        entries = summary.list_entries()
+        entries = entries[entries["period"] >= first_period] if has_latest else entries
         # The spare last column is for the models outside the pool.
+        counts = np.zeros((len(summary.sizes), len(indices_by_name) + 1))
         models = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
-        is_latest = (entries["period"] >= first_period).astype(np.intp)
-        np.add.at(counts, (is_latest, entries["centroid"], models), entries["count"])
-        centroids.append(summary.centroids[::stride])
-        parts.append(counts[:, ::stride, :-1])
-    earlier_counts, latest_counts = np.concatenate(parts, axis=1)
-    return np.concatenate(centroids), latest_counts if latest_counts.any() else earlier_counts
+        np.add.at(counts, (entries["centroid"], models), entries["count"])
+        rows = np.flatnonzero(counts.any(axis=1))
+        stride = 1 + len(rows) * len(summaries) // _MAX_CENTROID_COUNT
+        centroids.append(summary.centroids[rows[::stride]])
+        parts.append(stride * counts[rows[::stride], :-1])
+    return np.concatenate(centroids), np.concatenate(parts)
