@@ -42,6 +42,6 @@ firms of the real earlier release.
 
 | Earlier release | Store | Decisions | Violations |
 |---|---|---|---|
-| 0.2.1 | SQLite | 7,252 | 0 |
-| 0.3.0 | PostgreSQL | 8,954 | 0 |
-| 0.3.4 | SQLite | 6,853 | 0 |
+| 0.2.1 | SQLite; PostgreSQL | 7,252; 9,356 | 0 |
+| 0.3.0 | SQLite; PostgreSQL | 10,194; 8,954 | 0 |
+| 0.3.4 | SQLite; PostgreSQL | 6,853; 9,293 | 0 |

@@ -89,6 +89,7 @@ def check_upgrade(directory, previous_python, is_replicated):
     run_old(f"{ADMIN} round open")
     receipt = run_client(run_old, "upload", FIRMS[1])["receipt"]
     listings = {command: run_old(f"{ADMIN} {command}") for command in LISTINGS}
+    del listings["round list"][0]["deadline_ms"]  # The outage of the upgrade postpones it.
     first_manifest = run_old(f"{ADMIN} round manifest {listings['round list'][-1]['round_id']}")
     run_old("coordinator backup --directory cluster/coordinator --output backup")
     run_old("cluster down --directory cluster")
@@ -97,7 +98,7 @@ def check_upgrade(directory, previous_python, is_replicated):
     path.write_text(path.read_text().replace(str(previous_python), sys.executable))
     run_new("cluster up --directory cluster")
     for command, expected in listings.items():
-        assert is_preserved(expected, run_new(f"{ADMIN} {command}")), command
+        assert is_preserved(expected, listing := run_new(f"{ADMIN} {command}")), (command, expected, listing)
     queries = pyarrow.parquet.read_table(directory / f"rows/{FIRMS[1]}.parquet")["embedding"].to_pylist()
     assert list(fedrouter.load_table(directory / "shared.table").route_batch(queries[:DECISION_COUNT]).models) == models
     check_node(directory, run_new, models_by_id)
