@@ -43,3 +43,8 @@ grades whenever the client is down after a reboot. [What remains is inherent](lo
 node then no longer has the query to which those records were equal. The repeat would find none, and exit with 0. So the command keeps their decision IDs in the
 state directory before it asks (`test_unattributed_record_is_found_after_the_client_has_delivered_the_erasure`). A delivery can also arrive while the command
 still reads the nodes, so it holds their erasure locks from its start (`test_delivery_during_the_command_hides_no_record_from_it`).
+
+## Cost
+
+Erasing one client from a node with 300,000 audit records took 6.5 to 7.7 CPU s with release 0.3.4, start-up included, and at first 8.9 to 9.1 s, because the log is read once more.
+Hashing the records' IDs without parsing them again brought that to 7.1 to 8.2 s, against 7.4 to 8.0 s in the same alternating runs. A node reads its logs twice for each entry that is new to it.

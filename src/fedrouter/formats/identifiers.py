@@ -110,7 +110,9 @@ def hash_identifier(kind: IdentifierKind, value: str) -> int:
     return _hash_text(text, _KIND_PREFIXES[kind], 0)
 
 
-compute_identifier_digest = hash_identifier
+def hash_short_decision_ids(decision_ids: Iterable[str]) -> list[int]:
+    """Return `hash_identifier` of IDs that a node has formatted, several times faster."""
+    return [xxhash.xxh3_64_intdigest(value.encode()) or 1 for value in decision_ids]
 
 
 def list_untyped_digests(kind: IdentifierKind, value: str) -> list[int]:

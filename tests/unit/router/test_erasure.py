@@ -15,7 +15,7 @@ import fedrouter
 from fedrouter.client.logs import open_log
 from fedrouter.errors import InvalidInputError, NoEligibleModelError, NotFoundError
 from fedrouter.formats.erasure_log import create_erasure_entry, resolve_links
-from fedrouter.formats.identifiers import compute_identifier_digest, get_short_decision_id
+from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.router.audit.reader import find_record
@@ -134,7 +134,7 @@ def test_ungraded_and_refused_requests_are_erased_and_cannot_be_graded(open_rout
     assert erase_matter([directory], "7") == (0, 3, 0, 1, [get_short_decision_id(unlabelled_id)])
     assert replay_directory(publisher, directory) == (True, 1, [(0, 3, "erased")])
     (path,) = (directory / "audit").iterdir()
-    assert compute_identifier_digest("matter", "7").to_bytes(8, "little") not in path.read_bytes()
+    assert hash_identifier("matter", "7").to_bytes(8, "little") not in path.read_bytes()
     assert erase_matter([directory], "7", erase_unattributed=True)[:4] == (0, 1, 0, 1)
     for decision_id in (*batch.decision_ids, unlabelled_id):
         with pytest.raises(NotFoundError, match="erased"):

@@ -8,7 +8,7 @@ from typing import NamedTuple
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
-from fedrouter.formats.identifiers import compute_identifier_digest, format_hash
+from fedrouter.formats.identifiers import format_hash, hash_identifier
 
 # With fewer graded rows than this, a firm has not tried a model, and the judge's scale is not matched to the firm's.
 MIN_GRADED_COUNT = MIN_CENTROID_SIZE
@@ -77,7 +77,7 @@ def plan_calibration(
         if is_anchor:
             graded_counts[str(query.model)] += 1
         if not _is_erased(query, erased_set):
-            text_hash = compute_identifier_digest("query_id", query.text)
+            text_hash = hash_identifier("query_id", query.text)
             if format_hash(query.query_id_hash or text_hash) not in used_ids:
                 sample.add_query(text_hash, query)
             if is_anchor:

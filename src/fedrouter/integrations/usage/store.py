@@ -18,7 +18,7 @@ from msgspec.structs import replace
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import PathLike
-from fedrouter.formats.identifiers import compute_identifier_digest, parse_labels
+from fedrouter.formats.identifiers import hash_identifier, parse_labels
 from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.shared_memory import find_volatile_path
 from fedrouter.integrations.usage.budget import BudgetState, get_month, update_budget_state
@@ -290,7 +290,7 @@ def remove_erased_labels(record: UsageRecord, erased_set: ErasedSet) -> UsageRec
 
 def compute_decision_digest(record_id: str) -> int:
     """`record_id` can have a suffix, such as `-judge`."""
-    return compute_identifier_digest("query_id", "-".join(record_id.split("-")[:2]))
+    return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
 
 
 def find_usage_record(

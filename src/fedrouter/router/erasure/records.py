@@ -18,7 +18,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches
-from fedrouter.formats.identifiers import HASH_PREFIX, Identifier, IdentifierKind, compute_identifier_digest
+from fedrouter.formats.identifiers import (
+    HASH_PREFIX,
+    Identifier,
+    IdentifierKind,
+    hash_identifier,
+    hash_short_decision_ids,
+)
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label, read_label_table
 from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
@@ -176,10 +182,6 @@ def _find_values(column: Array, values: frozenset[int]) -> NDArray[np.bool_]:
     return np.fromiter(map(values.__contains__, column.tolist()), np.bool_, len(column))
 
 
-def _compute_id_digests(decision_ids: list[str]) -> NDArray[np.uint64]:
-    return np.array([compute_identifier_digest("query_id", value) for value in decision_ids], np.uint64)
-
-
 def _erase_torn_rows(path: Path, file: FileIO) -> None:
     """Blank the rows that a crash has cut short or left with zeros. They can hold an erased query, and have no use."""
     with path.open("rb") as reader:
@@ -224,8 +226,8 @@ def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, in
     is_decision = np.array([not value.startswith(HASH_PREFIX) for value in decision_ids])
     embeddings = np.frombuffer(b"".join(row.embedding for row in rows), np.float32).reshape(len(rows), -1).copy()
     return RecordChunk(
-        decision_ids, _compute_id_digests(decision_ids), is_decision, np.array(label_values, np.uint64), label_table,
-        embeddings, redact_record,
+        decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
+        np.array(label_values, np.uint64), label_table, embeddings, redact_record,
     )  # fmt: skip
 
 
@@ -264,6 +266,6 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int, label_tabl
     contexts, is_decision = get_contexts(records), np.ones(len(records), np.bool_)
     label_values = np.stack([contexts[kind] for kind in LABEL_KINDS])
     return RecordChunk(
-        decision_ids, _compute_id_digests(decision_ids), is_decision, label_values, label_table,
-        get_queries(records, header.dimension), redact_record,
+        decision_ids, np.array(hash_short_decision_ids(decision_ids), np.uint64), is_decision, label_values,
+        label_table, get_queries(records, header.dimension), redact_record,
     )  # fmt: skip

@@ -15,7 +15,7 @@ import msgspec
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory, sync_directory
-from fedrouter.formats.identifiers import compute_identifier_digest, parse_labels
+from fedrouter.formats.identifiers import hash_identifier, parse_labels
 from fedrouter.formats.pricing import CostSource
 from fedrouter.router.audit.label_sets import get_label_value
 from fedrouter.router.erasure.log import open_erasure_log
@@ -63,7 +63,7 @@ def list_feedback_files(data_directory: Path) -> list[Path]:
 
 
 def _is_erased(row: FeedbackRow, erased_set: ErasedSet) -> bool:
-    is_id_erased = compute_identifier_digest("query_id", row.query_id) in erased_set.get_digests("query_id")
+    is_id_erased = hash_identifier("query_id", row.query_id) in erased_set.get_digests("query_id")
     return is_id_erased or erased_set.has_labels(parse_labels(row.client, row.matter))
 
 
