@@ -35,6 +35,8 @@ from fedrouter.numerics.arrays import Array
 _COPY_REASONS = int(
     WithholdReason.SUSPECTED_DUPLICATE | WithholdReason.DUPLICATE | WithholdReason.BARRED_BEFORE_UPGRADE
 )
+# Fewer rows cannot show that their reused keys are only row numbers.
+_MIN_TESTED_ROW_COUNT = 32
 
 
 def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict[HoldCause, Array]:
@@ -83,7 +85,9 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
             continue
         keys = _clear_shared_keys(column, queries, is_original)
         if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
-            has_same_values = _has_same_values(keys, value_keys, evaluations["model"], new_rows[is_selected], is_old)
+            has_same_values = _may_have_same_values(
+                keys, value_keys, evaluations["model"], new_rows[is_selected], is_old
+            )
             is_reused |= is_selected & (has_same_values | ~is_later)
     if _find_reused_keys(columns["query_id"], new_rows, is_absent).any():
         # Even a shared ID identifies an absent row, together with a score that only its query has.
@@ -124,17 +128,18 @@ def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np
     return find_shared_keys(keys[new_rows], keys[is_old & (keys != 0)])
 
 
-def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
-    """Return whether `rows` have the values of the old evaluations with their keys, unlike shifted row numbers."""
+def _may_have_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
+    """Return whether `rows` may have the values of the old evaluations with their keys, unlike shifted row numbers."""
+    if len(rows) < _MIN_TESTED_ROW_COUNT:
+        return True
     # The previous row of the same model has the same default cost.
     rows = rows[np.argsort(models[rows], kind="stable")]
-    for index, values in enumerate(value_keys):
+    for values in value_keys:
         old_pairs = extend_keys(keys[is_old], values[is_old])
         is_match, is_chance_match = (
             np.isin(extend_keys(keys[rows], values[value_rows]), old_pairs) for value_rows in (rows, np.roll(rows, 1))
         )
-        # A few rows show nothing significant, unless each has both values.
-        if exceeds_chance(is_match, float(is_chance_match.mean())) or (index % 3 == 0 and is_match.all()):
+        if exceeds_chance(is_match, float(is_chance_match.mean())):
             return True
     return False
 
