@@ -3,19 +3,22 @@
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pytest
 
 from fedrouter import summarize_log
+from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.log_source import compute_text_digest
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.firm_log import open_filtered_log
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError, LedgerError, RetryLaterError
-from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import parse_labels
 from tests.support.client_logs import (
     MODELS,
@@ -137,6 +140,14 @@ def test_migration_runs_once_and_keeps_each_erasure(tmp_path, release):
     summary = summarize_log(log, firm_id="firm", models=["small"], state_directory=store.directory)
     assert find_withheld_queries(store.load_ledger())[175:].tolist() == [True] * 15
     assert (summary.counts.sum() > 80) == (release == "0.3.4") or release == "0.2.1"
+
+
+def test_ledger_of_format_version_5_keeps_its_hold_texts_and_erasure():
+    store = LedgerStore(Path(__file__).parents[2] / "fixtures" / "ledger-v5")
+    ledger = store.load_ledger()
+    assert [(hold.cause, hold.evaluation_count) for hold in ledger.header.holds] == [("departed_rows", 10)]
+    assert find_text_queries(ledger, np.array([compute_text_digest("7")], np.uint64)).tolist() == [7]
+    assert store.erasure_log.read_entries() == ledger.header.erasures == [create_erasure_entry({"client": ["Acme"]})]
 
 
 def test_ledger_of_format_version_4_keeps_its_groups():

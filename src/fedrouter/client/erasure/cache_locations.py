@@ -32,7 +32,7 @@ def record_embedding_space(state_directory: Path, space_name: str) -> list[str]:
     """Return `space_name` and the names of all earlier spaces. The hash of an erased text covers one of them."""
     path, store = create_private_directory(state_directory) / "embedding-spaces.json", LedgerStore(state_directory)
     known_names = _read_file(path, _EmbeddingSpaces).names
-    # Releases up to 0.3.1 did not write the file.
+    # A directory without the file has these two records.
     spaces = () if known_names else (store.recover_header().embedding_space, *store.list_uploaded_spaces())
     names = sorted({*known_names, *(space.name for space in spaces if space), space_name})
     if names != known_names:

@@ -82,7 +82,7 @@ GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag. A cell with
 # `has_shared_queries` has no token sum; see `ledger.token_sums`.
 # A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
-# model is retired. In version 3, that field was the upper half of `has_shared_queries`, which is 0.
+# model is retired.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
