@@ -66,7 +66,8 @@ is below cosine 0.995 to the node's, when the log grows by a tenth:
 | Legal, 100,000 rows | 2.5% | 1.1% |
 
 So a removal applies at once, and an addition a round later. A change of `party_list` embeds the waiting rows again, and the
-cached texts that have one of its words; other changes cost a hosted embedder no call.
+cached texts that have one of its words; other changes cost a hosted embedder no call. Calibration
+rows carry their text's digest: without it, 10 of 20 became second queries after a change of `party_list`.
 
 ## Open
 

@@ -145,6 +145,19 @@ def test_queries_that_were_graded_under_another_embedder_are_replaced(calibrate,
     assert len({row["query_id"] for row in read_feedback_rows(tmp_path / "data")}) == 10
 
 
+def test_calibration_row_is_its_logged_query_after_the_word_list_has_changed(calibrate, tmp_path):
+    calibrate(
+        "--queries=20", "--max-spend=50", f"--models={MODELS[0]}", logged={"model": MODELS[1], "quality": 1, "cost": 1}
+    )
+    (tmp_path / "log.toml").write_text('party_list = "parties.txt"\nfeedback_paths = ["data/feedback"]')
+    log = open_log(tmp_path / "log.jsonl", tmp_path / "log.toml")
+    log.set_default_embedder(get_test_spec())
+    (tmp_path / "parties.txt").write_text(" ".join(map(str, range(0, 150, 2))))
+    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=tmp_path / "other-state")
+    ledger = LedgerStore(tmp_path / "other-state").load_ledger()
+    assert (ledger.queries.count, ledger.evaluations.count) == (150, 170)
+
+
 def test_linked_file_of_calibration_rows_is_read_in_the_standard_units(calibrate, tmp_path):
     calibrate("--queries=5", "--max-spend=50", f"--models={MODELS[0]}")
     log = open_log(tmp_path / "data" / "feedback", LogConfig(score_range=(0, 10), cost_factor=0.01))

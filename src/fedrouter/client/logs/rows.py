@@ -69,6 +69,8 @@ class ConvertedBatch:
         if not self.texts:
             return self
         hashes, digests = np.zeros((2, len(self.problems)), np.uint64)
+        if self.rows.text_digests is not None:
+            digests[:] = self.rows.text_digests
         hashes[list(self.texts)] = list(map(hash_text, self.texts.values()))
         digests[list(self.texts)] = list(map(compute_text_digest, self.texts.values()))
         return replace(self, rows=replace(self.rows, text_hashes=hashes, text_digests=digests))

@@ -16,7 +16,7 @@ import msgspec
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import hash_text
+from fedrouter.client.log_source import compute_text_digest, hash_text
 from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.source import FileLog
@@ -80,6 +80,7 @@ class _CalibrationRow(FeedbackRow):
     """`possible_labels` lets a later exclusion match the tags and user names of the logged query."""
 
     possible_labels: str = ""
+    text_digest: str = ""
 
 
 class _FinishedRow(Evaluation):
@@ -254,6 +255,7 @@ class Calibration:
             cached_tokens=usage.cached_tokens, cost_source=usage.cost_source, price_version=usage.price_version,
             price_factor=usage.price_factor, embedding=base64.b64encode(embedding.data).decode(),
             possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
+            text_digest=format_hash(compute_text_digest(query.text)),
         )  # fmt: skip
         day = str(row.timestamp.date())
         if self._is_plan_current() and not await asyncio.to_thread(self._files.append_rows, day, [row]):
