@@ -91,6 +91,14 @@ def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
     )
 
 
+def test_version_6_fixture_gives_the_recorded_decision_bit_for_bit():
+    table = load_table(FIXTURE_PATH.with_name("table-v6.table"))
+    assert table.header.origin == TableOrigin(3, 4, 6, 7) and table.data.arrays.prior_scores.any()
+    decision = table.route([1, -2, 3, 4, 0, 1, -1, 2], cost_weight=10, input_tokens=3000)
+    assert (decision.model, decision.region, decision.is_unfamiliar) == ("a", 0, False)
+    assert (decision.expected_quality, decision.expected_cost) == (0.7304388284683228, 0.010764428414404392)
+
+
 def test_signature_covers_the_origin():
     private_key, origin = generate_private_key(), TableOrigin(3, 4, 5, 7)
     content = change_table(add_input_costs(create_table_data()), origin=origin).to_bytes(private_key)
