@@ -1,7 +1,11 @@
 """An erasure is durable before it destroys anything, is finished by the node, and survives an old or empty disk."""
 
+import contextlib
+import random
 import shutil
+import threading
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -9,8 +13,10 @@ from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry, resolve_links
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.erasure import records
 from fedrouter.router.erasure.follower import finish_erasures, list_node_stores
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
 from fedrouter.router.feedback.recorder import FeedbackLog
@@ -199,3 +205,63 @@ def test_pending_erasures_of_format_version_1_open(tmp_path):
         assert digests == [({1, 2}, {3, 2**64 - 1}), ({4}, {5})]
         append_erasures(tmp_path, [])
     assert [path.name for path in tmp_path.iterdir()] == ["erasures.json"]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_generated_history_keeps_exactly_the_records_of_other_clients(publisher, open_router, tmp_path, seed):
+    def send_request():
+        label = rng.choice([*clients, *("; ".join(rng.sample(clients, 2)) for _ in range(3))])
+        is_late_label = rng.random() < 0.3
+        decision_id = router.route(EMBEDDINGS[0], client=None if is_late_label else label).decision_id
+        is_graded = False
+        with contextlib.suppress(NotFoundError):
+            is_graded = bool(router.record_feedback(decision_id, 1, 0, client=label))
+        assert is_graded or not erased_clients.isdisjoint(label.split("; "))
+        if is_graded:
+            labels_by_id[get_short_decision_id(decision_id)] = label
+
+    def erase_client():
+        """The client logs the entry. The command then reaches the node, dies at some write, or does not name it."""
+        erased_clients.add(client := rng.choice(clients))
+        ErasureLog(tmp_path).append_entries([create_erasure_entry({"client": [client]})])
+        writers = iter([records.redact_content] * rng.choice([0, 1, 2, 1000]))
+        with (
+            contextlib.suppress(OSError),
+            mock.patch.object(records, "redact_content", lambda *values: next(writers, fail_writing)(*values)),
+        ):
+            if rng.random() < 0.7:
+                erase_label(directory, "client", client)
+
+    def stop_node():
+        router.close()
+        wait_until(lambda: not any(thread.name == "fedrouter-erasures" for thread in threading.enumerate()))
+
+    publisher.publish_table(5)
+    rng, clients, directory = random.Random(seed), [f"client-{index}" for index in range(8)], tmp_path / "data"
+    erased_clients, labels_by_id, backups = set(), {}, []
+    sender = ErasureSender(tmp_path, lambda: [directory], None, publisher.credentials.public_key)
+    router = open_router()
+    for step in ("back_up", *rng.choices(["erase", "back_up", "restore", "deliver"], k=7), "erase"):
+        for _ in range(6):
+            send_request()
+        stop_node()
+        if step == "erase":
+            erase_client()
+        elif step == "deliver":
+            sender.send_erasures()
+        elif step == "back_up":
+            backups.append((shutil.copytree(directory, tmp_path / f"backup-{len(backups)}"), dict(labels_by_id)))
+        else:
+            backup_directory, backup_labels = rng.choice(backups)
+            for name in ("data", "floor")[: rng.randint(1, 2)]:
+                shutil.rmtree(tmp_path / name)
+            shutil.copytree(backup_directory, directory)
+            labels_by_id = dict(backup_labels)
+        router = open_router()
+    sender.send_erasures()
+    wait_until(lambda: is_finished(directory))
+    kept_ids = {key for key, label in labels_by_id.items() if erased_clients.isdisjoint(label.split("; "))}
+    assert {row["query_id"] for row in read_feedback_rows(directory)} == kept_ids != set(labels_by_id)
+    for decision_id in labels_by_id:
+        with contextlib.nullcontext() if decision_id in kept_ids else pytest.raises(NotFoundError, match="was erased"):
+            find_record(directory, decision_id)
