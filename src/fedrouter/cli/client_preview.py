@@ -61,12 +61,20 @@ def _list_warnings(review: "WordReview") -> list[str]:
             "describe a large matter, such as an allegation, are reliably removed only if its rows have such a label."
         )
     if review.is_transformer and review.decoded_words is not None:
-        warnings.append("this embedder is a transformer, so a trained decoder may read more words than are shown here.")
+        warnings.append(
+            "this embedder is a transformer, so this page has only words of your log's texts, and a trained decoder "
+            "may read more."
+        )
     if review.vector_row_count:
         warnings.append(f"{review.vector_row_count:,} rows hold ready vectors, from which no name can be removed.")
+    if review.feedback_row_count > review.text_row_count:
+        warnings.append(
+            f"{review.feedback_row_count:,} rows are feedback, which has no text in which to find a matter's words. "
+            "They lack only the words that your nodes removed at the time."
+        )
     if review.decoded_removed_words:
         warnings.append(
-            "these words are removed now, but the averages seem to hold them from earlier uploads or ready vectors: "
+            "these words are removed now, but seem to remain from earlier uploads, feedback or ready vectors: "
             + ", ".join(review.decoded_removed_words[:_MAX_DECODED_WORD_COUNT])
         )
     return warnings
@@ -80,8 +88,8 @@ def _describe_decoded_words(words: Sequence[str] | None) -> str:
         )
     advice = (
         "Anyone who has the public model can recover some words from an average. If one of these points to a client "
-        "or a matter, add it to the file party_list, or exclude that matter, in the log config. A word that is not "
-        "shown can sometimes still be guessed."
+        "or a matter, add it to the file party_list, or exclude that matter, in the log config. A few may be errors, "
+        "and a word that is not shown can sometimes still be guessed."
     )
     lines = [_wrap_text(advice), _wrap_words(sorted(words[:_MAX_DECODED_WORD_COUNT]) or ["(none)"])]
     if (omitted_count := len(words) - _MAX_DECODED_WORD_COUNT) > 0:

@@ -3,8 +3,9 @@ from dataclasses import replace
 
 import pyarrow as pa
 import pyarrow.parquet
+import pytest
 
-from benchmarks.privacy.embedding import embed_log
+from benchmarks.privacy.embedding import embed_log, load_public_embedder
 from fedrouter import summarize_log
 from fedrouter.cli.client_preview import format_preview
 from fedrouter.client.upload.preview import preview_offline
@@ -86,3 +87,17 @@ def test_ready_vectors_among_texts_get_a_warning_with_their_names(tmp_path):
 def test_transformer_gets_a_warning(tmp_path):
     preview = preview_table(LOG.slice(0, 100), tmp_path, "Xenova/all-MiniLM-L6-v2")
     assert "WARNING: this embedder is a transformer" in get_first_page(preview)
+
+
+@pytest.mark.parametrize("text_row_count", [0, 1000])
+def test_words_that_only_feedback_holds_are_shown(tmp_path, text_row_count):
+    embedder = load_public_embedder()
+    feedback = embed_log(FIRM.generate_log(1, [replace(MATTER, query_count=1000)]), embedder)
+    feedback = feedback.append_column("embedding_space", [[embedder.embedding_space.name] * len(feedback)])
+    (tmp_path / "feedback.jsonl").write_text("".join(f"{json.dumps(row)}\n" for row in feedback.to_pylist()))
+    (config := tmp_path / "log.toml").write_text('feedback_paths = ["feedback.jsonl"]')
+    preview = preview_table(FIRM.generate_log().slice(0, text_row_count), tmp_path, log_config=config)
+    # Among 63,000 words, the decoder can take a near-synonym for one of the four.
+    decoded_facts, page = set(MATTER.facts) & set(preview.words.decoded_words), get_first_page(preview)
+    assert len(decoded_facts) >= 3 and all(fact in page for fact in decoded_facts)
+    assert "WARNING: 1,150 rows are feedback" in page

@@ -29,7 +29,7 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
 
     `decoded_words` begins with those that the fewest texts have. Each list of `removed_words` begins with the most
     frequent names, and holds at most 1,000 of its `removed_word_counts`. `decoded_removed_words` are in both, because
-    an earlier upload or a ready vector holds them. The row counts are those of the log, without feedback.
+    an earlier upload or a ready vector holds them. Only `feedback_row_count` counts feedback.
     """
 
     decoded_words: list[str] | None
@@ -41,6 +41,7 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
     text_row_count: int
     unlabeled_row_count: int
     vector_row_count: int
+    feedback_row_count: int
 
 
 def review_words(source: FileLog, summary: Summary, previous_summary: Summary | None) -> WordReview | None:
@@ -59,10 +60,19 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         if previous_summary and previous_summary.embedding_space == summary.embedding_space:
             means.append(subtract_uploads(means[0], Means(previous_summary.centroids, previous_summary.sizes)))
         dictionary = [word for word, _ in reversed((+folded_counts).most_common(_MAX_DICTIONARY_SIZE))]
-        if summary.ledger_sequence == 1 and not row_counts["vector"] + row_counts["feedback"]:
-            # Every vector comes from this pass, so none holds a removed word.
+        # Otherwise every vector comes from this pass, so none holds a removed word or one that the texts lack.
+        has_other_vectors = summary.ledger_sequence > 1 or row_counts["vector"] + row_counts["feedback"] > 0
+        if not has_other_vectors:
             dictionary = [word for word in dictionary if word not in all_removed_words]
         decoded_words = _decode_words(source.firm_embedder, dictionary, all_removed_words, means, texts)
+        if has_other_vectors and isinstance(source.embedder, StaticEmbedder) and source.embedder.word_filter:
+            # A second pass, because so large a dictionary would lose some of the texts' own words.
+            other_words = sorted(source.embedder.word_filter.forms_by_word.keys() - dictionary)
+            absent_words = all_removed_words.union(other_words)
+            words = _decode_words(source.firm_embedder, other_words + dictionary, absent_words, means, texts)
+            decoded_words = [
+                word for word in words if word in absent_words and word not in decoded_words
+            ] + decoded_words
     return WordReview(
         decoded_words=decoded_words,
         decoded_removed_words=sorted(all_removed_words.intersection(decoded_words or ())),
@@ -73,6 +83,7 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         text_row_count=row_counts["text"],
         unlabeled_row_count=row_counts["unlabeled"],
         vector_row_count=row_counts["vector"],
+        feedback_row_count=row_counts["feedback"],
     )
 
 
@@ -111,16 +122,19 @@ def _list_removed_words(source: FileLog, text_counts: Counter[str]) -> dict[str,
 
 
 def _decode_words(
-    embedder: Embedder, dictionary: list[str], removed_words: set[str], means: list[Means], texts: list[str]
+    embedder: Embedder, dictionary: list[str], absent_words: set[str], means: list[Means], texts: list[str]
 ) -> list[str]:
-    """Return the words of `dictionary` that one of `means` decodes to, in their order."""
+    """Return the words of `dictionary` that one of `means` decodes to, in their order.
+
+    `absent_words` are in no vector that `embedder` makes of `texts`.
+    """
     decoder = WordDecoder(remove_word_filter(embedder).embed_texts([*dictionary, *_SYMBOLS]))
     scores = decoder.score_words(np.concatenate([entry.centroids for entry in means])).max(axis=0)
-    is_removed = np.array([word in removed_words for word in (*dictionary, *_SYMBOLS)])
-    if (scores[is_removed] >= MIN_WORD_SCORE).any():
-        # A removed "mention" can be decoded for a kept "mentions". Means without removed words show such errors.
+    is_absent = np.array([word in absent_words for word in (*dictionary, *_SYMBOLS)])
+    if texts and (scores[is_absent] >= MIN_WORD_SCORE).any():
+        # A removed "mention" can be decoded for a kept "mentions". The texts' own means show such errors.
         vectors = embedder.embed_texts(texts if embedder.is_inline else texts[:: len(texts) // _SLOW_TEXT_COUNT + 1])
         labels = np.unique(assign_clusters(vectors, means[0].centroids), return_inverse=True)[1]
         control_scores = decoder.score_words(compute_cluster_means(vectors, labels, np.ones(len(labels))).centers)
-        scores[is_removed & (scores < _MIN_CONTROL_RATIO * control_scores.max(axis=0))] = 0
+        scores[is_absent & (scores < _MIN_CONTROL_RATIO * control_scores.max(axis=0))] = 0
     return [word for word, score in zip(dictionary, scores, strict=False) if score >= MIN_WORD_SCORE]
