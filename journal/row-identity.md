@@ -1,0 +1,70 @@
+# The firm states row identity, and doubtful rows are held
+
+## Problem
+
+A released row can return with an unrelated vector, because its text was redacted or it missed a change of the embedder. Released again, it is in two groups and two cells. Release 0.3.4 looked for such rows with about ten statistical rules (value runs, histograms, five rounding modes, 64 random splits), and withheld a match for good. 37 of the journal's 368 bug files were about those rules (model-labelled).
+
+They could not converge. A checklist with fixed costs and a regraded copy give equal bytes, so each patch moved the error from one to the other. An append-only log with unique IDs, later timestamps and fixed costs lost its whole second matter. The firm knew the answer all along.
+
+## Design
+
+| Fact | Who records it |
+|---|---|
+| A text is this query, whatever its vector is now | The ledger, as a keyed digest of the unfiltered text |
+| This column is unique and never rewritten | The firm, with `row_identity`. The client verifies that it is complete and unique |
+| A feedback row is new | The node: it is never held |
+| These doubtful rows are new, or rewritten | The firm, with `holds resolve` |
+
+The reasons for withholding a query are independent bits, so that ending a hold cannot undo an erasure.
+
+Rows are grouped while the log streams, but a hold needs the whole pass, to know which rows have left. So a pass with a hold dissolves the groups that it has just made, and reads the log again if they had other members. A false match used to retire its group, and 19 other queries with it.
+
+A pass that holds every row has nothing to release, and used to be discarded. It is now committed, or there would be no hold to answer.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Trust `query_id` without a declaration | Rejected earlier in `query-identity.md`: row numbers repeat, and anonymizing can renumber |
+| A prototype of 20 lines: hold without a later timestamp if rows left or a key is reused, or if most rows repeat a rare value exactly | Of the 80 test histories with copies it released 2, both beside their originals, with rounded or binary values. Without the rule for departed rows it released about 20 more |
+| That, and one search for repeated runs over seven forms of the values | Chosen. It holds the copies of all 80 |
+| Exempt short runs with one change of value, to spare sorted logs | It held about a third fewer honest rows, but released 2 histories that 0.3.4 withheld. Dropped: a hold is reversible, and a release is not |
+| Exempt rows with a fresh `query_id` from the rule for departed rows | Not built. It is the guess that the declaration replaces |
+| Merge texts that share a vector into one query | Simplest, but a checklist would give evidence only from its first matter. They stay distinct, unless the new text replaces the old one, and the rule for near copies keeps them from filling a floor |
+
+At a change of the embedder, rows of a vector log were linked by runs of scores. They are now linked by the declared key, a unique ID, their exact values or the whole log's order, and the others are held.
+
+## Against release 0.3.4
+
+4,000 generated histories of two passes, with 100 to 1,000 rows. They vary the precision of scores and costs, IDs, timestamps and sorting. In 2,396, a part of the log returns with new vectors: beside or in place of its originals, possibly edited, shuffled, renumbered and with new timestamps. No log declares its identity, and no hold is answered.
+
+| | 0.3.4 | Holds |
+|---|---|---|
+| Copies released again, of 480,850 | 120,888, in 822 histories | 54,457, in 307 |
+| Unsorted honest logs without row numbers that had a row withheld, of 605 | 0 | 2, until answered |
+| Honest logs that are sorted by a value, or reuse row numbers, of 999 | 30, for good | 598, until answered or declared |
+
+In 3 histories, 0.3.4 withheld copies that are now released. In each, it had withheld every honest new row as well, because two sorted logs looked alike. The copies were 2 to 30 rows with flat costs beside their originals.
+
+These are not held-out figures. Each of four sets of 4,000 histories showed one to four real gaps, which I closed before the next: a run length sized for the whole ledger instead of the departed rows, a key without the model, and too few rows for a significant match. So other rare histories that only the old rules caught probably exist.
+
+My wrong guess: that a sample without two equal values shows that they never collide. With 100 rows of rounded values it held a row in 24 of 642 unsorted honest logs. Estimating the chance of a pair from its two columns removed those, and lost shuffled copies with one exact column, until a count of exact matches brought them back.
+
+A round that adds 5,000 rows to 500,000, in CPU seconds on one thread, three alternating runs:
+
+| 0.3.4 | First version of the holds | With hashes of runs by doubling, a filter in place of sorting, and chance estimated from 50,000 rows | With `row_identity` |
+|---|---|---|---|
+| 3.0 to 4.1 | 5.0 to 5.7 | 1.0 to 1.3 | 0.8 to 1.0 |
+
+## What nobody recorded
+
+| History | The log | Right answer |
+|---|---|---|
+| A few rows were copied with a new text, a new ID and a later timestamp | New rows with ordinary values | Withhold them |
+| The firm asked new questions | The same | Release them |
+
+Holding every new row would stop every firm, so the client releases them. The same holds for a copy without ID or timestamp beside its original. A firm that anonymizes rows must rewrite them in place, and keep their key.
+
+## A false alarm
+
+The linear-combination test once isolated two queries. Its histories answered `--new` to every hold, and 53 held rows were copies that had missed a change of the embedder. The client had held them correctly. A wrong `--new` is a leak, which is why it cannot be undone and the command says what it means.
