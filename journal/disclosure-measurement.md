@@ -1,0 +1,107 @@
+# Measuring what uploads disclose
+
+**Problem.** The docs said that a word in a centroid can only be guessed. A decoder read parties' names from one upload of release 0.3.4. No test could have
+shown that, because the privacy tests count the queries in a sum and never look at words. We need a measurement that a confidentiality officer would accept,
+and that does not rely on how the filter works.
+
+**Targets.** Blind decoding finds no more names or matter-specific words than in a control, and a guessed name beats a decoy at most 55% of the time at
+every matter size. Regret does not rise, RouterBench loses at most 0.002, and text routing loses at most 10% of its rate.
+
+## Method
+
+`python -m benchmarks.privacy.disclosure` takes firms from the [generator](legal-text-generator.md), and calls `summarize_log` with default settings for ten
+rounds. Each firm has two planted matters of each size, one in its first upload and one in a later round. The operator decodes the first upload's
+centroids, and for each later round the mean of what each cluster gained. It has the public model and the uploads of 16 other firms.
+
+The control is decoys: words from the secrets' distribution that the log lacks. A second log without the matters would double the time, and decoys are free.
+The blind decoders get the guesses added to their dictionary, so they can output an invented name whole. That raises the control too.
+
+## Decoders
+
+We chose them on uploads of 0.3.4 (12 firms, seed 1). This is how often a party, place or fact beat a decoy, over all sizes, and in matters of 1,000 in the
+first upload.
+
+| Decoder | All | 1,000 | CPU seconds per firm | Kept |
+|---|---|---|---|---|
+| Cosine, less the firm's mean | 58% | 77% | 0.0 | Yes |
+| Matched filter, whitened by other firms' centroids | 57% | 87% | 0.01 | Yes |
+| The same, by the firm's own | 59% | 82% | 0.03 | Yes |
+| Orthogonal matching pursuit, 40 words, whitened by the dictionary (4 firms) | 63% | 95% | 4.3 | Yes; the preview uses it |
+| The same with 80 words (4 firms) | 62% | 94% | 6.6 | No |
+| Pursuit after subtracting and whitening by other firms' centroids (4 firms) | 64% | 99% | 4.4 | Yes |
+| Non-negative lasso on 1,200 common words and the guesses | 63% | 84% | 1.6 | Yes |
+| Matched filter on the lasso's residual | 57% | 72% | 1.3 | No |
+| Iteratively reweighted least squares, with the generator's word frequencies as prior | 57% | 74% | 17 | No |
+| Summing a matched filter over 8 neighboring centroids | 55% | 78% | 0.02 | No |
+| Pursuit on pools of 4 and 16 centroids | 55% | 63% | 2.1 | No |
+
+We expected pooling to help, because a matter is spread over clusters. It hurts: a larger mean has more distinct words, and the limit is sparsity, not noise.
+A seventh decoder looks for a word's *absence*. A word counts as decoded from a score of 7. At 5, 12% of decoy facts did, and at 7, 3.5%.
+
+## Results
+
+[Privacy](../docs/privacy.md#which-words-are-removed) has the table for default settings on seed 301. Over six sizes and seven decoders, a party beat a decoy 49.5% of the
+time. Two of those 42 figures are above 55%, at 55.4% and 55.8%, with a standard error of 2.2. We take them for chance: they are at different sizes, the largest matters
+have at most 50.4%, and the swap test below finds no name in the vectors. We planned 96 firms, and a busy machine allowed 56.
+
+Each part's own gain, in matters of 1,000 queries, with the best decoder:
+
+| Filter | Parties beat a decoy | Places and facts | Firms |
+|---|---|---|---|
+| None (release 0.3.4) | 100% | 99% | 32, of up to 20,000 rows |
+| The allowlist | 61% | 89% | The same |
+| The allowlist and the firm's list | 50% | 53% | 56, of up to 200,000 rows |
+
+Larger firms dilute a matter: with up to 200,000 rows, 0.3.4 had 99% and 91%.
+
+| Cost | Without | With | Target |
+|---|---|---|---|
+| Regret x 1,000, 100 firms of 2,000 to 5,000 rows, seeds 301 and 302 | 57.6, 46.2 | 51.7, 43.4 | No rise |
+| RouterBench, 10 firms, 20 seeds, allowlist only | 0.7319 | 0.7313 (-0.0006 ± 0.0003) | -0.002 |
+| RouterBench, 60 firms, 8 seeds, allowlist only | 0.7362 | 0.7359 (-0.0003 ± 0.0006) | -0.002 |
+| Embedding a legal query, of a node's 48 µs | 3.5 µs | 4.1 µs: 1.4% of the rate (0% to 2.3%) | 10% |
+| Embedding a RouterBench question, of a node's 38 µs | 8.3 µs | 10.2 µs: 4.8% (-0.5% to 12.8%) | 10% |
+
+The times are medians of five alternating runs on a busy machine. An ideal filter had lowered regret by 33% to 48% with 400 firms; we measured 8% with 100 small ones.
+
+## What the stronger tests found
+
+Each is for 24 firms of up to 12,000 rows on seed 2, with the first version of the firm's word list, in matters of 200 and 1,000 queries. The standard error is 2 to 4 points.
+
+| Log | Names beat a decoy | Places and facts | Outcome |
+|---|---|---|---|
+| Default, all lower case, half with a pasted document, or matters spread over ten rounds | Within noise of 50% | Within noise of 50% | |
+| No labels | Within noise | 76%, 88% | The names in a text now stand in for its label. Then 54%, 55% (16 firms, seed 301) |
+| Half of each matter's rows without labels | Within noise | 64%, 72% | Unlabeled uses diluted the concentration. It is now also tested among labeled texts alone |
+| Parties named after common words ("Brewery"), and facts shared with other matters | 52%, 64%, by the **lower** score | 58%, 60%, likewise | Open. The word leaves all of the firm's queries, so it is rarer than in other firms |
+| Only the allowlist, as for a firm whose log is only feedback (32 firms, seed 301) | 53%, 61%; ordinary words 76% | 75%, 89% | Open. Feedback has no text to count |
+
+**A swap test is stronger than any decoder.** Two logs that differ only in four matters' words must give the same centroids, bit for bit. It found that
+`$1,200,000` became `$0,0,0`, which shows the magnitude, and which no decoder had noticed. It now passes with lower case, pasted documents and a transformer
+(`tests/unit/privacy/test_name_invariance.py`). It needs numeric labels on every matter row: a name that serves as a label is hashed into a bucket, which can
+change the removal of other words. Our decoders read almost nothing from a transformer, so the swap test is the only evidence there.
+
+**Changes of the firm's list** give no difference to decode, because a frozen group is not embedded again. Its old words stay in the uploads, and the preview warns of them.
+
+**The upgrade** does embed groups again (`--scenario one-round --upgrade`). These are the shares decoded blindly above the control, in points:
+
+| Source | Names, 20 queries | 50 | Places and facts, 50 | 200 |
+|---|---|---|---|---|
+| The upload of 0.3.4 alone | 22 | 57 | 8 | 76 |
+| Less its exact filtered version | 36 | 64 | 28 | 84 |
+| Less its filtered version with [noise](name-filter-upgrade.md), as released | 17 | 51 | 6 | 56 |
+
+So the difference alone now shows no more than the old upload did. We did not combine the two.
+
+## The preview
+
+The first page of `client preview` uses the same pursuit, on the centroids and on their change since the last upload.
+
+- With the model's whole vocabulary as dictionary, 3% to 9% of absent words are decoded over ten rounds, many of them names. A lawyer cannot use such a list. With
+  the log's own words it had no false word at a score of 7, in logs of 300, 3,000 and 40,000 rows with the allowlist.
+- Removed words stay in the dictionary, because released groups can hold them. With the firm's list, that raised a false warning in 9 of 10 logs, mostly for "mention"
+  beside a kept "mentions". We now decode control means from the filtered texts, and require twice their score. Subtracting their score hid 2 of 4 true words.
+  A first upload of texts cannot hold a removed word, so it skips them.
+
+**Not measured:** real legal text, trained decoders, hosted embedders, and decoding of tables with the linear term. Tables of 0.3.4 disclosed no single firm's matter
+above the control, with 5 to 100 firms.
