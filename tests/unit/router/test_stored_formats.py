@@ -11,17 +11,19 @@ import pytest
 from fedrouter.client.logs import open_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
-from fedrouter.formats.identifiers import list_untyped_digests
+from fedrouter.formats.identifiers import hash_identifier, list_untyped_digests, parse_labels
 from fedrouter.router.audit.explanation import explain_decision
-from fedrouter.router.audit.label_sets import read_label_table
+from fedrouter.router.audit.label_sets import get_label_value, read_label_table
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.index import FeedbackIndex, StoredEvaluation
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList, change_blocked_models
+from fedrouter.router.state.retention_clock import _read_clock_offset
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.version_floor import VersionFloor
 from tests.support.routing import read_feedback_rows
@@ -97,3 +99,11 @@ def test_feedback_index_opens(tmp_path):
     with FileIO(path) as file:
         assert index.find_rows(file, [expected.get_key()]) == {expected.get_key(): expected}
     index.close()
+
+
+def test_erasure_log_label_sets_and_clock_offset_of_format_version_1_open():
+    log = open_erasure_log(directory := FIXTURE_DIRECTORY / "erasures-v1")
+    assert [log.get_erased_set().has_labels(parse_labels(name, None)) for name in ("Acme", "Beta")] == [False, True]
+    assert (len(log.list_incomplete_entries("audit")), len(log.list_incomplete_entries("usage"))) == (0, 1)
+    assert hash_identifier("client", "Beta") in read_label_table(directory)[get_label_value("client", "Acme; Beta")]
+    assert _read_clock_offset(directory, "2027-01-09.jsonl") == pytest.approx(10 * 86400, abs=5)
