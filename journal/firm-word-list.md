@@ -65,7 +65,9 @@ is below cosine 0.995 to the node's, when the log grows by a tenth:
 | Legal, 2,000 rows | 38% | 11.5% |
 | Legal, 100,000 rows | 2.5% | 1.1% |
 
-So a removal applies at once, and an addition a round later. A change of `party_list` embeds the waiting rows again, and the
+So a removal applies at once, and an addition a round later. The earlier list was first read from the blend's file, but a
+ledger that repeats lost uploads then got other bytes, and the list vanished when the text log was rotated out and only
+feedback remained. The ledger now records it, and keeps it in force while the log has too few texts. A change of `party_list` embeds the waiting rows again, and the
 cached texts that have one of its words; other changes cost a hosted embedder no call. Calibration
 rows carry their text's digest: without it, 10 of 20 became second queries after a change of `party_list`.
 
@@ -73,7 +75,7 @@ rows carry their text's digest: without it, 10 of 20 became second queries after
 
 - The remaining share above. An erasure misses such a node record if it has no label, and a request that is in both the log
   and the feedback counts twice. The cure is a digest of the text in the node's records.
-- A firm whose log is only feedback has no text to count, so only `party_list` applies. Nodes could count words.
+- A firm that never had a text log has nothing to count, so only its labels and `party_list` apply. Nodes could count words.
 - A common word that one large matter dominates is removed from all texts, and is then rarer than in other firms. For
   matters of 1,000 queries, the lower-scoring of two guesses was the secret 60% to 64% of the time. Removing the word only
   from that matter's rows would need the label wherever a text is embedded.

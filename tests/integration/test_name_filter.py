@@ -75,7 +75,7 @@ def test_names_stay_out_of_two_rounds_with_routed_chat(tmp_path, score_words):
         # A new matter, which no log holds yet, typed in lower case.
         chat_words, queries = ["Okafor", "walrus", "chimney"], firm.sample_queries(6000)
         # Queries near one centroid fill groups in one round.
-        texts = [f"{text} okafor, walrus, chimney" for text in queries.texts]
+        texts = [f"{text} okafor, walrus, chimney, walrus" for text in queries.texts]
         word_mask = load_blend(data_directory / "firm.blend").header.word_mask
         products = public_embedder.apply_word_mask(word_mask).embed_texts(texts) @ first_upload.centroids.T
         rows = np.flatnonzero(products.argmax(axis=1) == np.bincount(products.argmax(axis=1)).argmax())

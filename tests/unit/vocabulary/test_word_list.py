@@ -121,7 +121,7 @@ def test_waiting_rows_are_embedded_again_when_the_party_list_changes(tmp_path):
     for index, parties in enumerate(["", "", "Target"]):
         (tmp_path / "register.csv").write_text(parties)
         if index < 2:
-            rows = create_rows(10, 1, "target", client=None) if index else create_rows(400)
+            rows = create_rows(10, index + 1, "target", client=None) + create_rows(400 * (index == 0))
             write_json_lines(tmp_path / "log" / f"{index}.jsonl", rows)
         fedrouter.summarize_log(tmp_path / "log", embedder="default", **options)
         embeddings.append(set(map(bytes, LedgerStore(tmp_path / "state").load_ledger().waiting_embeddings.values)))
@@ -159,18 +159,33 @@ def test_released_groups_keep_their_means_and_rows_when_the_list_changes(tmp_pat
     assert ledger.queries.count == 530
 
 
+def open_firm_log(directory, rows):
+    log = open_source(write_json_lines(directory / "log.jsonl", rows), None, LedgerStore(directory / "state"))
+    log.set_default_embedder(resolve_embedder("default"))
+    return log
+
+
 def test_new_rows_have_the_vectors_that_the_nodes_gave_them(tmp_path):
     rows, public_embedder = create_rows(400), load_embedder(resolve_embedder("default"))
-    space = public_embedder.embedding_space
-    blend = create_word_blend(open_text_log(tmp_path, rows), ["a"], space)
-    blend.save(tmp_path / "firm.blend")
+    summarize_text_log(tmp_path, rows)
+    blend = create_word_blend(open_firm_log(tmp_path, rows), ["a"], space := public_embedder.embedding_space)
     node_embedder = public_embedder.apply_word_mask(Blend.from_bytes(blend.to_bytes()).header.word_mask)
     new_rows = create_scattered_rows("target")
-    log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + new_rows), cache_directory=tmp_path)
-    log.set_default_embedder(resolve_embedder("default"))
-    ((_, batch),) = log.read_segments(["a"], space, None)
+    ((_, batch),) = (log := open_firm_log(tmp_path, rows + new_rows)).read_segments(["a"], space, None)
     assert log.word_list.uses["target"].removal_reason is None
     np.testing.assert_array_equal(batch.embeddings[400:], node_embedder.embed_texts([row["query"] for row in new_rows]))
+
+
+def test_list_outlives_the_texts_and_takes_parties_from_feedback(tmp_path):
+    summarize_text_log(tmp_path, create_rows(400))
+    (feedback := tmp_path / "feedback").mkdir()
+    row = {"query_id": "q", "model": "a", "quality": 1, "cost": 1, "timestamp": "2026-01-01T00:00:00Z"}
+    row |= {"embedding_space": "s", "client": "Cargo LLC", "embedding": ""}
+    write_json_lines(feedback / "2026-01-01.jsonl", [row])
+    log = open_source(feedback, None, LedgerStore(tmp_path / "state"))
+    log.set_default_embedder(resolve_embedder("default"))
+    embedder = log.embedder.apply_word_mask(log.word_list.mask)
+    assert embedder.word_filter.filter_text("the walrus cargo lease") == "the lease"
 
 
 def test_cached_text_is_embedded_again_without_a_new_partys_word(tmp_path):

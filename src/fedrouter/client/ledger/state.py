@@ -174,6 +174,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     passes_since_erasure: dict[IdentifierKind, int] = {}
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
+    word_mask: bytes = b""  # The firm's word list at the latest pass, which its nodes then get.
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
 

@@ -24,7 +24,7 @@ def open_filtered_log(
             "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
             "missing_log_config",
         )
-    return open_log(
+    source = open_log(
         paths,
         log_config,
         cache_directory=store.directory,
@@ -32,3 +32,5 @@ def open_filtered_log(
         erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),
         earlier_models=header.models,
     )
+    source.earlier_word_mask = header.word_mask
+    return source

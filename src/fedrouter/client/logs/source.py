@@ -39,6 +39,7 @@ from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.settings import RowIdentity
 from fedrouter.client.vocabulary.word_counts import WordList
 from fedrouter.client.vocabulary.word_list import (
+    LabeledTexts,
     convert_labeled_texts,
     create_word_list,
     read_party_list,
@@ -51,7 +52,7 @@ from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogE
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
-from fedrouter.formats.files import BLEND_FILE_NAME, PathLike
+from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
 
 logger = logging.getLogger(__name__)
@@ -105,6 +106,8 @@ class FileLog:
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
+        # The mask of the ledger's latest pass, and that of `word_list` once it has been read.
+        self.earlier_word_mask = self.word_mask = b""
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -132,24 +135,23 @@ class FileLog:
         """The firm's own words. This reads every text of the log."""
         if not (self.embedder and self.embedder.word_filter):
             return WordList()
-        part = self._listed_parts[0]
+        batches = (batch for part in self._listed_parts for batch in self._read_labeled_texts(part))
+        word_list = create_word_list(self.embedder.word_filter, self.config, batches, self.earlier_word_mask)
+        self.word_mask = word_list.mask
+        return word_list
+
+    def _read_labeled_texts(self, part: _Part) -> Iterator[LabeledTexts]:
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({name: names for name, names in candidates.items() if name != "embedding"}, ["model"])
-        converter = self._create_converter(part, (), self.embedder.embedding_space, self.embedder)
-        batches = readers.map_batches(
-            part.segments, request, part.config.encoding, partial(convert_labeled_texts, converter)
-        )
-        return create_word_list(self.embedder.word_filter, self.config, batches)
+        converter = self._create_converter(part, (), self.detect_embedding_space(), self.embedder)
+        convert = partial(convert_labeled_texts, converter)
+        return readers.map_batches(part.segments, request, part.config.encoding, convert)
 
     @cached_property
     def firm_embedder(self) -> Embedder | None:
         """`embedder` with the firm's own word list. Every vector of a text comes from it."""
-        if not self.embedder:
-            return None
-        mask, space = self.word_list.mask, self.embedder.embedding_space
-        if self._cache_directory:
-            mask = select_release_mask(mask, self._cache_directory / BLEND_FILE_NAME, space)
-        return self.embedder.apply_word_mask(mask)
+        mask = select_release_mask(self.word_list.mask, self.earlier_word_mask)
+        return self.embedder and self.embedder.apply_word_mask(mask)
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:

@@ -260,6 +260,7 @@ def create_summary(
     declare_row_identity(ledger, get_row_identity(source, settings))
     sizes = get_ledger_sizes(ledger)
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
+    ledger.header.word_mask = getattr(source, "word_mask", b"") or ledger.header.word_mask
     withhold_cut_queries(ledger, source)
     withdraw_unembedded_queries(ledger, source)
     if ledger.evaluations.values["is_routed"].any():

@@ -136,7 +136,8 @@ class WordCounts:
             cells = words * (_BUCKET_COUNT + 1) + buckets[text_indices]
             np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
 
-    def create_word_list(self) -> WordList:
+    def create_word_list(self, earlier_mask: bytes = b"") -> WordList:
+        """`earlier_mask` stays in force if too few texts remain, as in a log that is now only feedback."""
         use_counts, is_term = self._use_counts[0].sum(axis=1, dtype=np.int64), self._lexicon.is_term
         used = np.flatnonzero(use_counts)
         is_concentrated, is_ordinary = np.zeros_like(is_term), use_counts > 0
@@ -147,7 +148,9 @@ class WordCounts:
         is_rare = (use_counts < _MIN_USE_COUNT) & ~is_term
         if self._text_counts[0].sum() < _MIN_TEXT_COUNT or 2 * use_counts[is_rare].sum() >= use_counts.sum():
             # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
-            is_rare[:] = False
+            earlier_bits = np.unpackbits(np.frombuffer(earlier_mask, np.uint8))
+            is_known = 0 <= len(earlier_bits) - len(is_rare) < 8
+            is_rare[:] = earlier_bits[: len(is_rare)] == 0 if is_known else False
         conditions = {
             RemovalReason.PARTY: self._is_party & ~is_term & ~is_ordinary,
             RemovalReason.CAPITALIZED: self._name_counts >= np.maximum(use_counts, 1),

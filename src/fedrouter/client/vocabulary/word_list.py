@@ -2,7 +2,6 @@
 
 import logging
 from collections.abc import Iterable, Iterator
-from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
@@ -16,9 +15,7 @@ from fedrouter.client.logs.texts import extract_texts
 from fedrouter.client.vocabulary.word_counts import WordCounts, WordList
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.table.blend import load_blend
 
 logger = logging.getLogger(__name__)
 
@@ -45,13 +42,15 @@ def convert_labeled_texts(converter: RowConverter, batch: RawBatch) -> LabeledTe
     return LabeledTexts(list(texts.values()), clients, matters, list_label_texts(batch))
 
 
-def create_word_list(word_filter: WordFilter, config: LogConfig, batches: Iterable[LabeledTexts]) -> WordList:
+def create_word_list(
+    word_filter: WordFilter, config: LogConfig, batches: Iterable[LabeledTexts], earlier_mask: bytes
+) -> WordList:
     counts = WordCounts(word_filter)
     counts.add_parties(_read_parties(config))
     for texts, client_hashes, matter_hashes, labels in batches:
         counts.add_parties(labels)
         counts.add_texts(texts, client_hashes, matter_hashes)
-    for warning in (word_list := counts.create_word_list()).list_warnings():
+    for warning in (word_list := counts.create_word_list(earlier_mask)).list_warnings():
         logger.warning("%s", warning)
     return word_list
 
@@ -70,18 +69,14 @@ def _read_parties(config: LogConfig) -> Iterator[str]:
         yield from labels
 
 
-def select_release_mask(word_mask: bytes, blend_path: Path, space: EmbeddingSpace) -> bytes:
-    """Return `word_mask` without the words that the nodes' present blend still removes.
+def select_release_mask(word_mask: bytes, earlier_mask: bytes) -> bytes:
+    """Return `word_mask` without the words that the nodes, which have `earlier_mask`, still remove.
 
     A logged request then has the vector of its feedback and its audit record, by which the ledger links them.
     """
-    try:
-        header = load_blend(blend_path).header
-    except InvalidInputError:
-        return word_mask
-    if header.embedding_space != space or not word_mask or len(header.word_mask) != len(word_mask):
+    if len(earlier_mask) != len(word_mask):
         return word_mask
     bits = int.from_bytes(word_mask)
-    common_bits = bits & int.from_bytes(header.word_mask)
+    common_bits = bits & int.from_bytes(earlier_mask)
     # Otherwise an archive that follows a small first log would be released with that log's vocabulary.
     return common_bits.to_bytes(len(word_mask)) if 2 * common_bits.bit_count() > bits.bit_count() else word_mask
