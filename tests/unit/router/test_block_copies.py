@@ -1,12 +1,14 @@
 """A block outlasts the loss of either of its files on the node, and a change of the host name."""
 
 import base64
+import itertools
 import json
 import shutil
 import socket
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
+from unittest import mock
 
 import pytest
 
@@ -122,3 +124,25 @@ def test_decision_is_refused_in_time_while_a_changed_block_list_cannot_be_read(o
     wait_until(lambda: not router._member.engine._watcher._waited_tick_count)
     monkeypatch.undo()
     assert get_models(router) == {"b", "c"}
+
+
+@pytest.mark.parametrize("written_count", [1, 2])
+def test_block_command_that_is_paused_under_its_lock_delays_no_table(publisher, open_router, directory, written_count):
+    def write_and_pause(path, file, write_file=block_list._write_file):
+        write_file(path, file)
+        if next(write_counter) == written_count:
+            pause_event.set()
+            resume_event.wait(60)
+
+    router, write_counter = open_router(), itertools.count(1)
+    pause_event, resume_event = threading.Event(), threading.Event()
+    with mock.patch.object(block_list, "_write_file", write_and_pause), ThreadPoolExecutor(1) as executor:
+        future = executor.submit(change_blocked_models, directory, ["a"])
+        try:
+            assert pause_event.wait(60)
+            time.sleep(0.6)  # The follower now needs the lock.
+            publisher.publish_table(6, models=("a", "b"))
+            wait_until(lambda: router.table.version == 6, timeout_seconds=20)
+        finally:
+            resume_event.set()
+        assert (future.result(), get_models(router)) == (["a"], {"b"})

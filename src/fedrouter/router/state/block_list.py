@@ -21,7 +21,7 @@ from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blo
 from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.identity import find_floor_path
-from fedrouter.router.state.locks import is_file_locked
+from fedrouter.router.state.locks import is_file_locked, lock_directory_briefly
 from fedrouter.router.state.release_lock import STATE_FILE_NAME, check_release
 from fedrouter.router.state.shared_state import BLOCK_CHANGE, FOLLOWER_LOCK_NAME, write_stored_word
 from fedrouter.router.state.version_floor import open_floors
@@ -71,7 +71,7 @@ class BlockList:
         file, copy = _read_files(self._paths)
         if backed_up_blocks is None and file and file == copy:
             return file.is_backed_up
-        with lock_directory(self._paths[0].parent):
+        with lock_directory_briefly(self._paths[0].parent):
             files = _read_files(self._paths)
             local_blocks = merge_blocks(*(file.blocks for file in files if file))
             blocks = merge_blocks(local_blocks, backed_up_blocks or {})

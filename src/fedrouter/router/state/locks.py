@@ -2,12 +2,16 @@
 
 import fcntl
 import os
+import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from io import FileIO
 from pathlib import Path
 
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import inherit_owner
+
+_LOCK_ATTEMPT_COUNT, _LOCK_RETRY_SECONDS = 100, 0.005
 
 
 def open_private_file(path: Path | str) -> FileIO:
@@ -45,6 +49,24 @@ def hold_lock(file: FileIO) -> Iterator[None]:
         yield
     finally:
         fcntl.flock(file, fcntl.LOCK_UN)
+
+
+@contextmanager
+def lock_directory_briefly(directory: Path) -> Iterator[None]:
+    """`lock_directory` for a follower, which must not wait for a paused process. Raise RetryLaterError instead."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        for _ in range(_LOCK_ATTEMPT_COUNT):
+            with suppress(BlockingIOError):
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                break
+            time.sleep(_LOCK_RETRY_SECONDS)
+        else:
+            raise RetryLaterError(f"another process holds the lock of directory={str(directory)!r}")
+        yield
+    finally:
+        fcntl.flock(descriptor, fcntl.LOCK_UN)
+        os.close(descriptor)
 
 
 def get_file_signature(path: Path) -> str | None:
