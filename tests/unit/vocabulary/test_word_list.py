@@ -108,10 +108,12 @@ def test_unseen_word_is_removed_unless_it_is_a_term_or_the_log_is_tiny(tmp_path)
 
 
 def test_party_list_removes_its_words_except_those_that_many_other_matters_use(tmp_path):
-    (tmp_path / "register.csv").write_text('\ufeffname;role\r\n"TARGET Bank, N.A.";opponent\r\n', "utf-8")
+    (tmp_path / "register.csv").write_text('\ufeffname;role\r\n"TARGET Bank, N.A.";opponent\r\nLease\r\n', "utf-8")
     rows = create_rows(400) + create_rows(30, 1, "target", client=None)
+    rows += [row | {"matter": index % 12} for index, row in enumerate(create_rows(120, 2, "target", client=None))]
     uses = open_text_log(tmp_path, rows, 'party_list = "register.csv"').word_list.uses
-    assert (uses["target"].removal_reason, uses["bank"].removal_reason) == (RemovalReason.PARTY, None)
+    reasons = [uses[word].removal_reason for word in ("target", "bank", "lease")]
+    assert reasons == [RemovalReason.PARTY, None, RemovalReason.PARTY]
 
 
 def test_waiting_rows_are_embedded_again_when_the_party_list_changes(tmp_path):
@@ -247,6 +249,18 @@ def test_unfiltered_ledger_moves_to_the_filter_by_default(tmp_path, is_hosted):
     assert adds_default_allowlist(old_summary.embedding_space, new_summary.embedding_space)
     assert new_summary.counts.tolist() == old_summary.counts.tolist()
     assert len(server.inputs) == 400 * is_hosted and not any("Okafor" in text for text in server.inputs)
+
+
+def test_rows_that_were_absent_at_the_upgrade_are_not_released_again(tmp_path):
+    rows, archive = create_rows(400), create_rows(300, 1, "Okafor")
+    log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + archive))
+    log.set_default_embedder(read_spec_fixture(1))
+    fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=tmp_path / "state")
+    with (store := LedgerStore(tmp_path / "state")).update_ledger() as ledger:
+        ledger.text_digests.count = 0  # Earlier releases recorded none.
+    query_count = summarize_text_log(tmp_path, rows).sizes.sum()
+    assert summarize_text_log(tmp_path, rows + archive).sizes.sum() == query_count
+    assert store.load_ledger().queries.count == 700
 
 
 def test_texts_that_differ_only_in_names_count_once_toward_a_centroid(tmp_path):

@@ -148,15 +148,26 @@ class RowIdentifier:
         return is_sibling
 
     def _link_previous_embeddings(self, queries: Array, previous_embeddings: Array) -> None:
-        """Link the rows whose query has the signature of their whole cell, and not of its question alone."""
+        """Link the rows whose query has the signature of their whole cell, and not of its question alone.
+
+        After an upgrade to the name filter, link those whose query has only the signature of their unfiltered text.
+        """
         if len(rows := np.flatnonzero((queries < 0) & previous_embeddings.any(axis=1))):
-            signatures = compute_signatures(previous_embeddings[rows], self._ledger.origin.values)
+            origin, search = self._known_queries
+            signatures = compute_signatures(previous_embeddings[rows], origin)
             # Under a long system prompt, the whole cells of different questions are near each other.
-            matches = self._known_queries.find_nearest_queries(signatures, max_distance=0)
+            matches = search.find_nearest_queries(signatures, max_distance=0)
             queries[rows[matches != NO_INDEX]] = matches[matches != NO_INDEX]
 
     @cached_property
-    def _known_queries(self) -> MissingQueries:
-        return MissingQueries(
-            self._ledger.signatures.values[: len(self._is_missing)], np.ones_like(self._is_missing), None
-        )
+    def _known_queries(self) -> tuple[Array, MissingQueries]:
+        """Return an origin, and a search among signatures with it."""
+        ledger, count = self._ledger, len(self._is_missing)
+        if space := ledger.header.find_unfiltered_space():
+            spaces = ledger.header.earlier_spaces
+            start = sum(entry.query_count for entry in spaces[: spaces.index(space)])
+            signatures = ledger.earlier_signatures.values[start : start + space.query_count]
+            return np.array(space.origin, np.int16), MissingQueries(
+                signatures, ~self._has_text[: len(signatures)], None
+            )
+        return ledger.origin.values, MissingQueries(ledger.signatures.values[:count], np.ones(count, np.bool_), None)

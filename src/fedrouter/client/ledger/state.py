@@ -185,6 +185,12 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     def add_erasures(self, entries: Iterable[ErasureEntry]) -> None:
         self.erasures = [entry for entry in dict.fromkeys([*self.erasures, *entries]) if entry != ErasureEntry()]
 
+    def find_unfiltered_space(self) -> EarlierSpace | None:
+        """Return the space before the name filter, whose signatures alone identify the rows that were absent then."""
+        dimension = self.embedding_space and self.embedding_space.dimension
+        spaces = (space for space in reversed(self.earlier_spaces) if len(space.origin) == dimension)
+        return next((space for space in spaces if space.embedder and not space.embedder.allowlist), None)
+
     def list_embedders(self) -> list[EmbedderSpec | None]:
         """Return the embedder of each earlier space and of the present one, if the federation named it."""
         return [*(space.embedder for space in self.earlier_spaces), self.embedder]

@@ -33,4 +33,5 @@ def open_filtered_log(
         earlier_models=header.models,
     )
     source.earlier_word_mask = header.word_mask
+    source.unfiltered_spec = space.embedder if (space := header.find_unfiltered_space()) else None
     return source

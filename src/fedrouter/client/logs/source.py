@@ -106,6 +106,7 @@ class FileLog:
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
+        self.unfiltered_spec: EmbedderSpec | None = None
         # The mask of the ledger's latest pass, and that of `word_list` once it has been read.
         self.earlier_word_mask = self.word_mask = b""
         self._free_models: list[str] = []
@@ -300,7 +301,11 @@ class FileLog:
             if self.is_feedback_segment(index):
                 is_feedback = np.ones(len(batch.problems), np.bool_)
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, is_feedback=is_feedback))
-            if batch.python_cells:
+            if batch.texts and (embedder := self._unfiltered_embedder):
+                texts, vectors = batch.texts, np.zeros_like(batch.rows.embeddings)
+                vectors[list(texts)] = embed_distinct_texts(embedder, list(texts.values()))
+                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
+            elif batch.python_cells:
                 vectors = self._embed_python_cells(batch, embedding_space)
                 batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
             yield from ((index, rows) for rows in batch.list_ledger_rows())
@@ -309,6 +314,15 @@ class FileLog:
 
     def is_feedback_segment(self, segment_index: int) -> bool:
         return segment_index >= len(self._listed_parts[0].segments)
+
+    @cached_property
+    def _unfiltered_embedder(self) -> Embedder | None:
+        """The ledger's embedder before the name filter, if it takes only microseconds and has today's dimension."""
+        spec = self.unfiltered_spec
+        if not (spec and self.embedder and spec.dimension == self.embedder.embedding_space.dimension):
+            return None
+        embedder = load_embedder(spec, fetch_file=self._fetch_file)
+        return embedder if embedder.is_inline else None
 
     def _embed_python_cells(self, batch: ConvertedBatch, space: EmbeddingSpace) -> NDArray[np.float32]:
         """Return the vectors that releases up to 0.3.2 gave the rows. Only an inline embedder gets the cells."""

@@ -11,7 +11,7 @@ from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.session import fetch_status, fetch_table, open_session
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import EmbeddingSpaceError, FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
 from fedrouter.http.transport import CoordinatorConnection
@@ -39,13 +39,19 @@ class BlendRefresher:
             session.check_ledger(header := store.load_header())
             source = open_source(self.log, self.log_config, store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
+            models = [model.name for model in status.models]
             if table is None:
-                blend = create_word_blend(source, [model.name for model in status.models], status.embedding_space)
+                blend = create_word_blend(source, models, status.embedding_space)
             else:
                 # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
                 retired_names = set(header.models) - {model.name for model in table.header.models}
                 prices = [model for model in self.prices if model.name not in retired_names]
-                blend = create_blend(source, RoutingTable(table), prices=prices)
+                try:
+                    blend = create_blend(source, RoutingTable(table), prices=prices)
+                except EmbeddingSpaceError:
+                    # All rows are feedback from an earlier space. The next rows need the word list already.
+                    if not (blend := create_word_blend(source, models, table.header.embedding_space)):
+                        raise
             if blend is None:
                 return None
             self._distribute_blend(blend.to_bytes())

@@ -98,13 +98,16 @@ class WordCounts:
         self._text_counts = np.zeros((3, _BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros(word_count, np.int64)
         self._word_count = self._removed_word_count = 0
-        self._is_party = np.zeros(word_count, np.bool_)
+        self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
-    def add_parties(self, names: Iterable[str]) -> None:
+    def add_parties(self, names: Iterable[str], is_forced: bool = False) -> None:
+        """With `is_forced`, the words are removed even if they are terms or in wide use."""
         words = (word for name in self._word_filter.encode_texts(list(names)) for word in split_words(name.decode()))
         indices = (self._lexicon.indices.get(fold_word(word)) for word in words)
-        self._is_party[[index for index in indices if index is not None]] = True
+        selection = [index for index in indices if index is not None]
+        self._is_party[selection] = True
+        self._is_forced[selection] |= is_forced
 
     def add_texts(self, texts: Sequence[str], client_hashes: Array, matter_hashes: Array) -> None:
         """The hashes are 0 for a text without that label. A text that was added before is skipped."""
@@ -152,7 +155,7 @@ class WordCounts:
             is_known = 0 <= len(earlier_bits) - len(is_rare) < 8
             is_rare[:] = earlier_bits[: len(is_rare)] == 0 if is_known else False
         conditions = {
-            RemovalReason.PARTY: self._is_party & ~is_term & ~is_ordinary,
+            RemovalReason.PARTY: (self._is_party & ~is_term & ~is_ordinary) | self._is_forced,
             RemovalReason.CAPITALIZED: self._name_counts >= np.maximum(use_counts, 1),
             RemovalReason.CONCENTRATED: is_concentrated,
             RemovalReason.RARE: is_rare,
@@ -181,4 +184,6 @@ def _compare_top_labels(use_counts: Array, text_counts: Array) -> tuple[Array, A
         for uses, texts in ((other_uses, other_texts), (labeled_uses, labeled_texts))
     ]
     is_ordinary = labeled_uses >= np.maximum(_MIN_ORDINARY_RATE * labeled_texts, _MIN_ORDINARY_USE_COUNT)
+    # A repeat client or opponent is in a dozen matters, and an ordinary word in a part of all.
+    is_ordinary &= 2 * np.count_nonzero(use_counts[:, :-1], axis=1) > np.count_nonzero(text_counts[:-1])
     return np.any(is_concentrated, axis=0) & (top_counts[:, -1] > 1), is_ordinary

@@ -13,7 +13,7 @@ from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import RowConverter
 from fedrouter.client.logs.texts import extract_texts
 from fedrouter.client.vocabulary.word_counts import WordCounts, WordList
-from fedrouter.embedders.word_filter import WordFilter
+from fedrouter.embedders.word_filter import WordFilter, split_words
 from fedrouter.errors import InvalidInputError
 from fedrouter.numerics.arrays import Array
 
@@ -46,7 +46,8 @@ def create_word_list(
     word_filter: WordFilter, config: LogConfig, batches: Iterable[LabeledTexts], earlier_mask: bytes
 ) -> WordList:
     counts = WordCounts(word_filter)
-    counts.add_parties(_read_parties(config))
+    counts.add_parties(parties := list(_read_parties(config)))
+    counts.add_parties((name for name in parties if len(split_words(name)) == 1), is_forced=True)
     for texts, client_hashes, matter_hashes, labels in batches:
         counts.add_parties(labels)
         counts.add_texts(texts, client_hashes, matter_hashes)
