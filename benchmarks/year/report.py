@@ -13,10 +13,14 @@ _FOLLOWING_ROUND_COUNT = 2
 
 
 def count_alarms(year: Year, table) -> tuple[int, int]:
-    """Count the changes that `table` is the first to report: those of the changed model's quality, and all others."""
+    """Count the changes that `table` is the first to report: those of the event, and all others."""
     alarms = [change for change in table.header.model_changes if change.detected_version == table.version]
-    expected = (table.models[year.changed_model], "quality") if year.event.skill_change else None
-    true_count = sum((change.model, change.metric) == expected for change in alarms)
+    factors = year.get_price_factors(CHANGE_PERIOD)
+    expected = {(name, "cost") for name, factor in zip(table.models, factors, strict=False) if factor != 1}
+    expected = set() if year.event.is_price_entered else expected
+    if year.event.skill_change:
+        expected.add((table.models[year.changed_model], "quality"))
+    true_count = sum((change.model, change.metric) in expected for change in alarms)
     return true_count, len(alarms) - true_count
 
 
