@@ -56,13 +56,14 @@ Larger firms dilute a matter: with up to 200,000 rows, 0.3.4 had 99% and 91%.
 
 | Cost | Without | With | Target |
 |---|---|---|---|
-| Regret x 1,000, 100 firms of 2,000 to 5,000 rows, seeds 301 and 302 | 57.6, 46.2 | 51.7, 43.4 | No rise |
+| Regret x 1,000, 100 firms of 2,000 to 5,000 rows, seeds 301 and 302 | 57.6, 46.2 | 55.4, 46.5 | No rise |
 | RouterBench, 10 firms, 20 seeds, allowlist only | 0.7319 | 0.7313 (-0.0006 ± 0.0003) | -0.002 |
 | RouterBench, 60 firms, 8 seeds, allowlist only | 0.7362 | 0.7359 (-0.0003 ± 0.0006) | -0.002 |
 | Embedding a legal query, of a node's 48 µs | 3.5 µs | 4.1 µs: 1.4% of the rate (0% to 2.3%) | 10% |
 | Embedding a RouterBench question, of a node's 38 µs | 8.3 µs | 10.2 µs: 4.8% (-0.5% to 12.8%) | 10% |
 
-The times are medians of five alternating runs on a busy machine. An ideal filter had lowered regret by 33% to 48% with 400 firms; we measured 8% with 100 small ones.
+The times are medians of five alternating runs on a busy machine. An ideal filter had lowered regret by 33% to 48% with 400 firms; we measured 2% with 100 small ones,
+and one seed rose by 0.6%. The first version of the firm's list had 51.7 and 43.4, so the fixes below cost 7%. We did not isolate which.
 
 ## What the stronger tests found
 
@@ -71,10 +72,11 @@ Each is for 24 firms of up to 12,000 rows on seed 2, with the first version of t
 | Log | Names beat a decoy | Places and facts | Outcome |
 |---|---|---|---|
 | Default, all lower case, half with a pasted document, or matters spread over ten rounds | Within noise of 50% | Within noise of 50% | |
+| Later rounds as feedback, from a node with the first log's list (16 firms, seed 301, final list) | Within noise | Within noise | The node removes words that the log has not seen |
 | No labels | Within noise | 76%, 88% | The names in a text now stand in for its label. Then 54%, 55% (16 firms, seed 301) |
 | Half of each matter's rows without labels | Within noise | 64%, 72% | Unlabeled uses diluted the concentration. It is now also tested among labeled texts alone |
-| Parties named after common words ("Brewery"), and facts shared with other matters | 52%, 64%, by the **lower** score | 58%, 60%, likewise | Open. The word leaves all of the firm's queries, so it is rarer than in other firms |
-| Only the allowlist, as for a firm whose log is only feedback (32 firms, seed 301) | 53%, 61%; ordinary words 76% | 75%, 89% | Open. Feedback has no text to count |
+| Parties named after common words ("Brewery"), and facts shared with other matters | 52%, 64%, by the **lower** score | 58%, 61%, likewise | Open. The word leaves all of the firm's queries, so it is rarer than in other firms |
+| Only the allowlist, as for a firm whose log is only feedback (32 firms, seed 301) | 55%, 61%; ordinary words 76% | 75%, 89% | Open. Feedback has no text to count |
 
 **A swap test is stronger than any decoder.** Two logs that differ only in four matters' words must give the same centroids, bit for bit. It found that
 `$1,200,000` became `$0,0,0`, which shows the magnitude, and which no decoder had noticed. It now passes with lower case, pasted documents and a transformer

@@ -20,7 +20,8 @@ coordinate. One occurrence of a word adds about 0.2 along one direction.
 | 0.65 | 52.6 | +11% | 53%, 49% |
 | 1.3 | | | 52%, 49% |
 
-Regret is that of the first table with the linear term, for 100 firms of 2,000 to 5,000 rows and seeds 301 and 302. It was 51.9 without any filter, so
+Regret is that of the first table with the linear term, for 100 firms of 2,000 to 5,000 rows and seeds 301 and 302, with the first
+version of the firm's word list. It was 51.9 without any filter, so
 0.65 costs more than the filter gains. These firms are small, and sampling error dominates their regret. A prototype ridge on centroids lost 5% to 9% at
 0.16, about 30% at 0.33 and 76% to 95% at 0.65, so the cost grows as the estimator gets more data. We did not correct for the noise's known variance.
 The test for a logged query is one whitened correlation, so its figures are lower bounds. There, noise does remove a small advantage.
@@ -29,13 +30,14 @@ To see what noise hides, we took a case that the first version of the firm's wor
 
 | Queries in the matter | 20 | 50 | 200 | 1,000 |
 |---|---|---|---|---|
-| A place or fact beats a decoy, best decoder, no noise | 53% | 61% | 76% | 88% |
-| The same with noise of 0.65 | 50% | 51% | 58% | 82% |
+| A place or fact beats a decoy, best decoder, no noise | 55% | 61% | 76% | 88% |
+| The same with noise of 0.65 | 51% | 51% | 58% | 82% |
 | Decoded blindly, no noise (control 3%) | 3% | 2% | 19% | 50% |
 | The same with noise of 0.65 (control 6%) | 6% | 6% | 9% | 30% |
 
 A word's signal grows with its count, and the noise only with the square root of the number of groups. So noise hides the small matters, which were
-nearly hidden anyway, and not the large ones. A rule in the filter closed most of this case at no such cost.
+nearly hidden anyway, and not the large ones. A rule in the filter closed this case (55% at 1,000 queries). With the filter's other
+fixes, it raised regret by 7%.
 
 ## Other cures, from a prototype on the builder of release 0.3.4
 
