@@ -12,7 +12,7 @@ import pytest
 
 from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
-from fedrouter.coordinator.store import builds, federation, members, migrations, tables, uploads
+from fedrouter.coordinator.store import builds, federation, members, migrations, review, tables, uploads
 from fedrouter.coordinator.store.change_log import list_history, read_admin_change_log, read_changes
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, recover_store
 from fedrouter.coordinator.store.transactions import procedure
@@ -25,6 +25,7 @@ from fedrouter.formats.admin_messages import (
     NewToken,
     Page,
     Request,
+    RoundSelector,
     SettingsChange,
     TableSelector,
 )
@@ -56,6 +57,8 @@ def test_stored_federation_finishes_its_open_round(tmp_path, open_driver, name):
         0.5,
     )
     finish_round(driver.store, driver.seal_round().round_id)
+    # The fixture's table is random, and so unrelated to its upload.
+    driver.run(review.approve_round, RoundSelector())
     assert [record.cause for record in driver.list_tables()] == ["round", "set-price a 0.5", "round"]
 
     changes = load_change_log(FIXTURE_DIRECTORY / "changes-v1.json").changes
