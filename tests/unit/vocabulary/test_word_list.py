@@ -298,3 +298,22 @@ def test_erasure_finds_an_unlabeled_record_that_was_routed_under_another_word_li
     if not queries.select_texts([rows[0]["query"]]):
         pytest.fail("the ledger does not know the matter")
     assert queries.match_embeddings(load_embedder(resolve_embedder("default")).embed_texts([rows[0]["query"]])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a static embedder is run unfiltered")
+def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_again(tmp_path):
+    def summarize_rows(rows, config_text):
+        options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config_text)}
+        path = write_json_lines(tmp_path / "log.jsonl", rows)
+        return fedrouter.summarize_log(path, firm_id="f", models=["a"], **options).sizes.sum()
+
+    rows, archive = create_rows(400), create_rows(300, 1, "Okafor")
+    with serve_embeddings() as server:
+        summarize_rows(rows + archive, server.config)
+        with LedgerStore(tmp_path / "state").update_ledger() as ledger:
+            ledger.text_digests.count = 0
+        config_text = server.config.replace("false", "true")
+        query_count = summarize_rows(rows, config_text)
+        # Rows with their old values would be held as suspected duplicates.
+        repeats = [row | {"query": old_row["query"]} for row, old_row in zip(create_rows(300, 2), archive, strict=True)]
+        assert summarize_rows(rows + repeats, config_text) == query_count
