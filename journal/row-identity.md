@@ -56,6 +56,8 @@ A round that adds 5,000 rows to 500,000, in CPU seconds on one thread, three alt
 |---|---|---|---|
 | 3.0 to 4.1 | 5.0 to 5.7 | 1.0 to 1.3 | 0.8 to 1.0 |
 
+The digest first folded only case and spacing. An overlapping export in another Unicode form then had new digests and equal vectors, and 741 of its 1,000 rows were released again. It now covers only the words, and texts that share a vector are held if they also share their values.
+
 ## What nobody recorded
 
 | History | The log | Right answer |

@@ -6,11 +6,18 @@ import pytest
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
+from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.uploader import upload_log
+from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import LedgerError
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.summary import Summary
+from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import assert_same_content, create_rows
+from tests.support.cluster import run_cluster
 from tests.support.coordinator import MODELS, run_coordinator
+from tests.support.logs import write_json_lines
+from tests.unit.vocabulary.test_word_list import create_rows as create_text_rows
 
 
 class Firm:
@@ -59,3 +66,23 @@ def test_backup_is_refused_without_a_proof(firm, change):
     with pytest.raises(LedgerError, match="is an old or diverged copy with ledger_sequence=1"):
         firm.upload_file(None, "backup")
     assert len(firm.read_uploads("backup")) == 1
+
+
+def test_backup_repeats_the_uploads_of_texts_under_a_changing_word_list(tmp_path):
+    with (
+        run_cluster(tmp_path / "cluster", ["a"], embedder="default") as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+    ):
+        firm = Firm(tmp_path, admin)
+        refresher = BlendRefresher(tmp_path / "logs", None, tmp_path / "state", (), None, ())
+        # Each file adds a word to the firm's list, which its nodes get only with the next blend.
+        for seed, word in enumerate(("garden", "kitchen", "window", "bridge")):
+            write_json_lines(tmp_path / f"logs/{seed}.jsonl", create_text_rows(600, seed, word))
+            firm.upload_file(None)
+            with CoordinatorConnection(firm.credentials) as connection:
+                refresher.refresh_blend(connection)
+            if seed == 0:
+                shutil.copytree(tmp_path / "state", tmp_path / "backup")
+        firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+    get_checkpoint_path(firm.credentials).unlink(missing_ok=True)

@@ -177,6 +177,19 @@ def test_texts_that_share_a_vector_are_distinct_queries():
     assert not find_withheld_queries(ledger).any()
 
 
+def test_other_spellings_of_a_text_have_its_digest():
+    texts = ["Is Müller's lease valid?", "is mu\u0308ller\u2019s  lea\u200bse valid ?", "\uff29s Müller's lease valid"]
+    assert len(set(map(compute_text_digest, texts))) == 1
+    assert len(set(map(compute_text_digest, [texts[0], "Is Miller's lease valid?", "?", "!"]))) == 4
+
+
+def test_shuffled_copies_with_other_names_beside_their_originals_are_held():
+    rows = ROWS.replace_columns(quality=np.rint(ROWS.quality), cost=0.01, timestamp=-1)
+    summarize_rows(TextRows(rows, range(300)), ledger := Ledger())
+    summarize_rows(TextRows(rows + rows[np.random.default_rng(0).permutation(300)[:200]], range(500)), ledger)
+    assert find_withheld_queries(ledger).tolist() == [False] * 300 + [True] * 200
+
+
 def test_text_whose_name_was_replaced_is_the_same_query():
     expected_summary = summarize_rows(TextRows(ROWS, range(300)), ledger := Ledger())
     assert_same_content(summarize_rows(TextRows(ROWS, range(300, 600)), ledger), expected_summary)

@@ -85,10 +85,15 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
             continue
         keys = _clear_shared_keys(column, queries, is_original)
         if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
-            has_same_values = _may_have_same_values(
-                keys, value_keys, evaluations["model"], new_rows[is_selected], is_old
+            has_same_values = _has_same_values(keys, value_keys, evaluations["model"], new_rows[is_selected], is_old)
+            is_reused |= is_selected & (has_same_values | (is_selected.sum() < _MIN_TESTED_ROW_COUNT) | ~is_later)
+    if ledger.text_digests.count:
+        # A text whose names were replaced keeps its vector. Unlike another matter's, it also keeps its values.
+        vectors = extend_keys(*ledger.signatures.values[:, :2].T)[queries]
+        if (is_selected := _find_reused_keys(vectors, new_rows, is_old)).sum() >= _MIN_TESTED_ROW_COUNT:
+            is_repeat |= is_selected & _has_same_values(
+                vectors, value_keys[:3], evaluations["model"], new_rows[is_selected], is_old
             )
-            is_reused |= is_selected & (has_same_values | ~is_later)
     if _find_reused_keys(columns["query_id"], new_rows, is_absent).any():
         # Even a shared ID identifies an absent row, together with a score that only its query has.
         scores = _clear_shared_keys(value_keys[1], queries, is_old)
@@ -128,10 +133,8 @@ def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np
     return find_shared_keys(keys[new_rows], keys[is_old & (keys != 0)])
 
 
-def _may_have_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
-    """Return whether `rows` may have the values of the old evaluations with their keys, unlike shifted row numbers."""
-    if len(rows) < _MIN_TESTED_ROW_COUNT:
-        return True
+def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
+    """Return whether `rows` have the values of the old evaluations with their keys, unlike shifted row numbers."""
     # The previous row of the same model has the same default cost.
     rows = rows[np.argsort(models[rows], kind="stable")]
     for index, values in enumerate(value_keys):
