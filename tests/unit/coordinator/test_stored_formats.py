@@ -58,7 +58,7 @@ def test_stored_federation_finishes_its_open_round(tmp_path, open_driver, name):
     )
     finish_round(driver.store, driver.seal_round().round_id)
     # The fixture's table is random, and so unrelated to its upload.
-    driver.run(review.approve_round, RoundSelector())
+    finish_round(driver.store, driver.run(review.approve_round, RoundSelector()).round_id)
     assert [record.cause for record in driver.list_tables()] == ["round", "set-price a 0.5", "round"]
 
     changes = load_change_log(FIXTURE_DIRECTORY / "changes-v1.json").changes
