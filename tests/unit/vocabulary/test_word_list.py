@@ -307,13 +307,15 @@ def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_ag
         path = write_json_lines(tmp_path / "log.jsonl", rows)
         return fedrouter.summarize_log(path, firm_id="f", models=["a"], **options).sizes.sum()
 
-    rows, archive = create_rows(400), create_rows(300, 1, "Okafor")
+    rows = [row | {"timestamp": "2026-01-01"} for row in create_rows(400) + create_rows(300, 1, "Okafor")]
+    rows, archive = rows[:400], rows[400:]
     with serve_embeddings() as server:
         summarize_rows(rows + archive, server.config)
         with LedgerStore(tmp_path / "state").update_ledger() as ledger:
             ledger.text_digests.count = 0
         config_text = server.config.replace("false", "true")
         query_count = summarize_rows(rows, config_text)
-        # Rows with their old values would be held as suspected duplicates.
-        repeats = [row | {"query": old_row["query"]} for row, old_row in zip(create_rows(300, 2), archive, strict=True)]
+        # Rows with their old values or times would be held as suspected duplicates.
+        pairs = zip(create_rows(300, 2), archive, strict=True)
+        repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
         assert summarize_rows(rows + repeats, config_text) == query_count
