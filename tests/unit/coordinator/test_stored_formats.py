@@ -7,6 +7,7 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -29,7 +30,7 @@ from fedrouter.formats.admin_messages import (
     SettingsChange,
     TableSelector,
 )
-from fedrouter.formats.changes import load_change_log
+from fedrouter.formats.changes import Change, load_change_log
 from fedrouter.formats.federation import ModelSpec, PriceChange, get_time_ms
 from fedrouter.formats.table import decode_table
 from tests.support.coordinator import START_TIME_MS, get_caller
@@ -292,3 +293,13 @@ def test_price_that_release_0_3_4_has_backdated_during_a_round_applies_once(tmp_
     data = change_table(create_table_data(), models=models, costs=[0.005, 0.01, 0.01])
     version = driver.run(builds.publish_round, driver.get_round().round_id, data, {}).version
     assert driver.read_table(version)[0].compute_current_costs()[0][-1] == pytest.approx([0.005, 0.01, 0.01])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline includes every earlier entry of its key")
+def test_price_period_that_was_lost_before_the_upgrade_returns_after_it(tmp_path, open_driver):
+    driver = open_migrated_store(open_driver, tmp_path, "later")
+    first, last = driver.run(federation.get_status, Request()).models[0].price_changes
+    lost = PriceChange(last.effective_time_ms - 500, 3)
+    value = msgspec.json.encode({"price_changes": [first, lost]}).decode()
+    driver.run(adopt_changes, [Change(lost.effective_time_ms, "model a price", value).sign(driver.store.private_key)])
+    assert driver.run(federation.get_status, Request()).models[0].price_changes == (first, lost, last)
