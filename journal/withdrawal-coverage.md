@@ -12,7 +12,7 @@ A withdrawal retires every group and cell with such a row, and their other membe
 |---|---|
 | Group the survivors again | Refused: the old sum minus the new one is the withdrawn rows |
 | Send the cells as pooled sums of the nearest centroid | Not built. They would leave the totals, and the cluster would be merged a round later anyway |
-| Merge such a cluster in the same pass, into the nearest one of its topic | Chosen. It changes no sum, and clusters may always merge |
+| Merge such a cluster in the same pass, into the nearest one that has a group | Chosen. It changes no sum, and clusters may always merge |
 
 `python -m benchmarks.client.withdrawal --seed 1`: 12 firms each withdraw 3% of their queries at random. Shares of the first upload's evaluations in the next one, for the default family:
 
@@ -24,6 +24,17 @@ A withdrawal retires every group and cell with such a row, and their other membe
 | 20,000 | 75.6% | 83.2% | 82.0% | 83.2% |
 
 The four firms above reach 81.2%. With cells of exactly 5 the limit is 0.97^5 = 85.9%. The rest is the last cell of each run, which takes the remainder so that no row waits.
+
+I first allowed the merge only within a topic, by the rule for pooled cells: a projection of at least 0.7 on the other center. That sufficed for the simulator's vectors, but not for 5,000 generated legal texts that were uploaded over five rounds (three seeds):
+
+| Least projection | Evaluations left |
+|---|---|
+| 0.7 | 69%, 75% (two seeds) |
+| 0.5 | 71%, 79%, 76% |
+| 0.25 | 75%, 84%, 80% |
+| 0, chosen | 84%, 85%, 83% |
+
+The price is that such cells are credited to a centroid that lacks their queries, and may be of another topic. Its effect on regret is not measured.
 
 ## Survivors of a rotation
 

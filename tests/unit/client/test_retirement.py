@@ -231,6 +231,17 @@ def test_withdrawal_of_3_percent_of_the_rows_keeps_80_percent_of_the_evaluations
     assert summary.sizes.sum() < 0.6 * 3000
 
 
+def test_cells_of_a_distant_cluster_outlast_its_only_group(summarize, tmp_path):
+    rows, centers = create_rows(200, topics=[0], models=["small"]), get_topic_centers(4)
+    other_rows = create_rows(30, seed=1, topics=[3], models=["large"])
+    # The shared direction gives the two centers a small positive projection on each other.
+    rows += create_rows(200, seed=2, topics=[1], models=["small"])
+    summarize(log := rows + other_rows.replace_columns(embedding=other_rows.embedding + 0.6 * centers[0]))
+    erase_rows(tmp_path / "state", {"query_id": [other_rows.query_id[0]]})
+    summary = summarize(log)
+    assert (summary.sizes.sum(), summary.counts[:, 2].sum()) == (400, 25)
+
+
 def test_erasure_needs_a_ledger(tmp_path):
     with pytest.raises(LedgerError, match="holds no ledger"):
         erase_rows(tmp_path, {"client": ["a"]})

@@ -13,13 +13,15 @@ from fedrouter.numerics.arrays import Array
 _MIN_PROJECTION_SHARE = 0.7
 
 
-def find_proxy_clusters(ledger: Ledger, is_released: NDArray[np.bool_]) -> Array:
+def find_proxy_clusters(
+    ledger: Ledger, is_released: NDArray[np.bool_], min_share: float = _MIN_PROJECTION_SHARE
+) -> Array:
     """Return, per cluster, the released cluster that represents it, or NO_INDEX."""
     released = np.flatnonzero(is_released)
     centers = ledger.cluster_centers.values - ledger.origin.values / FIXED_POINT_SCALE
     products, squared_norms = centers @ centers[released].T, (centers[released] ** 2).sum(axis=1)
     nearest = (2 * products - squared_norms).argmax(axis=1)
-    is_near = products[np.arange(len(centers)), nearest] >= _MIN_PROJECTION_SHARE * squared_norms[nearest]
+    is_near = products[np.arange(len(centers)), nearest] >= min_share * squared_norms[nearest]
     return np.where(is_near, released[nearest], NO_INDEX)
 
 

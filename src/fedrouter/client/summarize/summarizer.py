@@ -378,7 +378,8 @@ def _merge_orphaned_clusters(
 ) -> None:
     """Merge each cluster that has lost all its groups into the nearest that has one, if its released cells remain.
 
-    A group has four times the members of a cell, so a withdrawal retires far more groups than cells.
+    A group has four times the members of a cell, so a withdrawal retires far more groups than cells. Clusters of texts
+    are small and far apart, so the nearest one need not be of the same topic. See journal/withdrawal-coverage.md.
     """
     has_group = _count_grouped_queries(ledger, groups) > 0
     if has_group.all() or not has_group.any():
@@ -387,7 +388,7 @@ def _merge_orphaned_clusters(
     orphans = np.unique(ledger.cluster_indices.values[cells["cluster"][cells["first_sequence"] > 0]])
     if len(orphans := orphans[~has_group[orphans]]):
         _update_cluster_masses(ledger, groups)
-        targets, proxies = np.arange(len(has_group)), find_proxy_clusters(ledger, has_group)
+        targets, proxies = np.arange(len(has_group)), find_proxy_clusters(ledger, has_group, min_share=0)
         targets[orphans] = np.where(proxies[orphans] == NO_INDEX, orphans, proxies[orphans])
         ClusterSet(ledger, settings, None).merge_clusters(targets)
 
