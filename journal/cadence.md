@@ -26,6 +26,18 @@ step in cost needs 3.1 standard errors instead of 3. The threshold of 9 had been
 worlds of 24 firms (`default` and `confounded`, seeds 1 to 4), the comparison of all routed periods with the first logs reached 9.2, and every other one at most 4.5. That comparison alone now needs twice the threshold, and still applies a doubtful loss,
 which corrects that bias.
 
+## Results
+
+`benchmarks.year.cadence` counts the grades of all 12 firms until a drop of 0.2 is reported; the traffic moved with the same table in every case. Each cadence draws its own noise.
+
+| Grades per round | Seed 301 | 302 | 303 | 304 | 305 | 306 | Geometric mean |
+|---|---|---|---|---|---|---|---|
+| 12 | 324 | 216 | 252 | 228 | 300 | 132 | 233 |
+| 60 | 180 | 300 | 300 | 180 | 300 | 180 | 232 |
+| The smallest single round | 372 | 276 | 276 | 144 | 276 | 120 | 226 |
+
+The world of 3 firms that showed the fault was among those on which we developed the design. With the new spans and no doubtful loss, its log Bayes factor reached only 5.7 in 240 grades. It now reports after 72, with the builder's linear term.
+
 ## What it costs with large rounds
 
 Cells are the mean regret x 1,000 of 7 rounds, or 8 in the last row, before and after (`benchmarks.year --size tiny --no-blend`). No run had a false report.

@@ -18,6 +18,27 @@ models' evaluations fell, or rose. With two set aside, the same holds for invert
 | Weigh all models and regions alike | Only the models in use get new grades, so a broken judge changes a minority of the estimates. Not built |
 | Any large change in either direction | Built first. It held rounds of the fault tests, whose scores are random in each round. Requiring a move toward one minus the old value held none of 144 such rounds |
 
+**Small rounds defeated the first version.** With 36 grades per round, a judge that gave a tenth of each score was reported one model at a time over 16 rounds, and none was held. Changes that overlap in time now count together, back to the last approval.
+Four such runs were held at the second or third table with a report, and two with one degraded model never. The first of those tables is still published: while only one model's rows have filled their cells, the uploads equal those of a world in which only that model got worse.
+
+## Results
+
+`benchmarks.year.holds` has 24 firms. The thresholds were set before any run, and tried on seeds 1 and 2. On seeds 302 and 303, none of 132 ordinary rounds was held, which bounds the rate only to about 2%. An earlier run without the rule for small rounds had none in 117.
+Cells are the regret of the damaged table as a multiple of the true one's, over five families.
+
+| The judge's fault in one period | Regret | Held |
+|---|---|---|
+| Inverts the scores | 2.4 to 15.3 | 5 of 5 |
+| Gives a tenth | 2.4 to 20.5 | 5 of 5 |
+| Always gives 1 | 2.2 to 6.6 | 5 of 5 |
+| Gives random scores | 2.4 to 8.9 | 5 of 5 |
+| Gives 0 to 30% of the answers | 2.2 to 5.8 | 5 of 5 |
+| Gives 0.2 less | 1.9 to 5.9 | 5 of 5 |
+| Gives 0.1 less | 1.3 to 2.8 | 4 of 5; the other had 1.5 |
+| Gives 0.1 more | 1.1 to 1.5 | None |
+
+With 400 firms of 256 centroids, the check takes 0.3 CPU seconds beside a build of 21.
+
 ## Approval builds again
 
 No held table is stored. `round approve` returns the round to `sealed` and records the operator, and the next build skips the check. It thereby uses the pool, prices and revocations of that moment
