@@ -129,7 +129,8 @@ class Router:
             feedback_retention_days=feedback_retention_days,
             feedback_secret=feedback_secret,
         )
-        self._loader, self._counters = TableLoader(self._settings), counters
+        with convert_os_errors():
+            self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings, self._loader)
         self._start_feedback_queue()
         self._mutex = threading.Lock()
