@@ -19,7 +19,7 @@ models' evaluations fell, or rose. With two set aside, the same holds for invert
 | Any large change in either direction | Built first. It held rounds of the fault tests, whose scores are random in each round. Requiring a move toward one minus the old value held none of 144 such rounds |
 
 **Small rounds defeated the first version.** With 36 grades per round, a judge that gave a tenth of each score was reported one model at a time over 16 rounds, and none was held. Changes that overlap in time now count together, back to the last approval.
-Four such runs were held at the second or third table with a report, and two with one degraded model never. The first of those tables is still published: while only one model's rows have filled their cells, the uploads equal those of a world in which only that model got worse.
+Four such runs were held at the second or third table with a report, and two with one degraded model never. The first of those tables is still published: while only one model's rows have filled their cells, the uploads equal those of a world in which only that model got worse. A second model, which did not write this, agrees that no rule can hold that table and publish the other.
 
 ## Results
 

@@ -16,3 +16,6 @@ The first three were tried in [bug-node-version-falls.md](bug-node-version-falls
 A warning about such arguments: two earlier ones, for [blocked reads](bug-disk-blocks-reads.md) and for a [full disk](bug-restart-after-a-refused-table.md), were wrong.
 Each overlooked a channel that still worked, the shared memory and an overwrite in place. The histories above revert or cut every channel, which is why they name
 all four sources. The coordinator cannot be a further one for erasures, since nothing per query or per client may reach it.
+
+A second model, which did not write these arguments, agrees with all five for a lone node. The first three stay among the known issues, because a firm with
+several machines has the information that would tell the histories apart, and cannot yet use it.

@@ -45,3 +45,5 @@ It is now one allowance of 0.05, which we did not tune.
 The prior holds the rows that it was fitted from. Let a region's mean be 0.5, from two firms with equal counts whose sums have expired. In one history they scored 0.3 and 0.7, and in
 the other 0.7 and 0.3. After the first firm's erasure, the coordinator has the same table and the same uploads in both, and needs 0.7 in one and 0.3 in the other. A firm could tell
 them apart only by sending a sum that it has withdrawn. So the prior stays or goes whole. Discarding it at each erasure would give 400 firms the regret of a fit to routed rows, 14 to 38 instead of 9 to 11, so the operator decides, with `table refit`. With the default, repeated sums, there is no prior.
+
+A second model did not accept this as inherent. The firm knows that it has erased rows and could say so, and discarding the prior is then a safe side that is not taken. It is a trade-off against regret, so the known issue stays.
