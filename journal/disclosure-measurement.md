@@ -40,9 +40,9 @@ A seventh decoder looks for a word's *absence*. A word counts as decoded from a 
 
 ## Results
 
-[Privacy](../docs/privacy.md#which-words-are-removed) has the table for default settings on seed 301. Over six sizes and seven decoders, a party beat a decoy 49.5% of the
-time. Two of those 42 figures are above 55%, at 55.4% and 55.8%, with a standard error of 2.2. We take them for chance: they are at different sizes, the largest matters
-have at most 50.4%, and the swap test below finds no name in the vectors. We planned 96 firms, and a busy machine allowed 56.
+[Privacy](../docs/privacy.md#which-words-are-removed) has the table for default settings on seed 301. Over six sizes and seven decoders, a party beat a decoy 47.4% to
+53.3% of the time. With only the first 56 of its 96 firms, two of those 42 figures were above 55% (55.4% and 55.8%, standard error 2.2), so a smaller run
+cannot decide this target.
 
 Each part's own gain, in matters of 1,000 queries, with the best decoder:
 
@@ -50,7 +50,7 @@ Each part's own gain, in matters of 1,000 queries, with the best decoder:
 |---|---|---|---|
 | None (release 0.3.4) | 100% | 99% | 32, of up to 20,000 rows |
 | The allowlist | 61% | 89% | The same |
-| The allowlist and the firm's list | 50% | 53% | 56, of up to 200,000 rows |
+| The allowlist and the firm's list | 50% | 52% | 96, of up to 200,000 rows |
 
 Larger firms dilute a matter: with up to 200,000 rows, 0.3.4 had 99% and 91%.
 
