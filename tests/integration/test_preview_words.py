@@ -1,5 +1,7 @@
 """The preview's words against a real coordinator, over two rounds."""
 
+from dataclasses import replace
+
 import pyarrow.parquet
 
 from fedrouter.client.upload.preview import preview_upload
@@ -16,7 +18,6 @@ WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=6000, max_row_count=6000,
 
 def test_preview_decodes_what_the_second_upload_adds(tmp_path):
     firm, log_directory, state_directory = WORLD.get_firm(0), tmp_path / "log", tmp_path / "state"
-    (matter,) = map(remove_names, firm.create_probes([1000]))
     with (
         run_cluster(tmp_path / "cluster", WORLD.model_specs, router_count=0, embedder="default") as cluster,
         AdminClient(load_credentials(cluster.admin_credentials)) as admin,
@@ -25,7 +26,12 @@ def test_preview_decodes_what_the_second_upload_adds(tmp_path):
         arguments = firm.write_log(log_directory), credentials, state_directory
         admin.open_round(600)
         first_preview = preview_upload(*arguments)
-        assert first_preview.words.decoded_words and set(matter.facts).isdisjoint(first_preview.words.decoded_words)
+        # The next upload still removes what the firm's list removes now, so the facts are words that it keeps.
+        shown_words = set(first_preview.words.decoded_words).union(*first_preview.words.removed_words.values())
+        known_facts = {fact for matter in firm.list_matters() if matter.query_count > 5 for fact in matter.facts}
+        facts = tuple(sorted(known_facts - shown_words)[:4])
+        assert len(facts) == 4
+        matter = replace(remove_names(firm.create_probes([1000])[0]), facts=facts)
         upload_log(*arguments, approved_digest=first_preview.content_digest)
         assert admin.close_round().state == "published"
 
