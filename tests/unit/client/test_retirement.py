@@ -233,10 +233,13 @@ def test_withdrawal_of_3_percent_of_the_rows_keeps_80_percent_of_the_evaluations
 
 def test_cells_of_a_distant_cluster_outlast_its_only_group(summarize, tmp_path):
     rows, centers = create_rows(200, topics=[0], models=["small"]), get_topic_centers(4)
-    other_rows = create_rows(30, seed=1, topics=[3], models=["large"])
-    # The shared direction gives the two centers a small positive projection on each other.
+    other_rows = create_rows(33, seed=1, topics=[3], models=["large"])
     rows += create_rows(200, seed=2, topics=[1], models=["small"])
-    summarize(log := rows + other_rows.replace_columns(embedding=other_rows.embedding + 0.6 * centers[0]))
+    # The shared direction gives the two centers a small positive projection on each other.
+    log = rows + other_rows.replace_columns(embedding=other_rows.embedding + 0.6 * centers[0])
+    # The last three rows wait, so the cluster never becomes empty.
+    for row_count in (430, 433):
+        summarize(log[:row_count])
     erase_rows(tmp_path / "state", {"query_id": [other_rows.query_id[0]]})
     summary = summarize(log)
     assert (summary.sizes.sum(), summary.counts[:, 2].sum()) == (400, 25)
