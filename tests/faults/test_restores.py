@@ -395,7 +395,7 @@ def test_rebooted_coordinator_gives_the_firms_the_time_that_was_left(request, tm
     time.sleep(deadline_seconds)
     with run_coordinator(directory) as coordinator:
         assert not poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds / 2)
-        wait_until(lambda: coordinator.admin.get_round().state != "open")
+        assert poll_until(lambda: coordinator.admin.get_round().state != "open", deadline_seconds / 2 + 5)
         report = coordinator.admin.get_round()
         assert report.sealed_ms >= report.deadline_ms > report.opened_ms + 1500 * deadline_seconds
 

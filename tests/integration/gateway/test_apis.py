@@ -325,7 +325,8 @@ def test_truncated_chain_has_the_size_that_its_provider_reports(gateway, upstrea
 @pytest.mark.parametrize("has_reference", [False, True])
 def test_chain_that_enables_truncation_late_can_move_to_a_smaller_model(gateway, upstream, services, has_reference):
     first = gateway.client.responses.create(model=services.models[3], input="word" * 13_000)
-    fields = {"input": [{"id": "msg_1"}, QUESTION]} if has_reference else {"previous_response_id": first.id}
+    fields = {"input": "Continue", "previous_response_id": first.id}
+    fields = {"input": [{"id": "msg_1"}, QUESTION]} if has_reference else fields
     second = gateway.client.responses.create(
         model="auto", truncation="auto", extra_body={"fedrouter": {"allowed_models": services.models[:2]}}, **fields
     )

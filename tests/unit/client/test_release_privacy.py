@@ -238,6 +238,7 @@ RETURNING_ROW_STEPS = [
 ]  # fmt: skip
 
 
+@pytest.mark.parametrize("row_identity", [None, "query_id"])
 @pytest.mark.parametrize("history_class", [History, RoutedHistory])
 @settings(
     max_examples=int(os.environ.get("FEDROUTER_PRIVACY_EXAMPLES", 100)),
@@ -249,9 +250,10 @@ RETURNING_ROW_STEPS = [
 )
 @example(initial_count=126, steps=RETURNING_ROW_STEPS)
 @given(initial_count=st.integers(60, 200), steps=st.lists(STEPS, min_size=6, max_size=20))
-def test_no_combination_of_uploads_isolates_too_few_queries(history_class, initial_count, steps):
+def test_no_combination_of_uploads_isolates_too_few_queries(history_class, row_identity, initial_count, steps):
     with tempfile.TemporaryDirectory() as directory:
         history = history_class(directory, initial_count)
+        history.settings = replace(history.settings, row_identity=row_identity)
         history.release_summary()
         for operation, size, seed, is_released in steps:
             getattr(history, operation)(size, np.random.default_rng(seed))

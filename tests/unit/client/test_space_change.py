@@ -74,12 +74,17 @@ def test_shuffled_texts_without_ids_keep_their_groups(tmp_path, monkeypatch, is_
     np.testing.assert_array_equal(LedgerStore(tmp_path).load_ledger().queries.values["group"], expected_groups)
 
 
-@pytest.mark.parametrize("rows", [NEW_ROWS[::-1], NEW_ROWS.replace_columns(query_id="")], ids=["id", "position"])
-def test_vectors_are_linked_by_query_id_or_position(rows):
+@pytest.mark.parametrize(
+    "rows",
+    [NEW_ROWS[::-1], NEW_ROWS.replace_columns(query_id=""), NEW_ROWS[::-1].replace_columns(query_id="")],
+    ids=["id", "position", "values"],
+)
+def test_vectors_are_linked_by_query_id_position_or_values(rows):
     first_summary = summarize_rows(OLD_ROWS, ledger := Ledger())
     expected_groups = ledger.queries.values["group"].copy()
     assert_totals(convert_rows(rows, ledger), NEW_ROWS.embedding, first_summary.quality_sums.sum())
     np.testing.assert_array_equal(ledger.queries.values["group"], expected_groups)
+    assert_no_wrong_link(ledger, 600)
     assert summarize_rows(rows + create_rows(600, seed=2, dimension=32), ledger).sizes.sum() > 900
 
 

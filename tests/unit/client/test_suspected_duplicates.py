@@ -10,6 +10,7 @@ import numpy as np
 import pytest
 
 from fedrouter.client.erasure.reset import withhold_existing_queries
+from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidLogError
@@ -33,11 +34,18 @@ def round_values(rows):
     ],
     ids=["values", "order", "timestamp", "query_id"],
 )
-def test_rows_that_were_absent_at_a_change_of_the_embedder_stay_withheld(convert, row_count):
+@pytest.mark.parametrize("is_dated", [False, True])
+def test_rows_that_were_absent_at_a_change_of_the_embedder_stay_withheld(convert, row_count, is_dated):
     summarize_rows(convert(OLD_ROWS), ledger := Ledger())
     convert_rows(convert(NEW_ROWS)[:-row_count], ledger)
-    later_rows = create_rows(300, seed=2, dimension=32).replace_columns(timestamp=2**42)
+    later_rows = create_rows(300, seed=2, dimension=32).replace_columns(timestamp=2**42 if is_dated else -1)
     summarize_rows(convert(NEW_ROWS) + later_rows, ledger)
+    if not is_dated:
+        # The new rows have a hold of their own, so the firm can release them without the copies.
+        assert find_withheld_queries(ledger)[600:].all()
+        (hold,) = (hold for hold in ledger.header.holds if hold.cause == "departed_rows")
+        resolve_hold(ledger, hold.hold_id, "new")
+        summarize_rows(convert(NEW_ROWS) + later_rows, ledger)
     assert find_withheld_queries(ledger)[600:].tolist() == [1] * row_count + [0] * 300
 
 
@@ -375,20 +383,21 @@ def test_fully_sorted_log_that_is_redacted_and_rounded_is_withheld():
     assert (ledger.queries.count, count_released_queries(ledger, 3300)) == (6300, 0)
 
 
-@pytest.mark.parametrize("added_count", [0, 100])
+@pytest.mark.parametrize(("added_count", "is_dated"), [(0, False), (100, False), (100, True)])
 @pytest.mark.parametrize(
     "round_cost",
     [lambda cost: cost.round(4), lambda cost: [float(f"{value:.4f}") for value in cost]],
     ids=["numpy", "printf"],
 )
-def test_shuffled_log_that_is_redacted_and_rounded_is_withheld(added_count, round_cost):
+def test_shuffled_log_that_is_redacted_and_rounded_is_withheld(added_count, is_dated, round_cost):
     rows = ROWS.replace_columns(query_id="", quality=ROWS.quality.round(1), cost=ROWS.cost.round(5))
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
     order = np.random.default_rng(0).permutation(300)
     rows = redact_rows(rows).replace_columns(cost=round_cost(rows.cost))[order[1:]]
-    later_rows = create_rows(100, seed=9, models=["medium"], dimension=64).replace_columns(timestamp=2**42)
-    summarize_rows(OTHER_ROWS + rows + later_rows[:added_count], ledger)
-    assert find_withheld_queries(ledger)[600:].tolist() == [1] * 299 + [0] * added_count
+    later_rows = create_rows(100, seed=9, models=["medium"], dimension=64)[:added_count]
+    summarize_rows(OTHER_ROWS + rows + later_rows.replace_columns(timestamp=2**42 if is_dated else -1), ledger)
+    assert find_withheld_queries(ledger)[600:].tolist() == [1] * 299 + [not is_dated] * added_count
+    assert sum(hold.evaluation_count for hold in ledger.header.holds) == 299 + added_count * (not is_dated)
 
 
 def test_shuffled_and_redacted_rows_with_few_grades_and_one_cost_are_withheld():

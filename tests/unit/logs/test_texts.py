@@ -70,12 +70,15 @@ def test_messages_that_an_earlier_release_embedded_whole_stay_in_uploads(tmp_pat
 
 
 @pytest.mark.parametrize("is_hosted", [False, True])
-def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(tmp_path, monkeypatch, is_hosted):
+@pytest.mark.parametrize(("row_identity", "held_count"), [(None, 200), ("embedding", 0)])
+def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
+    tmp_path, monkeypatch, is_hosted, row_identity, held_count
+):
     def count_evaluations(rows):
         rows.to_csv(tmp_path / "log.csv", index=False)
         log = open_source(tmp_path / "log.csv", config_path, LedgerStore(tmp_path / "state"))
         log.set_default_embedder(get_test_spec())
-        settings = ReleaseSettings(max_centroid_count=1, row_identity="embedding")
+        settings = ReleaseSettings(max_centroid_count=1, row_identity=row_identity)
         options = {"state_directory": tmp_path / "state", "settings": settings}
         return summarize_log(log, firm_id="f", models=["small"], **options).counts.sum()
 
@@ -90,7 +93,9 @@ def test_messages_that_an_earlier_release_embedded_whole_are_not_released_again(
             assert count_evaluations(frame[:200]) == 200
         server.inputs.clear()
         assert count_evaluations(frame[:400].sample(frac=1, random_state=0)) == 400
-        assert count_evaluations(frame[200:]) == 400
+        assert count_evaluations(frame[200:]) == 400 - held_count
+        ledger = LedgerStore(tmp_path / "state").load_ledger()
+        assert (ledger.queries.count, sum(hold.evaluation_count for hold in ledger.header.holds)) == (600, held_count)
         assert set(server.inputs) == set(questions if is_hosted else ())
 
 

@@ -451,8 +451,12 @@ def test_parquet_text_of_type_string_view_is_read(tmp_path, server):
     assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
 
 
+_EARLIER_KEY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label misses the earlier key")
+
+
+@pytest.mark.parametrize("is_uploaded", [True, pytest.param(False, marks=_EARLIER_KEY_MARK)])
 @pytest.mark.parametrize("has_other_text", [False, True])
-def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text):
+def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text, is_uploaded):
     questions = ["Is the lease of the wind farm valid under the new statute?", "Make it shorter."]
     query = [{"role": "user", "content": text} for text in questions] if has_other_text else MARKER
     rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
@@ -460,10 +464,14 @@ def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, 
     config = write_config(tmp_path, f'cache_directory = "{cache_directory}"\n{server.config}')
     log = open_source(write_json_lines(tmp_path / "log.jsonl", [ROW | {"query": query}, *rows]), config, store)
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
-    earlier_space, earlier_text = log.detect_embedding_space(), server.inputs[0]
+    earlier_space = log.detect_embedding_space()
+    (earlier_text,) = set(server.inputs) - {row["query"] for row in rows}
     log = open_source(write_json_lines(tmp_path / "log.jsonl", [EXCLUDED_ROW | {"query": query}, *rows]), None, store)
     log.set_default_embedder(get_test_spec())
     assert read_cached_texts(cache_directory, earlier_space, [earlier_text]).any()
-    fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory, table=create_table(0))
+    if is_uploaded:
+        fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory, table=create_table(0))
+    else:
+        list(log.read_segments(MODELS, log.detect_embedding_space(), None))
     erase_rows(store.directory, {"client": [EXCLUDED_ROW["client"]]})
     assert not read_cached_texts(cache_directory, earlier_space, [earlier_text]).any()

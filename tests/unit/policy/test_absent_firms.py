@@ -75,7 +75,9 @@ def test_growth_in_other_topics_keeps_the_estimates_of_absent_firms(cooperative,
         grown[:3] = cooperative.create_summaries(3, counts=np.array([added_count, *[130] * 11])[:, None])
     second = build_table(grown + summaries[37:], MODELS, first)
     old, new = (table.estimate_models(cooperative.centers[0]) for table in (first, second))
-    assert [new[model].quality for model in MODELS] == pytest.approx([old[model].quality for model in MODELS], abs=0.02)
+    for model in MODELS:
+        assert new[model].quality == pytest.approx(old[model].quality, abs=0.005)
+        assert new[model].margin == pytest.approx(old[model].margin, abs=0.002)
     assert get_sample_counts(second, cooperative.centers[0]) == [300 + 3 * added_count] * 3
 
 
@@ -95,3 +97,26 @@ def test_model_of_two_absent_sources_stays_provisional_until_their_summaries_lea
     for first_index, expected in [(0, (("dear",), 2)), (2, ((), 0))]:
         table = build_table(summaries[first_index:], MODELS, table)
         assert (table.header.provisional_models, table.data.arrays.firm_counts[-1, 2]) == expected
+
+
+def test_new_model_has_no_evidence_in_the_topic_of_absent_firms(cooperative, summaries):
+    absent = [cooperative.create_summary(index, [100, 100, 0], topics=[0]) for index in range(37, 40)]
+    table = build_table(summaries[:37] + absent, MODELS, build_table(summaries, MODELS[:2]))
+    assert get_sample_counts(table, cooperative.centers[0]) == [300, 300, 0]
+    assert table.route_batch(cooperative.centers).models == cooperative.best_models
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reused summary predates the change")
+def test_changed_model_is_shifted_in_the_topic_of_absent_firms(cooperative):
+    cooperative.quality[:, 2] = [0.3, *[0.8] * 11]
+    absent = [cooperative.create_summary(index, 1000, topics=[0]) for index in range(37, 40)]
+    absent = [replace(summary, cost_sums=3 * summary.cost_sums) for summary in absent]
+    first = build_table(cooperative.create_summaries(37, topics=range(1, 12)) + absent, MODELS)
+    cooperative.quality[:, 2] = 0.6
+    changed = cooperative.create_summaries(37, topics=range(1, 12))
+    changed = [replace(summary, cost_sums=summary.cost_sums * [1, 1, 2]) for summary in changed]
+    second = build_table(changed + absent, MODELS, first)
+    old, new = (table.estimate_models(cooperative.centers[0])["dear"] for table in (first, second))
+    # From 0.8 to 0.6 and from 0.3 to 0.14 are equal steps in logits.
+    assert new.quality == pytest.approx(0.14, abs=0.03)
+    assert new.cost == pytest.approx(2 * old.cost, rel=0.03)
