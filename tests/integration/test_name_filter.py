@@ -75,11 +75,11 @@ def test_names_stay_out_of_two_rounds_with_routed_chat(tmp_path, score_words):
         # A new matter, which no log holds yet, typed in lower case.
         chat_words, queries = ["Okafor", "walrus", "chimney"], firm.sample_queries(6000)
         # Queries near one centroid fill groups in one round.
-        texts = [f"{text} okafor, walrus, chimney, walrus" for text in queries.texts]
+        all_texts = [f"{text} okafor, walrus, chimney, walrus" for text in queries.texts]
         word_mask = load_blend(data_directory / "firm.blend").header.word_mask
-        products = public_embedder.apply_word_mask(word_mask).embed_texts(texts) @ first_upload.centroids.T
+        products = public_embedder.apply_word_mask(word_mask).embed_texts(all_texts) @ first_upload.centroids.T
         rows = np.flatnonzero(products.argmax(axis=1) == np.bincount(products.argmax(axis=1)).argmax())
-        texts = [texts[row] for row in rows[:300]]
+        texts = [all_texts[row] for row in rows[:300]]
         config_text = format_toml({"upstreams": {model: {"base_url": upstream.url} for model in models}})
         with run_gateway(tmp_path / "gateway", federation, config_text) as gateway:
             for index, text in enumerate(texts):
@@ -94,7 +94,9 @@ def test_names_stay_out_of_two_rounds_with_routed_chat(tmp_path, score_words):
     first_sum, second_sum = (upload.sizes @ upload.centroids for upload in (first_upload, second_upload))
     vectors = [*first_upload.centroids, *second_upload.centroids, second_sum - first_sum]
     assert score_words(vectors, logged_words + chat_words).max() < MIN_WORD_SCORE
-    assert score_words([public_embedder.embed_texts(texts).mean(axis=0)], chat_words[1:]).min() > MIN_WORD_SCORE
+    assert (
+        score_words([public_embedder.embed_texts(all_texts[:1000]).mean(axis=0)], chat_words[1:]).min() > MIN_WORD_SCORE
+    )
 
 
 def unpack_federation(directory):

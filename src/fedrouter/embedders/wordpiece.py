@@ -10,6 +10,7 @@ import numpy as np
 from numpy import uint64
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
+from fedrouter.embedders.words import read_code_point
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
@@ -144,14 +145,8 @@ def _split_words(content: bytes, index: int, end: int, characters: Array, scratc
     """Fill `scratch` and return the word count, or -1 at an unseen or unsupported character."""
     word_count = length = word_hash = was_letter = is_in_word = uint64(0)
     while index < end:
-        code_point = np.int64(content[uint64(index)])
-        index += 1
-        if code_point >= 0x80:
-            code_point &= 0x1F >> ((code_point >= 0xE0) + (code_point >= 0xF0))
-            while index < end and content[uint64(index)] & 0xC0 == 0x80:
-                code_point = code_point << 6 | content[uint64(index)] & 0x3F
-                index += 1
-        entry = np.int64(characters[uint64(code_point)])
+        character, index = read_code_point(content, index, end)
+        entry = np.int64(characters[uint64(character)])
         if entry < _IGNORED:
             return -1
         if entry == _IGNORED:

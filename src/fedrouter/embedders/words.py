@@ -105,23 +105,31 @@ def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
 
 
 @compile_inline
+def read_code_point(content: bytes, index: int, end: int) -> tuple[int, int]:
+    """Return the UTF-8 character at `index`, and the index after it."""
+    code_point = np.int64(content[uint64(index)])
+    index += 1
+    if code_point >= 0x80:
+        code_point &= 0x1F >> ((code_point >= 0xE0) + (code_point >= 0xF0))
+        while index < end and content[uint64(index)] & 0xC0 == 0x80:
+            code_point = code_point << 6 | content[uint64(index)] & 0x3F
+            index += 1
+    return int(code_point), index
+
+
+@compile_inline
 def _split_words(content: bytes, index: int, end: int, is_word_character: Array, scratch: Array) -> tuple[int, int]:
     """Fill `scratch` with at most _BLOCK_WORD_COUNT words. Return their count, and the index at which to continue."""
     word_count = word_hash = is_in_word = uint64(0)
     start = uint64(index)
     while index < end and word_count < _BLOCK_WORD_COUNT:
-        code_point, offset = np.int64(content[uint64(index)]), uint64(index)
-        index += 1
-        if code_point >= 0x80:
-            code_point &= 0x1F >> ((code_point >= 0xE0) + (code_point >= 0xF0))
-            while index < end and content[uint64(index)] & 0xC0 == 0x80:
-                code_point = code_point << 6 | content[uint64(index)] & 0x3F
-                index += 1
+        offset = uint64(index)
+        code_point, index = read_code_point(content, index, end)
         # The ends of words are unpredictable, so they cause no branch. Later writes replace those of a partial word.
         scratch[_HASHES, word_count], scratch[_STARTS, word_count], scratch[_ENDS, word_count] = (
             word_hash, start, offset
         )  # fmt: skip
-        was_in_word, is_in_word = is_in_word, uint64(is_word_character[uint64(min(int(code_point), 0x10000))])
+        was_in_word, is_in_word = is_in_word, uint64(is_word_character[uint64(min(code_point, 0x10000))])
         word_count += was_in_word & ~is_in_word
         mask = uint64(0) - is_in_word
         word_hash = (word_hash + uint64(code_point)) * uint64(_HASH_FACTOR) & mask

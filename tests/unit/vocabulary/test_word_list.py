@@ -319,3 +319,16 @@ def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_ag
         pairs = zip(create_rows(300, 2), archive, strict=True)
         repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
         assert summarize_rows(rows + repeats, config_text) == query_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: feedback has only the filtered vector")
+def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(tmp_path):
+    rows, erased_rows = create_rows(400), create_rows(100, 1, "for Okafor and Ivanov", matter="7")
+    log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + erased_rows))
+    log.set_default_embedder(read_spec_fixture(1))
+    fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=tmp_path / "state")
+    erase_rows(tmp_path / "state", {"matter": ["7"]})
+    summarize_text_log(tmp_path, rows)
+    log = open_firm_log(tmp_path, rows)
+    queries = ErasedQueries(LedgerStore(tmp_path / "state").load_ledger(), log.erased_set)
+    assert queries.match_embeddings(log.firm_embedder.embed_texts([row["query"] for row in erased_rows])).all()

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_index import KeyIndex, extend_keys
 from fedrouter.client.identity.key_table import MAX_SAME_ID_DISTANCE, NEW_QUERY
-from fedrouter.client.identity.missing_queries import MissingQueries
+from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.client.summarize.windows import Window
@@ -156,7 +156,9 @@ class RowIdentifier:
             origin, search = self._known_queries
             signatures = compute_signatures(previous_embeddings[rows], origin)
             # Under a long system prompt, the whole cells of different questions are near each other.
-            matches = search.find_nearest_queries(signatures, max_distance=0)
+            # An unfiltered signature may be that of feedback's int8 vector.
+            max_distance = MAX_MISSING_DISTANCE if self._ledger.header.find_unfiltered_space() else 0
+            matches = search.find_nearest_queries(signatures, max_distance)
             queries[rows[matches != NO_INDEX]] = matches[matches != NO_INDEX]
 
     @cached_property
