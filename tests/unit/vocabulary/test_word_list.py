@@ -178,6 +178,12 @@ def test_new_rows_have_the_vectors_that_the_nodes_gave_them(tmp_path):
     np.testing.assert_array_equal(batch.embeddings[400:], node_embedder.embed_texts([row["query"] for row in new_rows]))
 
 
+def test_log_of_one_matter_admits_no_further_word(tmp_path):
+    rows = create_rows(400, 1, "walrus", matter="7")
+    summarize_text_log(tmp_path, create_rows(400) + rows)
+    assert open_firm_log(tmp_path, rows).firm_embedder.word_filter.filter_text("the walrus lease") == "the lease"
+
+
 def test_list_outlives_the_texts_and_takes_parties_from_feedback(tmp_path):
     summarize_text_log(tmp_path, create_rows(400))
     (feedback := tmp_path / "feedback").mkdir()

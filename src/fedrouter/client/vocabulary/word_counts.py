@@ -149,11 +149,14 @@ class WordCounts:
             is_concentrated[used] |= is_concentrated_in_kind
             is_ordinary[used] &= is_ordinary_in_kind
         is_rare = (use_counts < _MIN_USE_COUNT) & ~is_term
+        earlier_bits = np.unpackbits(np.frombuffer(earlier_mask, np.uint8))
+        was_removed = earlier_bits[: len(is_rare)] == 0 if 0 <= len(earlier_bits) - len(is_rare) < 8 else False
         if self._text_counts[0].sum() < _MIN_TEXT_COUNT or 2 * use_counts[is_rare].sum() >= use_counts.sum():
             # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
-            earlier_bits = np.unpackbits(np.frombuffer(earlier_mask, np.uint8))
-            is_known = 0 <= len(earlier_bits) - len(is_rare) < 8
-            is_rare[:] = earlier_bits[: len(is_rare)] == 0 if is_known else False
+            is_rare[:] = was_removed
+        elif np.count_nonzero(self._text_counts[1]) <= _TOP_COUNT and not self._text_counts[1, -1]:
+            # No other matter can show that a word is ordinary.
+            is_rare |= was_removed
         conditions = {
             RemovalReason.PARTY: (self._is_party & ~is_term & ~is_ordinary) | self._is_forced,
             RemovalReason.CAPITALIZED: self._name_counts >= np.maximum(use_counts, 1),
