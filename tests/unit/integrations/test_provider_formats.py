@@ -220,3 +220,20 @@ def test_tool_call_id_survives_the_rewriting_of_clients(call_id):
         return set(profile.earlier_keys)
 
     assert list_keys("Today is Monday", "call_abcdef.ghi") & list_keys("Today is Tuesday", call_id)
+
+
+@pytest.mark.parametrize(
+    ("api", "entry", "usage", "expected_output_tokens"),
+    [
+        (CHAT_API, {"message": {"content": "x" * 400}}, {"prompt_tokens": 0, "completion_tokens": 0}, 100),
+        (CHAT_API, {"message": {"content": "A"}}, {"prompt_tokens": 100, "total_tokens": 900}, 800),
+        (CHAT_API, {"message": {"tool_calls": [{"function": {"arguments": "x" * 400}}]}}, None, 100),
+        (RESPONSES_API, {"type": "function_call", "call_id": "a", "arguments": "x" * 400}, None, 100),
+        (MESSAGES_API, {"type": "tool_use", "id": "a", "input": {"a": "x" * 391}}, None, 100),
+    ],
+)
+def test_missing_count_is_estimated_from_what_the_reply_shows(api, entry, usage, expected_output_tokens):
+    answer = Answer(api)
+    assert answer.read_reply({api.answer_field: [entry], "usage": usage})
+    result = compute_usage(answer, Tariff(Prices(1e6, 1e5, 4e6, Surcharges())), 100, 0)
+    assert (result.cost, result.cost_source) == (pytest.approx(100 + 4 * expected_output_tokens), "estimate")

@@ -63,7 +63,7 @@ class Answer:
 
     model: object = None
     has_tool_call = _has_filter_stop = False
-    other_output_size, sequence_number = 0, -1
+    other_output_size, sequence_number, _other_reply_size = 0, -1, 0
 
     def __init__(self, api: Api) -> None:
         self.api, self.usage = api, ReportedUsage()
@@ -74,6 +74,10 @@ class Answer:
     def is_filtered(self) -> bool:
         """Return whether a content filter has stopped the answer before any output."""
         return self._has_filter_stop and not self._has_output()
+
+    def get_output_size(self) -> int:
+        """Return the characters of text, reasoning and tool arguments. A stream's last event may repeat them."""
+        return sum(map(len, self.text_parts)) + max(self.other_output_size, self._other_reply_size)
 
     def read_reply(self, document: object) -> bool:
         """Read a whole reply, and return whether it is an answer."""
@@ -97,6 +101,7 @@ class Answer:
         self.text_parts.clear()
         for entry in get_objects(entries):
             self._read_entry(entry)
+        self._other_reply_size = sum(map(_measure_other_output, get_objects(entries)))
         return True
 
     def read_text_chunks(self, event_data: Iterable[bytes]) -> int:
@@ -176,10 +181,7 @@ class Answer:
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
 
     def _read_delta(self, delta: dict[str, Any]) -> bool:
-        for fields in (delta, *(call.get("function") for call in get_objects(delta.get("tool_calls")))):
-            if isinstance(fields, dict):
-                values = map(fields.get, _OTHER_OUTPUT_FIELDS)
-                self.other_output_size += max(len(value) if isinstance(value, str) else 0 for value in values)
+        self.other_output_size += _measure_other_output(delta)
         return self._read_entry(delta)
 
     def _read_entry(self, entry: dict[str, Any]) -> bool:
@@ -200,6 +202,14 @@ class Answer:
         elif content and entry.get("type") != "reasoning":
             self.text_parts += [text for part in get_objects(content) if isinstance(text := part.get("text"), str)]
         return bool(content)
+
+
+def _measure_other_output(entry: dict[str, Any]) -> int:
+    """Return the characters of reasoning and tool arguments in a message, an item, a block or a delta."""
+    size = len(str(entry.get("input") or ""))
+    for fields in get_objects([entry, *(call.get("function") for call in get_objects(entry.get("tool_calls")))]):
+        size += max(len(value) if isinstance(value, str) else 0 for value in map(fields.get, _OTHER_OUTPUT_FIELDS))
+    return size
 
 
 def _has_filter_stop(document: dict[str, Any]) -> bool:

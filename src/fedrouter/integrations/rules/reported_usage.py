@@ -63,6 +63,11 @@ class ReportedUsage:
         self.web_search_count = max(self.web_search_count, item_types.count("web_search_call"))
         self._has_unpriced_use |= any(item_type in _UNPRICED_ITEM_TYPES for item_type in item_types)
 
+    def discard_placeholders(self, output_size: int) -> None:
+        """Some servers write 0 for a count that they lack. An answer with `output_size` characters has neither 0."""
+        if output_size:
+            self.input_tokens, self.output_tokens = self.input_tokens or None, self.output_tokens or None
+
     def has_estimated_counts(self) -> bool:
         has_counts = self.input_tokens is not None and self.output_tokens is not None
         return self.is_estimate or self._is_inconsistent or self._has_unpriced_use or not has_counts
@@ -111,11 +116,12 @@ class ReportedUsage:
         """xAI and Gemini omit reasoning from the output's count, and include it in `total_tokens`."""
         self.audio_output_tokens = _get_count(details, "audio_tokens") or 0
         self._has_unpriced_use |= bool(_get_count(details, "image_tokens"))
-        if output_tokens is None:
-            return
         reasoning_tokens = _get_count(details, "reasoning_tokens") or 0
-        total_tokens = _get_count(self._fields, "total_tokens")
-        excess = 0 if self.input_tokens is None else (total_tokens or 0) - self.input_tokens - output_tokens
+        total_tokens = _get_count(self._fields, "total_tokens") or 0
+        excess = 0 if self.input_tokens is None else total_tokens - self.input_tokens - (output_tokens or 0)
+        if output_tokens is None and excess <= 0:
+            return
+        output_tokens = output_tokens or 0
         if excess > 0:
             output_tokens += excess  # Output has the highest price.
             self._is_inconsistent |= excess != reasoning_tokens

@@ -60,7 +60,7 @@ def compute_usage(
     A model that the provider has used by itself is priced from `tariffs_by_provider_name`, or as the dearest of them.
     """
     reported = answer.usage
-    output_size = sum(map(len, answer.text_parts)) + answer.other_output_size
+    reported.discard_placeholders(output_size := answer.get_output_size())
     calls = [(reported, reported.count_tokens(expected_input_tokens, output_size // BYTES_PER_TOKEN))]
     calls += [(iteration, iteration.count_tokens(0, 0)) for iteration in reported.iterations]
     counts = [sum(getattr(tokens, name) for _, tokens in calls) for name in Usage._fields[:3]]
