@@ -21,6 +21,7 @@ Only the last was built.
 ## Decisions
 
 - A request without the header has version 1. Release 0.3.4 turns 426 into an ordinary error, so its nodes keep serving.
+- An upload without the header is judged by its summary's format version, which states the same fact. The first design refused it, which broke programs that make a summary with the library and send it themselves.
 - An admin token needs no header, except to poll, so that the documented `curl` commands keep working.
 - The coordinator reads the three fields of an outdated poll that every release sends. They list the node, and its table
   still raises the restore alarm. Otherwise a store that is restored during the upgrade could reuse a version.

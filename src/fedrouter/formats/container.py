@@ -53,6 +53,9 @@ class ContainerFormat(Generic[HeaderT]):
         tensors["header"] = np.frombuffer(msgspec.json.encode(header), np.uint8)
         return _PREFIX.pack(self.magic, self.format_version) + safetensors.numpy.save(tensors)
 
+    def has_current_version(self, content: bytes) -> bool:
+        return content.startswith(_PREFIX.pack(self.magic, self.format_version))
+
     def decode(self, content: bytes) -> tuple[HeaderT, dict[str, NDArray[Any]]]:
         if len(content) < _PREFIX.size or not content.startswith(self.magic):
             raise self.error_class(f"not a fedrouter {self.name}: expected the leading bytes {self.magic!r}")

@@ -45,6 +45,7 @@ class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 _FORMAT = ContainerFormat("summary", b"FRSUMMRY", SUMMARY_FORMAT_VERSION, _Header, InvalidSummaryError)
+has_current_version = _FORMAT.has_current_version
 
 
 @dataclass(frozen=True, eq=False)

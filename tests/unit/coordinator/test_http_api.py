@@ -5,6 +5,7 @@ import itertools
 import json
 import socket
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import httpx
 import jsonschema
@@ -143,7 +144,7 @@ def test_member_with_another_protocol_version_is_refused_and_listed(coordinator,
         {PROTOCOL_HEADER_NAME: stated_version} if stated_version else {}
     )
     poll = {"node_name": "edge", "served_table": msgspec.to_builtins(proof)}
-    upload = create_summary(firm.name, round_id=round_id).to_bytes()
+    upload = (Path(__file__).parents[2] / "fixtures/summary-v3.summary").read_bytes()
     for method, path, content in (
         ("GET", "/v1/federation", None),
         ("PUT", f"/v1/rounds/{round_id}/upload", upload),
@@ -169,6 +170,14 @@ def test_member_with_another_protocol_version_is_refused_and_listed(coordinator,
     poll_table(firm, proof, name="edge")
     coordinator.upload(firm, round_id)
     wait_until(lambda: get_listing() == ([("current", version)], []))
+
+
+def test_upload_in_the_current_format_needs_no_protocol_version(coordinator):
+    firm, round_id = add_firms(coordinator, 2)[0], coordinator.admin.open_round().round_id
+    content = create_summary(firm.name, round_id=round_id).to_bytes()
+    path, headers = f"/v1/rounds/{round_id}/upload", {"authorization": f"Bearer {firm.token}"}
+    assert send_unversioned(coordinator, "PUT", path, content=content, headers=headers).status_code == 200
+    assert coordinator.admin.get_round().upload_count == 1
 
 
 def test_operators_script_needs_no_protocol_version(coordinator):

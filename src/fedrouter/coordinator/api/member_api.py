@@ -29,6 +29,7 @@ from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.credentials import Role
 from fedrouter.formats.messages import (
     POLL_STREAM_MEDIA_TYPE,
+    PROTOCOL_HEADER_NAME,
     PROTOCOL_VERSION,
     AcknowledgedUpload,
     FederationStatus,
@@ -39,7 +40,7 @@ from fedrouter.formats.messages import (
 )
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import derive_public_key
-from fedrouter.formats.summary import MAX_SUMMARY_SIZE
+from fedrouter.formats.summary import MAX_SUMMARY_SIZE, has_current_version
 from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
@@ -103,6 +104,8 @@ class MemberApi:
 
     async def check_protocol(self, request: Request, caller: Caller) -> None:
         """Record the caller's protocol version, and refuse another one. An operator's script need not state it."""
+        if request.method == "PUT" and PROTOCOL_HEADER_NAME not in request.headers:
+            return  # An upload's own format version states its release.
         is_poll = request.url.path == _POLL_PATH
         version = get_protocol_version(request, PROTOCOL_VERSION if caller.role == "admin" and not is_poll else 1)
         if caller.role == "firm" and request.url.path.startswith(_CLIENT_PATHS):
@@ -142,6 +145,8 @@ class MemberApi:
         round_id = get_path_integer(request, "round_id")
         with self._upload_slots.hold_slot(caller):
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
+            if PROTOCOL_HEADER_NAME not in request.headers and not has_current_version(content):
+                raise create_upgrade_error(1)
             # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
             upload = uploads.parse_upload(caller, round_id, content, self._public_key)
             receipt = await self._committer.commit_upload(upload)
