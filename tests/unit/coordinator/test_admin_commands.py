@@ -13,10 +13,11 @@ import pytest
 
 from fedrouter.cli.main import main
 from fedrouter.coordinator import backup, settings
+from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS
 from fedrouter.coordinator.enrolment import enrol_members
 from fedrouter.coordinator.store.recovery import recover_store
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.admin_messages import Request
 from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import load_credentials
@@ -275,6 +276,18 @@ def test_backup_during_a_key_rotation_holds_the_key_of_its_store(coordinator, tm
         backup.back_up_coordinator(coordinator.directory, tmp_path / "backup")
     rotations[0].result()
     assert open_driver(tmp_path / "backup").run(recover_store, Request()).cleared_alarm
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the admin command accepts an earlier coordinator")
+def test_earlier_coordinator_issues_no_credential_for_a_superseded_key(coordinator, monkeypatch):
+    """The status of a coordinator of release 0.3.1 or earlier has no `key_chain`."""
+    run_command("coordinator", "rotate-key", "--directory", coordinator.directory)
+    expected, get_status = load_credentials(coordinator.credentials_path).key_chain, AdminClient.get_status
+    monkeypatch.setattr(
+        AdminClient, "get_status", lambda self: msgspec.structs.replace(get_status(self), key_chain=b"")
+    )
+    with contextlib.suppress(ConflictError):
+        assert coordinator.admin.add_node("edge").key_chain == expected
 
 
 @pytest.mark.parametrize("is_restarted", [True, False])
