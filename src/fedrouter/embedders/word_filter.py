@@ -52,7 +52,10 @@ class WordFilter:
         )
 
     def filter_text(self, text: str) -> str:
-        """Return the text that is embedded. Only the count of numbers shows what was removed."""
+        """Return the text that is embedded. Only the count of numbers shows what was removed.
+
+        A text without an allowed word becomes empty. Its punctuation would let it fill a floor as a distinct query.
+        """
         text, parts, end, number_end = self._prepare_text(text), list[str](), 0, -2
         for match in _SPACED_WORD_PATTERN.finditer(text):
             if match[1] in self.allowed_words:
@@ -62,7 +65,7 @@ class WordFilter:
                 parts += filter(None, (kept_text, NUMBER_PLACEHOLDER * is_number))
             number_end = match.end(1) if is_number else number_end
             end = match.end() if not parts or parts[-1][-1] <= " " else match.end(1)
-        return "".join(parts) + text[end:]
+        return "" if self.allowed_words.isdisjoint(split_words(text)) else "".join(parts) + text[end:]
 
     def list_removed_words(self, text: str) -> list[str]:
         """Return the words that `filter_text` removes or replaces, in the order of the text."""

@@ -191,10 +191,12 @@ def load_filter_kernel(
     index, position = 0, 0
     for row in range(len(sizes)):
         end, pending, first_position, number_end = index + sizes[row], index, position, -2
+        has_word = False
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
                 if slots[_find_slot(slots, scratch[_HASHES, word])[0]]:
+                    has_word = True
                     continue
                 start = int(np.int64(scratch[_STARTS, word]))
                 is_number = _ZERO <= content[start] <= _NINE
@@ -208,6 +210,6 @@ def load_filter_kernel(
                     position, number_end = position + 1, pending
                 elif pending < end and content[pending] == _SPACE:
                     pending += position == first_position or output[position - 1] <= _SPACE
-        position = _copy_bytes(output, position, content, pending, end)
+        position = _copy_bytes(output, position, content, pending, end) if has_word else first_position
         sizes[row] = position - first_position
     return position

@@ -93,7 +93,7 @@ def test_endpoint_receives_no_name():
 
 
 def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
-    first, *others = default_embedder.embed_texts(["", "Gallagher", "Договор аренды", "合同条款"])
+    first, *others = default_embedder.embed_texts(["", "Gallagher?", "Договор, аренды: 7.", "合同条款。"])
     np.testing.assert_array_equal(others, [first] * 3)
     assert np.linalg.norm(first) == pytest.approx(1)
 
