@@ -51,4 +51,6 @@ That is reversible. The rejection publishes a new version, which ends the period
 
 Dropping the sums in the builder would need every client to keep those periods apart, also across a change of the embedder. A cell has the period of its middle row, so a few rows on either side of a boundary go the wrong way.
 
+**Open:** an unrouted row has the period of its first upload, whatever its timestamp. When two of five firms missed the held round, their faulty rows arrived after the discarded range had ended, and a quality of 0.679 was published as 0.584, with no hold or flag. Dating such rows by their timestamps has not been tried.
+
 A rollback logs the old table's price history as commands. A later entry with the old price would leave the mistyped one in force for the time between, and clients would divide the true costs of that time by it.
