@@ -138,7 +138,7 @@ on ten splits, and stayed at 0.7181 with 500 rows per firm.
 | Each model's rows clustered apart | 56.8 |
 | Coordinates that include an earlier table's scores | 66.7 |
 
-We had expected the last to win, because centroids would then vary along the directions that matter. But they then vary
+We had expected the last to win, because centroids would then vary along the directions that matter. Probably they then vary
 along the earlier table's directions, errors included, and less along all others, so the fit cannot correct those errors.
 In the real client, more iterations, more spare centers or 30 queries per centroid each gained 1% to 2.5%. Smaller centroids
 disclose more, so we changed nothing. What remains is mostly in the embedding.

@@ -16,6 +16,7 @@ import pyarrow.parquet
 import fedrouter
 from benchmarks.policy.results import format_table
 from benchmarks.policy.run import add_settings_option, parse_settings
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.builder import build_table_data
@@ -80,6 +81,7 @@ def run_firm_round(
         models=world.model_specs,
         state_directory=log_directory.with_name("state"),
         table=table,
+        settings=ReleaseSettings(expired_round_count=0),
         embedder="default",
     )
     return summary.to_bytes(), regrets
@@ -90,7 +92,7 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--firms", type=int, default=100)
     parser.add_argument("--rounds", type=int, default=6)
-    parser.add_argument("--keep-rounds", type=int, default=1000, help="a log holds only this many rounds")
+    parser.add_argument("--keep-rounds", type=int, default=1000, help="logs and uploads hold only this many rounds")
     parser.add_argument("--workers", type=int, help="process count; by default one per core")
     add_settings_option(parser)
     arguments = parser.parse_args()
