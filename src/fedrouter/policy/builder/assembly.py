@@ -23,6 +23,8 @@ from fedrouter.policy.table.reference import invert_quality_link
 _FAMILIAR_SCORE_RATIO = 0.4
 # This share of the mean region vector is subtracted from all. That changes no ranking and saves int8 range.
 _CENTERING_SHARE = 0.9
+# The fit understates the linear term's error in a region without samples. See journal/linear-term.md.
+_UNSAMPLED_VARIANCE_FACTOR = 3.0
 _COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
@@ -117,4 +119,5 @@ def _average_trees(regression: Regression) -> tuple[Floats, Floats]:
     """Return scores [K, M] averaged over the trees, and their variances."""
     fit = regression.joint_fit
     scores, variances = regression.regions.average_trees(fit.precisions, fit.weighted_sums)
-    return scores + regression.initial_scores + regression.trend, variances + fit.trend_variances
+    factors = np.where(fit.precisions > 0, 1, _UNSAMPLED_VARIANCE_FACTOR)
+    return scores + regression.initial_scores + regression.trend, variances + factors * fit.trend_variances
