@@ -105,6 +105,14 @@ from 28.5 to 31.8 in the world of `test_linear_term.py`, against 30.6 without th
 add to the term now has the margin's limit, which gives 28.9. It changes no benchmark without false uploads. With a steeper tilt,
 screening excludes two true sources instead (41.7). That is the known case of false sources that displace true ones.
 
+### The term's error
+
+Without samples in a region, two standard deviations covered the truth in 89% of the cases (the families' median), against 93%
+for 0.3.4. We blamed the posterior's diagonal approximation, but an exact inverse per model gave 88%. Probably the prior
+variances are too small: the regions' are fitted with the term held fixed, and the bands' with pseudo-observations of 0.
+Tripling the term's variance there restores 93%, and costs the families 1%. Tripling it everywhere made `min_quality` refuse
+well-sampled regions. In the worst family, `min_quality` holds for 94% of the estimates without samples, against 97% before.
+
 ## Results
 
 `python -m benchmarks.policy.legal_text --seeds reported --baselines --release-python ...`
@@ -113,14 +121,21 @@ screening excludes two true sources instead (41.7). That is the known case of fa
 |---|---|---|---|---|
 | Release 0.3.4 | 63.8 | 56.8 | 53.3 | 60.7, 47.7, 51.4 |
 | The name filter alone | 61.7 | 54.4 | 49.3 | 54.7, 44.6, 48.7 |
-| The linear term alone | 61.5 | 48.2 | 44.2 | 48.4, 42.0, 42.1 |
-| Both | 55.9 | 44.6 | 40.2 | 43.6, 37.3, 39.8 |
+| The linear term alone | 61.6 | 48.3 | 44.2 | 48.5, 42.0, 42.1 |
+| Both | 56.0 | 44.7 | 40.2 | 43.6, 37.3, 39.8 |
 | Pooled ridge, true costs | 55.4 | 42.2 | 37.1 | 40.8, 35.3, 35.2 |
 | Linear limit | 31.9 | 31.6 | 31.6 | 34.6, 30.5, 29.8 |
 
 With 400 firms the table has 0.75 of 0.3.4's regret, which misses the quarter, and 1.08 times the pooled ridge's. The excess
-over the linear limit fell from 21.7 to 8.6. The ten families changed by -5.4% to -0.1%. RouterBench went from 0.7293 to 0.7295
+over the linear limit fell from 21.7 to 8.6. The ten families changed by -4.3% to +1.0%. RouterBench went from 0.7293 to 0.7295
 on ten splits, and stayed at 0.7181 with 500 rows per firm.
+
+A build takes 25% to 45% more CPU time than 0.3.4's: 9.8 against 6.9 s for 400 firms with 256 centroids each, and 15.3 against
+12.1 s for 1,200. Regret in those two worlds is 1% and 2% higher. Decisions take the same time, within the noise of a busy machine.
+
+In later rounds (`benchmarks.policy.legal_rounds`, 80 firms whose logs grow by a quarter per round), regret fell from 60.0 to 51.0
+in six tables, and to 49.4 with the blends. No change was reported falsely. If uploads keep only two rounds, the third table is
+sequential and freezes the term, and regret stays at 56, or 54 with the blends.
 
 ## The client's clustering is not the next bottleneck
 
