@@ -19,6 +19,7 @@ from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.policy.table.blend import Blend
+from fedrouter.simulation.legal import LegalWorld
 from tests.support.embedder import read_spec_fixture
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
 
@@ -338,3 +339,30 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     log = open_firm_log(tmp_path, rows)
     queries = ErasedQueries(LedgerStore(tmp_path / "state").load_ledger(), log.erased_set)
     assert queries.match_embeddings(log.firm_embedder.embed_texts([row["query"] for row in erased_rows])).all()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a few kept words make a query")
+def test_texts_that_keep_few_words_do_not_fill_the_floor_for_one_query(tmp_path):
+    word_sets = itertools.combinations(["die", "was", "in", "an", "so", "hat", "war", "will"], 3)
+    texts = [f"Kündigung {' Vermieter schriftlich '.join(words)} Mietvertrag" for words in word_sets][:38]
+    texts.append("Did the director conceal bribery payments from the auditors?")
+    rows = [row | {"query": text} for row, text in zip(create_rows(39, client=None), texts, strict=True)]
+    summarize_text_log(tmp_path, rows)
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["group"][-1] < 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a decision sees only the vector")
+def test_text_that_keeps_no_word_is_unfamiliar(tmp_path):
+    world = LegalWorld(0, 3, max_row_count=2000)
+    summaries = [
+        fedrouter.summarize_log(
+            firm.write_log(tmp_path / firm.firm_id),
+            firm_id=firm.firm_id,
+            models=world.model_specs,
+            state_directory=tmp_path / f"{firm.firm_id}-state",
+            embedder="default",
+        )
+        for firm in map(world.get_firm, range(world.firm_count))
+    ]
+    (vector,) = load_embedder(resolve_embedder("default")).embed_texts(["Договор аренды."])
+    assert fedrouter.build_table(summaries, world.model_specs).route(vector).is_unfamiliar
