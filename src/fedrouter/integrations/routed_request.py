@@ -232,7 +232,13 @@ class RoutedRequest:
             return highest_cost
         output_tokens = profile.answer_count * (profile.max_output_tokens or _RESERVED_OUTPUT_TOKENS)
         output_tokens = min(output_tokens, _MAX_RESERVED_OUTPUT_TOKENS)
-        cost = compute_call_cost(TokenUsage(profile.input_tokens, 0, output_tokens), tariff.prices).amount
+        # The provider may serve the request in the tier that it asks for, or in the standard one.
+        cost = max(
+            compute_call_cost(
+                TokenUsage(profile.input_tokens, 0, output_tokens, service_tiers=tiers), tariff.prices
+            ).amount
+            for tiers in {(), profile.service_tiers}
+        )
         return cost if profile.max_output_tokens else max(cost, highest_cost)
 
     def _add_stored_tokens(self, profile: RequestProfile, turn: PreviousTurn) -> RequestProfile:

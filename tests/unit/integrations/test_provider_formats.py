@@ -237,3 +237,8 @@ def test_missing_count_is_estimated_from_what_the_reply_shows(api, entry, usage,
     assert answer.read_reply({api.answer_field: [entry], "usage": usage})
     result = compute_usage(answer, Tariff(Prices(1e6, 1e5, 4e6, Surcharges())), 100, 0)
     assert (result.cost, result.cost_source) == (pytest.approx(100 + 4 * expected_output_tokens), "estimate")
+
+
+@pytest.mark.parametrize(("tier", "expected_tiers"), [("priority", ("priority",)), ("auto", ()), ({"a": 1}, ())])
+def test_profile_names_the_tier_for_which_the_budget_reserves(tier, expected_tiers):
+    assert create_profile(CHAT_API, {"messages": [], "service_tier": tier}).service_tiers == expected_tiers

@@ -1,10 +1,12 @@
 """Reads the `usage` objects of one answer. journal/provider-formats.md lists each provider's fields."""
 
 import re
+from collections.abc import Iterable
 from typing import Any
 
 from fedrouter.formats.pricing import TokenUsage
 
+TIER_FIELDS = "service_tier", "speed"
 _MAX_TOKEN_COUNT = 2**31 - 1
 _MAX_COST = 1e6
 _TICKS_PER_USD = 1e10
@@ -51,7 +53,7 @@ class ReportedUsage:
 
     def read_service_tier(self, document: dict[str, Any]) -> None:
         """The reply names the tier that served it, which can differ from the requested one."""
-        for name in ("service_tier", "speed"):
+        for name in TIER_FIELDS:
             if isinstance(tier := document.get(name), str):
                 self._tiers[name] = tier
         if document.get("inference_geo") == "us":
@@ -77,7 +79,7 @@ class ReportedUsage:
             default_input_tokens if self.input_tokens is None else self.input_tokens, self.cached_tokens,
             default_output_tokens if self.output_tokens is None else self.output_tokens,
             tuple(self.cache_writes.items()), self.audio_input_tokens, self.audio_output_tokens, self.web_search_count,
-            tuple({tier for tier in self._tiers.values() if tier not in _STANDARD_TIERS}),
+            select_special_tiers(self._tiers.values()),
         )  # fmt: skip
 
     def _read_input(self, input_tokens: int | None, details: Any) -> None:
@@ -141,6 +143,10 @@ class ReportedUsage:
                 self.iterations.append(iteration := ReportedUsage())
                 iteration.read_usage(entry | {"iterations": None})
                 iteration.model, iteration._tiers = str(entry["model"]) if entry.get("model") else None, self._tiers
+
+
+def select_special_tiers(tiers: Iterable[object]) -> tuple[str, ...]:
+    return tuple({tier for tier in tiers if isinstance(tier, str) and tier not in _STANDARD_TIERS})
 
 
 def get_objects(value: object) -> list[dict[str, Any]]:

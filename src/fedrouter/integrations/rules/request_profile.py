@@ -10,6 +10,7 @@ import msgspec
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.integrations.rules.answers import SERVER_TOOL_CALL_TYPES
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.reported_usage import TIER_FIELDS, select_special_tiers
 from fedrouter.integrations.rules.shared_map import compute_key
 
 # An attachment is encoded inline, but its token count is unrelated to its size in bytes.
@@ -74,6 +75,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     repeated_tokens: int
     may_truncate: bool
     is_deferred: bool
+    service_tiers: tuple[str, ...] = ()
     droppable_tokens: int = 0
 
     def get_required_tokens(self) -> int:
@@ -165,7 +167,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         max(1, reader.get_size() // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
         repeated_size // BYTES_PER_TOKEN, fields.get("truncation") == "auto" or "context_management" in reader.features,
-        fields.get("service_tier") == "flex",
+        fields.get("service_tier") == "flex", select_special_tiers(map(fields.get, TIER_FIELDS)),
     )  # fmt: skip
 
 
