@@ -56,3 +56,10 @@ same summaries starts from the first one's regions and moves them, with or witho
 - **The manifest gets its reused uploads with the table**, in the publishing transaction, which checks again that each is reusable. A revocation
   during the build thus causes another build. A damaged earlier upload is omitted, and a round whose build failed is never reused, so one bad upload cannot block later rounds.
 - **A topic needs three firms now.** Carry-over kept a region for three rounds after one of its three firms had dropped the topic. It now goes, as in a full round.
+
+## A reused upload has its own round's prices
+
+Clients divide costs by the price history that their round froze. An independent test (by a model) entered a tripled price late, with `--since`, and let two of
+five firms miss the next round. Their reused uploads still held the tripled costs, so the factor applied twice: 0.0329 instead of 0.012. A rollback of a mistyped
+price did the same. The coordinator cannot restate sums, because it does not know their rows' times. So a command that changes past prices ends the reuse of
+every round sealed since then, and absent firms are unrepresented until they upload. A price that starts now ends none.

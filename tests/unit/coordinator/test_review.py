@@ -57,6 +57,33 @@ def test_approval_needs_the_coverage_without_revoked_firms(driver, held_round_id
     assert driver.get_round().state == "held"
 
 
+def test_revocation_between_approval_and_build_refuses_the_round(driver, first_version, held_round_id):
+    driver.run(review.approve_round, api.RoundSelector())
+    driver.run(members.revoke_member, api.MemberName("firm", "x"))
+    assert build_worker.finish_round(driver.store, held_round_id) is None
+    assert "coverage is 20%" in driver.get_round().refusal_reason
+    assert driver.list_tables()[0].version == first_version
+
+
+@pytest.mark.parametrize(("age_ms", "expected_count"), [(None, 1), (500, 1), (5000, 0)])
+def test_upload_is_not_reused_after_a_correction_of_its_prices(driver, age_ms, expected_count):
+    driver.add_firms(small=10, large=800)
+    driver.upload("small", driver.open_round())
+    assert driver.seal_round().state == "refused"
+    driver.now_ms += 1000
+    driver.run(tables.set_price, api.NewPrice("a", 3.0, effective_time_ms=age_ms and driver.now_ms - age_ms))
+    assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == expected_count
+
+
+def test_upload_is_not_reused_after_a_rollback_of_its_prices(driver, first_version):
+    driver.now_ms += 1000
+    driver.run(tables.set_price, api.NewPrice("a", 0.25))
+    driver.publish_round()
+    driver.now_ms += 1000
+    driver.run(review.roll_back_table, api.Rollback(first_version))
+    assert driver.run(builds.read_build_input, driver.open_round()).reusable_uploads == []
+
+
 def test_rejected_uploads_are_never_reused_and_the_decision_is_final(driver, held_round_id):
     assert "quality fell" in driver.run(review.reject_round, api.Rejection()).refusal_reason
     with pytest.raises(ConflictError, match="state=refused, expected held"):

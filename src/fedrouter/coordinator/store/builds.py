@@ -11,6 +11,7 @@ from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
     MAX_BUILD_CLAIM_COUNT,
     MAX_BUILD_FAILURE_COUNT,
+    find_refusal_reason,
     has_lease_expired,
 )
 from fedrouter.coordinator.store.retention import list_reusable_uploads
@@ -113,12 +114,16 @@ def publish_round(
     removal_round_id: int | None = None,
     reused_uploads: Sequence[ReusedUpload] = (),
 ) -> TableRecord | None:
-    """Publish the round's table, or return None if the round has already ended.
+    """Publish the round's table, or return None if the round has ended or is refused.
 
     `removal_round_id` is that of the BuildInput's state, if the build has used a previous table.
     """
     row = require_round(transaction, round_id)
     if row.state != "sealed":
+        return None
+    if row.approved_by is not None and (reason := find_refusal_reason(list_active_participants(transaction, round_id))):
+        reason = f"without the uploads of the firms that were revoked after its approval, {reason}"
+        change_state(transaction, row, "refused", refusal_reason=reason, is_discarded=True)
         return None
     if removal_round_id not in (None, transaction.state.removal_round_id):
         raise StaleBuildError(f"a firm was removed during the build of round_id={round_id}")

@@ -5,7 +5,7 @@ from operator import itemgetter
 from typing import Any
 
 import msgspec
-from sqlalchemy import ColumnElement, Table, bindparam, delete, exists, insert, select
+from sqlalchemy import ColumnElement, Table, bindparam, delete, exists, func, insert, select, update
 
 from fedrouter.coordinator.commands import (
     Federation,
@@ -15,6 +15,7 @@ from fedrouter.coordinator.commands import (
     list_effective_commands,
     replay_commands,
 )
+from fedrouter.coordinator.prices import list_price_corrections
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
@@ -23,6 +24,7 @@ from fedrouter.coordinator.store.schema import (
     members,
     nodes,
     participants,
+    rounds,
     upload_contents,
 )
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
@@ -30,6 +32,7 @@ from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import HistoryEntry, Page
 from fedrouter.formats.changes import MEMBER_KEY_PREFIX, Change, ChangeLog
 from fedrouter.formats.commands import BASELINE_VERSION, Command, FormerToken, MemberRecord
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.messages import PROTOCOL_VERSION
 
 IS_PUBLIC = ~changes.c.key.startswith(MEMBER_KEY_PREFIX)
@@ -94,6 +97,7 @@ def replay_change_log(transaction: Transaction, new_changes: Collection[Change],
 def _write_federation(
     transaction: Transaction, old: Federation, new: Federation, new_commands: Sequence[Command], *, is_restored: bool
 ) -> None:
+    _discard_mispriced_uploads(transaction, old.state.models, new.state.models)
     transaction.write_state(new.state)
     if (old.members, old.former_tokens) != (new.members, new.former_tokens):
         defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
@@ -114,6 +118,21 @@ def _write_federation(
     }
     if end_versions := end_versions | {name: None for role, name in removed if role == "firm"}:
         _delete_uploads(transaction, end_versions)
+
+
+def _discard_mispriced_uploads(
+    transaction: Transaction, old_models: Sequence[ModelSpec], new_models: Sequence[ModelSpec]
+) -> None:
+    """Clients divide costs by the price history of the upload's round, so no later round may reuse a corrected one."""
+    old_by_name = {model.name: model for model in old_models}
+    times = [
+        time_ms
+        for model in new_models
+        for time_ms, _ in list_price_corrections(old_by_name.get(model.name, model), model, transaction.now_ms)
+    ]
+    if times:
+        is_affected = func.coalesce(rounds.c.sealed_ms, transaction.now_ms) >= min(times)
+        transaction.execute(update(rounds).where(is_affected).values(is_discarded=True))
 
 
 def _delete_uploads(transaction: Transaction, end_versions: dict[str, int | None]) -> None:

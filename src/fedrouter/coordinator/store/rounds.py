@@ -71,7 +71,8 @@ def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState,
     if not round_logic.is_unfinished(new_state):
         changes["finished_ms"] = transaction.now_ms
         # However a held round ends, no operator has approved its uploads.
-        changes.setdefault("is_discarded", row.state == "held")
+        if row.state == "held":
+            changes["is_discarded"] = True
     elif row.state == "open":
         changes["sealed_ms"] = transaction.now_ms
     transaction.execute(update(rounds).where(rounds.c.round_id == row.round_id).values(state=new_state, **changes))
