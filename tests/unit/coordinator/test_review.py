@@ -122,6 +122,15 @@ def test_rollback_restores_estimates_and_prices_but_no_retired_model(driver, fir
     assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == 3 * (not discard_periods)
 
 
+def test_rollback_restores_the_price_of_a_retired_model(driver, first_version):
+    driver.now_ms += 1000
+    driver.run(tables.set_price, api.NewPrice("c", 10.0))
+    driver.run(tables.retire_model, api.ModelSelector("c"))
+    driver.run(review.roll_back_table, api.Rollback(first_version))
+    (model,) = driver.run(builds.read_build_input, driver.open_round()).state.retired_models
+    assert (model.name, model.price_factor) == ("c", 1)
+
+
 def test_refit_keeps_the_tables_so_far_out_of_the_next_build_only(driver, first_version):
     round_id = driver.seal_full_round()
     removal_round_id = driver.run(builds.read_build_input, round_id).state.removal_round_id

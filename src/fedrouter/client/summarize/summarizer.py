@@ -286,7 +286,8 @@ def create_summary(
             f"{list(summary.models)}, distinct_query_count={coverage.is_query_present.sum()}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike (names and numbers do not count), "
             f"{settings.min_cell_size} of them "
-            "evaluated on one model. Rows that are erased, retired, too old or older than a ledger reset do not count"
+            "evaluated on one model. Rows that are erased, retired, too old, older than a ledger reset or in a period "
+            "that the operator discarded do not count"
             + (f": withheld_evaluation_counts={withheld_counts}" if withheld_counts else "")
             + (f". {holds}" if (holds := describe_pending_holds(ledger.header)) else "")
             + (f". Skipped rows: {skipped_rows}" if skipped_rows else ""),

@@ -163,7 +163,7 @@ def remove_member(transaction: Transaction, request: MemberName) -> Member:
     if request.role == "firm" and latest and has_upload:
         raise ConflictError(
             f"firm={request.name!r} has an acknowledged upload in the unfinished round_id={latest.round_id}; "
-            "run `round close` to count it or `round cancel` to discard it, then remove the firm"
+            "end the round with `round close`, `cancel`, `approve` or `reject`, then remove the firm"
         )
     return _end_membership(transaction, request, transaction.allocate_identifier())
 

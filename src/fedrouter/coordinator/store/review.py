@@ -66,7 +66,8 @@ def roll_back_table(transaction: Transaction, request: Rollback) -> TableRecord:
     state.embedding_space.check_match(data.header.embedding_space, f"table version={request.version}")
     check_removed_firms(transaction, request.version)
     refuse_unfinished_round(transaction, f"the operator rolled back to table version={request.version}")
-    current_models, price_commands = {model.name: model for model in state.models}, list[commands.Command]()
+    current_models = {model.name: model for model in (*state.models, *state.retired_models)}
+    price_commands = list[commands.Command]()
     for model in data.header.models:
         prices, current = {name: getattr(model, name) for name in _PRICE_FIELDS}, current_models.get(model.name, model)
         if any(getattr(current, name) != price for name, price in prices.items()):
