@@ -79,7 +79,8 @@ Texts that differ only in names are distinct queries to the ledger, which knows 
 so their scores fill cells. A group still needs 20 vectors that are no near copies, so one template with 120 names releases
 no centroid. RouterBench has 34,516 distinct vectors instead of 34,570, and a legal log of 100,000 rows releases 99,984
 queries either way. Texts in another script at first kept their punctuation, so 24 of them and one English query formed a
-group whose mean showed that query. A text without an allowed word is now empty; one with a few still pads a floor.
+group whose mean showed that query. A text without an allowed word is now empty; a log of whose words under 40% stay is refused,
+because German texts did the same with "die" and "in". Above that share, and in feedback, such texts still pad a floor.
 Without names, groups mix clients more, so erasing one client retires more groups: a test in which
 each client had its own words lost every sum.
 

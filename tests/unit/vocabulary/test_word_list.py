@@ -341,12 +341,22 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     assert queries.match_embeddings(log.firm_embedder.embed_texts([row["query"] for row in erased_rows])).all()
 
 
+def create_german_rows(separator):
+    """Return texts that keep three common words each, and then one English query."""
+    word_sets = itertools.combinations(["die", "was", "in", "an", "so", "hat", "war", "will"], 3)
+    texts = [f"Kündigung {separator.join(words)} Mietvertrag" for words in word_sets][:38]
+    texts.append("Did the director conceal bribery payments from the auditors?")
+    return [row | {"query": text} for row, text in zip(create_rows(39, client=None), texts, strict=True)]
+
+
+def test_log_whose_words_are_mostly_removed_is_refused(tmp_path):
+    with pytest.raises(InvalidLogError, match=r"keeps 3\d% of its words"):
+        summarize_text_log(tmp_path, create_german_rows(" Vermieter schriftlich "))
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a few kept words make a query")
 def test_texts_that_keep_few_words_do_not_fill_the_floor_for_one_query(tmp_path):
-    word_sets = itertools.combinations(["die", "was", "in", "an", "so", "hat", "war", "will"], 3)
-    texts = [f"Kündigung {' Vermieter schriftlich '.join(words)} Mietvertrag" for words in word_sets][:38]
-    texts.append("Did the director conceal bribery payments from the auditors?")
-    rows = [row | {"query": text} for row, text in zip(create_rows(39, client=None), texts, strict=True)]
+    rows = create_german_rows(" Vermieter ")
     summarize_text_log(tmp_path, rows)
     assert LedgerStore(tmp_path / "state").load_ledger().queries.values["group"][-1] < 0
 

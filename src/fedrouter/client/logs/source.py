@@ -297,6 +297,8 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
+            if batch.texts and not self._accepts_any_model:
+                self.word_list.check_allowed_share()
             batch = batch.add_text_digests()
             if self.is_feedback_segment(index):
                 is_feedback = np.ones(len(batch.problems), np.bool_)

@@ -14,6 +14,7 @@ import xxhash
 from fedrouter.embedders.question import sample_text
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
 from fedrouter.embedders.words import WordTable
+from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
 
 # Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
@@ -29,7 +30,7 @@ _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 # A repeated text is found by its hash's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
-_MIN_ALLOWED_SHARE = 0.5
+_MIN_ALLOWED_SHARE, _MIN_RELEASED_SHARE = 0.5, 0.4
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
@@ -59,6 +60,15 @@ class WordList(NamedTuple):
 
     def list_party_words(self) -> frozenset[str]:
         return frozenset(word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
+
+    def check_allowed_share(self) -> None:
+        """Texts that keep only a few common words would fill a floor without hiding one full query among them."""
+        if self.allowed_share < _MIN_RELEASED_SHARE:
+            raise InvalidLogError(
+                f"the log has nothing to release: the allowlist keeps {self.allowed_share:.0%} of its words, expected "
+                f"at least {_MIN_RELEASED_SHARE:.0%}; ask the operator for an allowlist in the log's language",
+                "too_few_queries",
+            )
 
     def list_warnings(self) -> list[str]:
         warning = (
