@@ -66,10 +66,13 @@ def test_revocation_between_approval_and_build_refuses_the_round(driver, first_v
 
 
 @pytest.mark.parametrize(("age_ms", "expected_count"), [(None, 1), (500, 1), (5000, 0)])
-def test_upload_is_not_reused_after_a_correction_of_its_prices(driver, age_ms, expected_count):
+@pytest.mark.parametrize("is_retired", [False, True])
+def test_upload_is_not_reused_after_a_correction_of_its_prices(driver, is_retired, age_ms, expected_count):
     driver.add_firms(small=10, large=800)
     driver.upload("small", driver.open_round())
     assert driver.seal_round().state == "refused"
+    if is_retired:
+        driver.run(tables.retire_model, api.ModelSelector("a"))
     driver.now_ms += 1000
     driver.run(tables.set_price, api.NewPrice("a", 3.0, effective_time_ms=age_ms and driver.now_ms - age_ms))
     assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == expected_count

@@ -97,7 +97,9 @@ def replay_change_log(transaction: Transaction, new_changes: Collection[Change],
 def _write_federation(
     transaction: Transaction, old: Federation, new: Federation, new_commands: Sequence[Command], *, is_restored: bool
 ) -> None:
-    _discard_mispriced_uploads(transaction, old.state.models, new.state.models)
+    _discard_mispriced_uploads(
+        transaction, *((*entry.state.models, *entry.state.retired_models) for entry in (old, new))
+    )
     transaction.write_state(new.state)
     if (old.members, old.former_tokens) != (new.members, new.former_tokens):
         defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
