@@ -31,3 +31,6 @@ Taking the maximum everywhere would double the recorded cost of ordinary `flex` 
 only where the name is unknown. The default for cached input stays unflagged, because nearly every answer has cached tokens, and all feedback would otherwise lose its cost.
 
 **An answer of another model,** under a provider's own fallback, is priced at that model's prices if it is an upstream, and otherwise at the dearest upstream's. The declined attempt counts too.
+
+**Open: a search in Chat Completions.** Searches are counted from `server_tool_use` and from output items. A chat reply can have neither, so a mock reply with only a citation
+cost its tokens alone, as `list_price`, although `web_search_price` was declared. No fix was tried. The request's `web_search_options` could count as one search.

@@ -183,3 +183,13 @@ def test_cached_tokens_cost_what_the_operator_has_stated(upstream, services, tmp
     assert reply["models"][-1]["cached_input_price"] == 1.5
     assert record.cost == pytest.approx((2 * 2 + 1.5 + 2 * 4) / 1e6)
     assert (record.cost_source, record.price_version) == ("list_price", reply["table_version"])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a chat reply has no count of searches")
+def test_chat_call_with_a_web_search_is_an_estimate(gateway, upstream, services):
+    reply = create_chat_answer("mock")[0]
+    citation = {"url": "https://example.com", "title": "Lease", "start_index": 0, "end_index": 3}
+    reply["choices"][0]["message"]["annotations"] = [{"type": "url_citation", "url_citation": citation}]
+    upstream.handlers[services.models[0]] = reply_with_json(reply)
+    decision_id = create_completion(gateway, web_search_options={}).fedrouter["decision_id"]
+    assert find_usage_record(gateway.data_directory, get_short_decision_id(decision_id), 10).is_estimate
