@@ -77,7 +77,9 @@ def test_log_of_ready_vectors_gets_a_warning(tmp_path):
 
 def test_ready_vectors_among_texts_get_a_warning_with_their_names(tmp_path):
     table = pa.concat_tables([LOG.slice(0, 100), embed_log(LOG.slice(100))], promote_options="default")
-    table = table.drop(["query"]).append_column("query", LOG["query"])
+    # PyArrow 20 cannot read nulls in a column of fixed-size lists.
+    vectors = pa.array(table["embedding"].to_pylist(), pa.list_(pa.float32()))
+    table = table.drop(["query", "embedding"]).append_column("query", LOG["query"]).append_column("embedding", vectors)
     (config := tmp_path / "log.toml").write_text(f'embedding_space = "{DEFAULT_EMBEDDER.embedding_space.name}"')
     preview = preview_table(table, tmp_path, log_config=config)
     assert "WARNING: 1,800 rows hold ready vectors" in get_first_page(preview)
