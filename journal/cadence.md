@@ -55,3 +55,10 @@ Cells are the mean regret x 1,000 of 7 rounds, or 8 in the last row, before and 
 |---|---|
 | A larger tolerance for the comparison with the first logs | It moved a true change from its period to the next |
 | Count rows in topics that the table has merged, if their centroid has first logs | 72 rows instead of 62, but a log Bayes factor of 4.7 instead of 5.7, because their predictions are poor |
+
+## A new topic passed for a change
+
+With the oldest permitted libraries, `test_new_topic_is_learned_and_is_no_change_of_a_model` reported a gain of 0.36 for an unchanged model, with a log Bayes factor
+of 10.6. The first guess was the lower threshold, but that also exceeds the old one. The model had no earlier rows in two new topics. A topic with few earlier rows
+borrows its level from the others, which assumes that the table has the shape of the earlier results. For a new topic the table held a guess of 0.34, against a true
+0.8, and that error counted as evidence. New topics now borrow nothing. The largest factor in that run fell to 4.4, and the other tests of learning are unchanged.

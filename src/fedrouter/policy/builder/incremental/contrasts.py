@@ -93,8 +93,8 @@ class PeriodComparison:
         totals, initial_totals = (
             np.bincount(rows.topics, rows.counts * mask, topic_count) for mask in (1, rows.periods == 0)
         )
-        is_new = initial_totals * totals.sum() < _MAX_NEW_TOPIC_RATIO * totals * initial_totals.sum()
-        self._tolerances = metric.tolerance * np.where(is_new, _NEW_TOPIC_TOLERANCE_FACTOR, 1)
+        self._is_new = initial_totals * totals.sum() < _MAX_NEW_TOPIC_RATIO * totals * initial_totals.sum()
+        self._tolerances = metric.tolerance * np.where(self._is_new, _NEW_TOPIC_TOLERANCE_FACTOR, 1)
         self._dispersion = self._firm_model_variance = 1.0
         if len(self._rows.counts):
             self._fit_firm_effects()
@@ -131,8 +131,10 @@ class PeriodComparison:
             # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
             weights = precisions[0] / (1 + _TABLE_ERROR_VARIANCE * precisions[0])
             prior_precision = 1 / (_TABLE_ERROR_VARIANCE + np.sum(precisions[1] > _MIN_PRECISION) / weights.sum())
-            precisions[0] += prior_precision
-            levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precision / precisions[0]
+            # For a new topic, the table has only a guess, and a wrong guess is no change of the model.
+            prior_precisions = prior_precision * ~self._is_new
+            precisions[0] += prior_precisions
+            levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precisions / precisions[0]
         return self._create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors)
 
     def _contrast_with_table(
