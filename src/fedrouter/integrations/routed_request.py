@@ -264,6 +264,8 @@ class RoutedRequest:
         client, matter = self._options.client or "", self._options.matter or ""
         has_other_model = answer.usage.model is not None or answer.usage.iterations
         other_tariffs = self._owner.get_tariffs_by_provider_name() if has_other_model else {}
+        if "web_search_options" in self.profile.features:
+            answer.usage.expect_web_search()
         usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
         record = UsageRecord(
             get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage

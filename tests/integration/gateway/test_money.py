@@ -185,7 +185,6 @@ def test_cached_tokens_cost_what_the_operator_has_stated(upstream, services, tmp
     assert (record.cost_source, record.price_version) == ("list_price", reply["table_version"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a chat reply has no count of searches")
 def test_chat_call_with_a_web_search_is_an_estimate(gateway, upstream, services):
     reply = create_chat_answer("mock")[0]
     citation = {"url": "https://example.com", "title": "Lease", "start_index": 0, "end_index": 3}

@@ -65,6 +65,10 @@ class ReportedUsage:
         self.web_search_count = max(self.web_search_count, item_types.count("web_search_call"))
         self._has_unpriced_use |= any(item_type in _UNPRICED_ITEM_TYPES for item_type in item_types)
 
+    def expect_web_search(self) -> None:
+        """A chat reply has no count of the searches that its request enabled."""
+        self._has_unpriced_use |= not self.web_search_count
+
     def discard_placeholders(self, output_size: int) -> None:
         """Some servers write 0 for a count that they lack. An answer with `output_size` characters has neither 0."""
         if output_size:
