@@ -20,7 +20,7 @@ from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.messages import PUBLIC_KEY_HEADER_NAME
-from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.signatures import compute_digest, count_rotations
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection, parse_coordinator_url
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
@@ -124,6 +124,11 @@ class AdminClient:
             raise ConflictError(
                 "the admin credential's key_chain names another signing key than the coordinators use, so a new "
                 "credential would refuse their tables; run `coordinator rotate-admin` and use the new admin.json"
+            )
+        if count_rotations(key_chain) < status.key_rotation_count:
+            raise ConflictError(
+                f"a new credential would accept a superseded key: its rotation_count={count_rotations(key_chain)}, "
+                f"expected {status.key_rotation_count}; upgrade the coordinators first"
             )
         self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
 

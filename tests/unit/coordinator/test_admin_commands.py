@@ -278,7 +278,6 @@ def test_backup_during_a_key_rotation_holds_the_key_of_its_store(coordinator, tm
     assert open_driver(tmp_path / "backup").run(recover_store, Request()).cleared_alarm
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the admin command accepts an earlier coordinator")
 def test_earlier_coordinator_issues_no_credential_for_a_superseded_key(coordinator, monkeypatch):
     """The status of a coordinator of release 0.3.1 or earlier has no `key_chain`."""
     run_command("coordinator", "rotate-key", "--directory", coordinator.directory)
