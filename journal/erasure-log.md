@@ -38,3 +38,9 @@ A row is uploaded as client A's. Its label is then changed to B and the row is d
 | The row was only deleted | The same | Keep its sums: deleting a few rows changes nothing, or else every erasure would retire the sums of all rows that were ever rotated out |
 
 The client takes the safe side for deletions between the uploads before and after an erasure. For earlier ones, the firm can state the fact with `--query-id`.
+
+## Open: an erasure before the first upload with a new embedder
+
+A change of the embedder deletes the earlier one's cached vectors at the first upload, and that was taken to close the known issue of vectors that an erasure
+misses. A review (by a model) restored the test's original history, in which the erasure precedes that upload, and the old vector stays until then. No fix was
+tried. `test_erasure_deletes_earlier_vectors_of_another_text_or_directory` is a strict `xfail`.

@@ -63,3 +63,10 @@ Clients divide costs by the price history that their round froze. An independent
 five firms miss the next round. Their reused uploads still held the tripled costs, so the factor applied twice: 0.0329 instead of 0.012. A rollback of a mistyped
 price did the same. The coordinator cannot restate sums, because it does not know their rows' times. So a command that changes past prices ends the reuse of
 every round sealed since then, and absent firms are unrepresented until they upload. A price that starts now ends none.
+
+## Open: a change in logs without routed rows
+
+A review of the deleted tests (by a model) found one scenario that carry-over handled and reuse does not. A model's cost doubles and its quality falls, the firms'
+logs have no routed rows, and all firms of one topic are absent. Carry-over shifted that topic with the others. The reused uploads still state the old level, so
+its cost rose by a factor of 1.02 instead of 2, and its quality stayed at 0.29 instead of 0.14. No fix was tried. The manifest records which uploads are reused, so
+the builder could treat them as an earlier period. `test_changed_model_is_shifted_in_the_topic_of_absent_firms` is a strict `xfail`.
