@@ -107,3 +107,9 @@ The first page of `client preview` uses the same pursuit, on the centroids and o
 
 **Not measured:** real legal text, trained decoders, hosted embedders, and decoding of tables with the linear term. Tables of 0.3.4 disclosed no single firm's matter
 above the control, with 5 to 100 firms.
+
+## After the last change to the filter
+
+The default scenario on the unused seed 302 gave 16.7% to 20.1% of names decoded blindly, against 18.0% in the control, and 6.5% to 9.4% of places and facts, against
+8.1%. The best of seven decoders beat a decoy at most 54.4% of the time at any matter size. By kind, in matters of 200 or more, names in other scripts reached
+56.8% ± 2.5%, the highest of 49 such figures.

@@ -130,6 +130,19 @@ With 400 firms the table has 0.75 of 0.3.4's regret, which misses the quarter, a
 over the linear limit fell from 21.7 to 8.6. The ten families changed by -4.3% to +1.0%. RouterBench went from 0.7293 to 0.7295
 on ten splits, and stayed at 0.7181 with 500 rows per firm.
 
+**Those figures lack the firm's word list.** They match the public allowlist alone, probably because the benchmark's cache held summaries from before that list
+existed; `text-features.md` found it. The same seeds with an empty cache, and so with every default:
+
+| Router | 40 firms | 150 firms | 400 firms | Each world, 400 firms |
+|---|---|---|---|---|
+| The name filter alone | 62.9 | 57.2 | 52.9 | 58.9, 47.2, 52.6 |
+| Both | 58.8 | 50.1 | 45.8 | 49.8, 42.1, 45.5 |
+| Pooled ridge, true costs | 60.2 | 48.9 | 44.5 | 49.0, 42.3, 42.1 |
+| Linear limit | 38.2 | 38.0 | 38.3 | 41.8, 36.4, 36.7 |
+
+So the product has 0.86 of 0.3.4's regret, and 1.03 times the pooled ridge's. The allowlist gains 4.0 and the firm's list loses 5.6, so the whole filter costs 4%
+against the linear term alone. The other text figures in this entry were not measured again. Empty the cache after any change to the client.
+
 A build takes 25% to 45% more CPU time than 0.3.4's: 9.8 against 6.9 s for 400 firms with 256 centroids each, and 15.3 against
 12.1 s for 1,200. Regret in those two worlds is 1% and 2% higher. Decisions take the same time, within the noise of a busy machine.
 

@@ -14,7 +14,7 @@ per-query data or word counts, and without using the generator's word lists.
 On seed 301, `linear-term.md` reports 34.6 for the limit, 40.8 for the pooled ridge and 43.6 for the table. With only the
 public allowlist we get 34.6, 41.3 and 43.7. With each [firm's own word list](firm-word-list.md), which is the default, we get
 41.8, 49.5 and 51.3. `benchmarks.policy.legal_text` now gives exactly the latter's vectors (three firms compared). So its
-published figures probably come from a client without that list. We did not run it again.
+first figures came from a client without that list. `linear-term.md` has both runs.
 
 ## Decomposition
 
