@@ -23,3 +23,9 @@ The log as it was in a lost round is taken to be the directory's files that were
 ## Limits
 
 A file that has grown since a lost upload, which includes a node's current feedback file, a changed setting, or a price change after that round, gives other bytes. Nothing records where such a file ended, and a search over its prefixes costs one pass each. A copy of the ledger inside the firm is the cure for those cases.
+
+## The fault harness still demanded a refusal
+
+The fault `client:old_disk` waited for the client to refuse its restored ledger. In one campaign the log had not changed since the copy, so the client repeated its
+two lost uploads and went on, and the harness timed out. Earlier runs had happened to change the log. The fault now also accepts a client that has every lost
+acknowledged upload again, byte for byte. An empty disk, and an old one after an erasure, must still be refused.

@@ -17,6 +17,14 @@ from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import wait_until
 
 
+def _read_acknowledged_uploads(state_directory):
+    return {
+        path.name: path.read_bytes()
+        for path in state_directory.glob("uploads/*.summary")
+        if path.with_suffix(".receipt.json").exists()
+    }
+
+
 class ClientFaults(FaultInjector):
     """Every attempt of a client is a new process, so each fault also covers a restart."""
 
@@ -89,7 +97,7 @@ class ClientFaults(FaultInjector):
         copy_path = self._copy_state()
         for _ in range(self.rng.randint(2, 3)):
             self.wait_until_recovered(names)
-        self._replace_state(lambda: copy_path.rename(self._firm.state_directory))
+        self._replace_state(lambda: copy_path.rename(self._firm.state_directory), may_catch_up=True)
 
     def inject_empty_disk(self, names, seconds):
         self._replace_state(lambda: None)
@@ -121,18 +129,31 @@ class ClientFaults(FaultInjector):
             discard_unsynced_writes(self._firm.state_directory, self.rng)
             self._firm.checkpoint_path.unlink(missing_ok=True)
 
-    def _replace_state(self, create_state):
-        """The client must refuse to upload until its ledger is reset."""
+    def _replace_state(self, create_state, may_catch_up=False):
+        """The client must refuse to upload until its ledger is reset.
+
+        With `may_catch_up`, it may instead compute every lost acknowledged upload again, byte for byte, and go on.
+        """
         firm, is_rebooted = self._firm, self.rng.random() < 0.5
         with self.state_loss_lock if is_rebooted else contextlib.nullcontext():
             with firm.lock:
                 firm.may_be_refused, firm.error_code = True, None
+                uploads, success_count = _read_acknowledged_uploads(firm.state_directory), firm.success_count
                 shutil.rmtree(firm.state_directory)
                 create_state()
+                lost_uploads = uploads.items() - _read_acknowledged_uploads(firm.state_directory).items()
                 if is_rebooted:
                     firm.checkpoint_path.unlink()
-            wait_until(lambda: "ledger" in (firm.error_code or ""), RECOVERY_TIMEOUT_SECONDS)
-            wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
+
+            def find_outcome():
+                if "ledger" in (firm.error_code or ""):
+                    return "refused"
+                if may_catch_up and lost_uploads and firm.success_count > success_count:
+                    return lost_uploads <= _read_acknowledged_uploads(firm.state_directory).items() and "caught_up"
+                return None
+
+            if wait_until(find_outcome, RECOVERY_TIMEOUT_SECONDS) == "refused":
+                wait_until(firm.reset_ledger, RECOVERY_TIMEOUT_SECONDS, 1)
         firm.may_be_refused = False
 
     def _wait_for_attempt(self):
