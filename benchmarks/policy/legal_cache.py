@@ -33,7 +33,8 @@ class LegalCase:
     @property
     def directory(self) -> Path:
         world = self.world
-        return self.cache_directory / f"legal.{world.seed}.{world.min_row_count}-{world.max_row_count}"
+        name = "formulaic" if world.is_formulaic else "legal"
+        return self.cache_directory / f"{name}.{world.seed}.{world.min_row_count}-{world.max_row_count}"
 
     @cached_property
     def queries(self) -> list[LegalQueries]:

@@ -126,6 +126,7 @@ def main() -> None:
     parser.add_argument("--seeds", default="tuning", help="tuning, reported, or comma-separated integers")
     parser.add_argument("--firm-counts", type=int, nargs="+", default=[40, 150, 400])
     parser.add_argument("--rows", type=int, nargs=2, default=[1000, 7000], help="the range of the logs' sizes")
+    parser.add_argument("--formulaic", action="store_true", help="few wordings, and qualities with additive logits")
     parser.add_argument("--release-python", type=Path, help="the interpreter of an installed earlier release")
     parser.add_argument("--baselines", action="store_true", help="also score the pooled ridge and the own routers")
     parser.add_argument("--workers", type=int, help="process count; by default one per core")
@@ -133,7 +134,9 @@ def main() -> None:
     arguments, values = parser.parse_args(), defaultdict(lambda: defaultdict(list))
     with create_worker_pool(arguments.workers) as executor:
         for seed in parse_seeds(arguments.seeds, TUNING_SEEDS, REPORTED_SEEDS):
-            case = LegalCase(LegalWorld(seed, max(arguments.firm_counts), *arguments.rows), arguments.cache_directory)
+            world = LegalWorld(seed, max(arguments.firm_counts), *arguments.rows)
+            world = replace(world, is_formulaic=True, interaction_std=0.0) if arguments.formulaic else world
+            case = LegalCase(world, arguments.cache_directory)
             for name, firm_count, value in measure_case(case, arguments, executor):
                 values[name][f"{firm_count} firms"].append(value)
     print(

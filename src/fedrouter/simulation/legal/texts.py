@@ -4,7 +4,13 @@ from itertools import accumulate
 from random import Random
 
 from fedrouter.simulation.legal.matters import Matter
-from fedrouter.simulation.legal.vocabulary import DIFFICULTY_PHRASES, SLOT_PHRASES, SUBJECT_TERMS, TASK_PHRASES
+from fedrouter.simulation.legal.vocabulary import (
+    DIFFICULTY_PHRASES,
+    SLOT_PHRASES,
+    SUBJECT_TERMS,
+    SUBJECTS,
+    TASK_PHRASES,
+)
 
 _TASK_PHRASES, _SUBJECT_TERMS = list(TASK_PHRASES.values()), list(SUBJECT_TERMS.values())
 _DIFFICULTY_PHRASES = list(DIFFICULTY_PHRASES.values())
@@ -45,6 +51,23 @@ class TextComposer:
             document = " ".join(self._expand_phrase(phrases) for _ in range(self._rng.randint(10, 40)))
             text = f"{text}\n\n{document}" if draw() < 0.5 else f"{document}\n\n{text}"
         return text
+
+    def compose_formulaic_text(self, task: int, subject: int, difficulty: int, matter: Matter | None) -> str:
+        """Return a text as a firm's templates would give it: few wordings, a named subject and no unrelated words."""
+
+        def choose_phrase(phrases: list[str], count: int = 3) -> str:
+            return phrases[int(self._rng.random() * count)]
+
+        self._matter = matter
+        slots = {slot: choose_phrase(phrases) for slot, phrases in SLOT_PHRASES.items()}
+        topic = f"{choose_phrase(_SUBJECT_TERMS[subject])} under {SUBJECTS[subject].replace('-', ' ')} law"
+        sentences = [
+            choose_phrase(_TASK_PHRASES[task], 2).format_map(slots | {"topic": topic, "term": topic, "number": 5}),
+            choose_phrase(_DIFFICULTY_PHRASES[difficulty], 2),
+        ]
+        if matter:
+            sentences.append(choose_phrase(SLOT_PHRASES["matter_sentence"]).format_map(self))
+        return " ".join(sentences)
 
     def __getitem__(self, slot: str) -> str:
         """Return a random value of `slot`, for `str.format_map`."""

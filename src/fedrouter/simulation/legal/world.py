@@ -47,6 +47,8 @@ class LegalWorld:
     lowercase_share: float = 0.15
     # Share of the queries that come with a pasted document of 10 to 40 sentences.
     pasted_share: float = 0.03
+    # Texts from a few templates, whose task, subject and difficulty a linear function of the embedding determines.
+    is_formulaic: bool = False
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_row_count <= self.max_row_count:
@@ -205,7 +207,8 @@ class LegalFirm:
         world = self.world
         detail_words = self._matter_factory.common_words["facts"]
         composer = TextComposer(detail_words, world.lowercase_share, world.pasted_share, word_rng)
-        texts = list(map(composer.compose_text, tasks.tolist(), subjects.tolist(), difficulties.tolist(), matters))
+        compose_text = composer.compose_formulaic_text if world.is_formulaic else composer.compose_text
+        texts = list(map(compose_text, tasks.tolist(), subjects.tolist(), difficulties.tolist(), matters))
         return world.outcomes.add_ground_truth(texts, tasks, subjects, difficulties, rng)
 
     def _create_generators(self, purpose: int, stream: int = 0) -> tuple[np.random.Generator, Random]:
