@@ -1,6 +1,6 @@
 # What a transaction on PostgreSQL may report
 
-Code: `coordinator/store/postgres.py` and `postgres_connections.py`. Tests: `tests/integration/test_postgres_transactions.py`.
+Code: `database/postgres.py` and `postgres_connections.py`. Tests: `tests/integration/test_postgres_transactions.py`.
 
 ## Problem
 

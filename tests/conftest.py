@@ -8,6 +8,7 @@ import os
 import hypothesis
 import pytest
 
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.router.serving.warm_up import SERVER_KERNELS
 from tests.support.cluster import DEFAULT_MODELS, run_cluster
 
@@ -61,6 +62,19 @@ def postgres_server(tmp_path_factory):
 def postgres_database_url(postgres_server):
     """The URL of a new, empty database."""
     return postgres_server.create_database()
+
+
+@pytest.fixture(params=["sqlite", pytest.param("postgres", marks=pytest.mark.replicated)])
+def store_url(request):
+    """Runs a test once with None, which selects SQLite, and once with the URL of an empty PostgreSQL database."""
+    return None if request.param == "sqlite" else request.getfixturevalue("postgres_database_url")
+
+
+@pytest.fixture
+def firm_store(store_url, tmp_path):
+    """An empty firm store of each kind. `FirmStore(store_url, tmp_path)` opens the same one."""
+    with FirmStore(store_url, tmp_path) as store:
+        yield store
 
 
 @pytest.hookimpl(trylast=True)

@@ -16,9 +16,9 @@ from psycopg.pq import Format
 
 from fedrouter.cluster.processes import poll_until, send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
-from fedrouter.coordinator.store.database import StoreUnavailableError
-from fedrouter.coordinator.store.postgres import PostgresDatabase
-from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
+from fedrouter.database.interface import StoreUnavailableError
+from fedrouter.database.postgres import PostgresDatabase
+from fedrouter.database.postgres_connections import PrimaryConnector
 from tests.support.cluster import wait_until
 from tests.support.postgres import create_test_tables, run_pooler, run_postgres_server
 
@@ -299,7 +299,7 @@ def test_connections_of_a_burst_are_closed_once_they_are_idle(server, url, datab
             list(executor.map(hold_connection, range(barrier.parties)))
         assert count_sessions() == barrier.parties
         with monkeypatch.context() as patch:
-            patch.setattr("fedrouter.coordinator.store.postgres.MAX_IDLE_SECONDS", 0.2, raising=False)
+            patch.setattr("fedrouter.database.postgres.MAX_IDLE_SECONDS", 0.2, raising=False)
             wait_until(lambda: count_sessions() == 1, 10)
 
 

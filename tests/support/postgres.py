@@ -16,7 +16,8 @@ from fedrouter.cluster.store.programs import (
     run_child,
 )
 from fedrouter.cluster.store.service import create_unprivileged_command
-from fedrouter.coordinator.store.schema import BARRIER_SLOT_COUNT, commit_barriers
+from fedrouter.coordinator.store.schema import commit_barriers
+from fedrouter.database.interface import BARRIER_SLOT_COUNT
 from tests.support.cluster import wait_until
 
 

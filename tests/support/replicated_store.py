@@ -22,8 +22,8 @@ from fedrouter.cluster.store.configuration import SUPERUSER_NAME, load_node_conf
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.server_monitor import create_connection_string
 from fedrouter.cluster.store.status import fetch_store_status, open_status_reader
-from fedrouter.coordinator.store.database import StoreUnavailableError
-from fedrouter.coordinator.store.postgres import PostgresDatabase
+from fedrouter.database.interface import StoreUnavailableError
+from fedrouter.database.postgres import PostgresDatabase
 from tests.support.cluster import wait_until
 from tests.support.postgres import create_test_tables
 

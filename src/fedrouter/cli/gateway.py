@@ -11,7 +11,7 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_result, print_start
+from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, format_value, print_result, print_start
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
 from fedrouter.errors import ConflictError
 from fedrouter.formats.files import write_file_atomically
@@ -26,6 +26,7 @@ def serve_gateway(
     config: Annotated[Path, typer.Option(help="TOML file with one [upstreams.NAME] per model.")],
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the audit log and feedback.")],
+    store_url: StoreUrlOption = None,
     floor_directory: Annotated[Path | None, typer.Option(help="Overrides floor_directory of [node].")] = None,
     host: HostOption = "127.0.0.1",
     port: PortOption = 8800,
@@ -46,6 +47,8 @@ def serve_gateway(
     signal.signal(signal.SIGHUP, lambda *_: _logger.warning("SIGHUP is ignored; restart to apply a new config"))
     tls_context = create_tls_context(host, tls_certificate, tls_key)
     settings = load_gateway_config(config)
+    if store_url:
+        settings = replace(settings, store_url=store_url)
     if floor_directory is not None:
         settings = replace(settings, node=replace(settings.node, floor_directory=floor_directory))
     server = GatewayServer(

@@ -20,6 +20,14 @@ AllowlistOption = Annotated[
 CredentialsOption = Annotated[
     Path, typer.Option("--credentials", envvar="FEDROUTER_CREDENTIALS", help="Credentials file.")
 ]
+StoreUrlOption = Annotated[
+    str | None,
+    typer.Option(
+        "--store-url",
+        envvar="FEDROUTER_STORE_URL",
+        help="The PostgreSQL that all of the firm's processes share. By default SQLite in the data directory.",
+    ),
+]
 
 
 def print_result(result: object, as_json: bool, text: str | None = None) -> None:

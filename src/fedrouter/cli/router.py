@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, print_result, print_start
+from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result, print_start
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
@@ -43,6 +43,7 @@ def describe_group() -> None:
 def serve_router(
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the version floor and the audit log.")],
+    store_url: StoreUrlOption = None,
     host: HostOption = "127.0.0.1",
     port: PortOption = 8700,
     workers: Annotated[int, typer.Option(min=1, max=256, help="HTTP processes; at most one per core.")] = 1,
@@ -84,6 +85,7 @@ def serve_router(
         credentials=load_credentials(credentials),
         credentials_path=credentials.absolute(),
         data_directory=data_directory.absolute(),
+        store_url=store_url,
         name=name or get_default_name(),
         floor_directory=floor_directory,
         allowed_models=None if allowed_models is None else allowed_models.replace(",", " ").split(),

@@ -17,12 +17,12 @@ from fedrouter.coordinator.download_pacer import DownloadPacer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store import recovery
 from fedrouter.coordinator.store.change_log import read_admin_change_log
-from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.embedders import read_embedder_file
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.nodes import NodePoll, record_clients, record_polls, store_blocks
 from fedrouter.coordinator.store.tables import read_table_content
+from fedrouter.database.interface import StoreUnavailableError
 from fedrouter.errors import (
     AuthenticationError,
     FedRouterError,

@@ -17,12 +17,12 @@ from typing import ParamSpec, TypeVar
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, CatchUp
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.settings import Settings, finish_key_rotation, open_store
-from fedrouter.coordinator.store.database import StoreUnavailableError
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import adopt_changes, check_proof, find_lost_receipts, raise_alarm
 from fedrouter.coordinator.store.state import RestoreDetectedError
 from fedrouter.coordinator.store.transactions import Procedure
+from fedrouter.database.interface import StoreUnavailableError
 from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory
 from fedrouter.formats.floors import open_second_floor

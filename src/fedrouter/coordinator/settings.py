@@ -11,7 +11,6 @@ import msgspec
 
 from fedrouter.coordinator.admin_client import compute_token_digest, generate_token
 from fedrouter.coordinator.embedder_choice import read_embedder_files
-from fedrouter.coordinator.store.database import Database, StoreUnavailableError
 from fedrouter.coordinator.store.embedders import store_embedder_file
 from fedrouter.coordinator.store.federation import (
     activate_signing_key,
@@ -21,9 +20,11 @@ from fedrouter.coordinator.store.federation import (
     open_federation,
 )
 from fedrouter.coordinator.store.members import ADMIN_NAME, set_admin_token
-from fedrouter.coordinator.store.sqlite import SqliteDatabase
+from fedrouter.coordinator.store.schema import upload_contents
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.transactions import Store
+from fedrouter.database.interface import Database, StoreUnavailableError
+from fedrouter.database.sqlite import SqliteDatabase
 from fedrouter.errors import ConflictError, InvalidInputError, SignatureError
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.embedder import EmbedderSpec
@@ -105,11 +106,11 @@ def _create_database(directory: Path, database_url: str | None) -> Database:
         path = directory / STORE_FILE_NAME
         if not path.exists():
             raise InvalidInputError(f"{path} does not exist; run `fedrouter coordinator restore` with a backup")
-        return SqliteDatabase(path)
+        return SqliteDatabase(path, erased_tables=[upload_contents])
     if not database_url.startswith("postgres"):
         raise InvalidInputError("database_url must start with postgresql://; omit it to use SQLite")
     # Importing psycopg takes 0.1 s, which a coordinator on SQLite avoids.
-    from fedrouter.coordinator.store.postgres import PostgresDatabase
+    from fedrouter.database.postgres import PostgresDatabase
 
     return PostgresDatabase(database_url)
 

@@ -25,6 +25,10 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     public_key: str
     ca_certificate: str | None = None
     key_chain: bytes = b""
+    firm: str | None = None  # The firm that runs a node, if the operator named it.
+
+    def get_firm(self) -> str | None:
+        return self.name if self.role == "firm" else self.firm
 
     def __repr__(self) -> str:
         return f"Credentials(role={self.role!r}, name={self.name!r})"

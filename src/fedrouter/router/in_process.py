@@ -26,6 +26,7 @@ from fedrouter.errors import (
     check_type,
     convert_os_errors,
 )
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.files import PathLike, create_private_directory, parse_path
 from fedrouter.numerics.arrays import Array
@@ -93,6 +94,7 @@ class Router:
         credentials_path: PathLike | Credentials,
         data_directory: PathLike,
         *,
+        store_url: str | None = None,
         timeout_seconds: float = 30.0,
         name: str | None = None,
         floor_directory: PathLike | None = None,
@@ -116,6 +118,7 @@ class Router:
             credentials=source if isinstance(source, Credentials) else load_credentials(source),
             credentials_path=None if isinstance(source, Credentials) else Path(source).absolute(),
             data_directory=data_directory,
+            store_url=store_url,
             name=name or get_default_name(),
             floor_directory=None
             if floor_directory is None
@@ -164,6 +167,10 @@ class Router:
     @property
     def settings(self) -> NodeSettings:
         return self._settings
+
+    @property
+    def store(self) -> FirmStore:
+        return self._settings.store
 
     @property
     def data_directory(self) -> Path:
@@ -275,6 +282,7 @@ class Router:
             self._is_closed = True
             self._leave_node()
         self._feedback_queue.close()
+        self.store.close()
 
     def __enter__(self) -> Self:
         return self

@@ -4,6 +4,7 @@ import socket
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import cached_property
 from numbers import Real
 from pathlib import Path
 from typing import Literal
@@ -11,6 +12,7 @@ from typing import Literal
 import msgspec
 
 from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import BLEND_FILE_NAME
@@ -41,6 +43,7 @@ class NodeSettings:
     credentials: Credentials
     data_directory: Path
     credentials_path: Path | None = None  # Read again when the coordinator refuses the token.
+    store_url: str | None = field(default=None, repr=False)
     name: str = field(default_factory=get_default_name)
     floor_directory: Path | None = None
     allowed_models: Collection[str] | None = None
@@ -56,6 +59,7 @@ class NodeSettings:
     feedback_secret: bytes | None = field(default=None, repr=False)
 
     def __post_init__(self) -> None:
+        _ = self.store  # Checks `store_url`.
         try:
             msgspec.convert(self.name, Name)
         except msgspec.ValidationError as error:
@@ -84,6 +88,10 @@ class NodeSettings:
             raise InvalidInputError(f"feedback_retention_days={self.feedback_retention_days}, expected 1 to 36500")
         if self.on_audit_failure not in ("drop", "block"):
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")
+
+    @cached_property
+    def store(self) -> FirmStore:
+        return FirmStore(self.store_url, self.data_directory, self.credentials)
 
     def reload_credentials(self, current: Credentials) -> Credentials:
         """Take up a replaced token. Return `current` if the file is missing, incomplete or of another federation."""

@@ -12,7 +12,7 @@ from psycopg.conninfo import conninfo_to_dict
 from fedrouter.cluster import ports
 from fedrouter.cluster.info import ClusterError, load_cluster_info
 from fedrouter.cluster.store.configuration import load_node_configuration, parse_node_addresses, read_database_url
-from fedrouter.coordinator.store.postgres import PostgresDatabase
+from fedrouter.database.postgres import PostgresDatabase
 from fedrouter.errors import InvalidInputError
 from tests.support.cluster import run_command
 

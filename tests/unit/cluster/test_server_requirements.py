@@ -11,7 +11,7 @@ import pytest
 from fedrouter.cluster.info import ClusterError
 from fedrouter.cluster.store.programs import SERVER_PATH_VARIABLE, check_program
 from fedrouter.cluster.store.service import resolve_listen_host
-from fedrouter.coordinator.store.postgres_connections import PrimaryConnector
+from fedrouter.database.postgres_connections import PrimaryConnector
 
 
 @pytest.mark.parametrize(

@@ -2,8 +2,9 @@
 
 from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary, MetaData, Table, Text, false
 
+from fedrouter.database.interface import define_barrier_table
+
 REVISION = "0003"
-BARRIER_SLOT_COUNT = 256
 
 metadata = MetaData()
 
@@ -160,10 +161,4 @@ admin_requests = Table(
     Column("reply", Text, nullable=False),
 )
 
-# PostgreSQL waits for replication only in a transaction that writes, so every transaction updates one slot.
-commit_barriers = Table(
-    "commit_barriers",
-    metadata,
-    Column("slot", Integer, primary_key=True, autoincrement=False),
-    Column("counter", BigInteger, nullable=False),
-)
+commit_barriers = define_barrier_table(metadata)

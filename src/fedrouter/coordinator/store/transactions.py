@@ -12,8 +12,9 @@ from sqlalchemy import Connection, delete, func, insert, select, update
 from sqlalchemy.exc import ProgrammingError
 
 from fedrouter.coordinator.store import schema
-from fedrouter.coordinator.store.database import Database, LockMode, StoreUnavailableError
 from fedrouter.coordinator.store.state import FederationState
+from fedrouter.database.interface import LONG_TIMEOUT_SECONDS as LONG_TIMEOUT_SECONDS
+from fedrouter.database.interface import SHORT_TIMEOUT_SECONDS, Database, LockMode, StoreUnavailableError
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
 from fedrouter.formats.federation import compute_next_identifier, get_time_ms
 from fedrouter.formats.signatures import derive_public_key, get_key_chain
@@ -21,9 +22,6 @@ from fedrouter.formats.signatures import derive_public_key, get_key_chain
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
 
-SHORT_TIMEOUT_SECONDS = 3.0
-# For transactions that move a table, or a row for every firm.
-LONG_TIMEOUT_SECONDS = 20.0
 REQUEST_RETENTION_MS = 86_400_000
 # Kept whatever their age, because a clock that steps forward makes all requests look old.
 MIN_RETAINED_REQUEST_COUNT = 100

@@ -61,6 +61,7 @@ class GatewayServer:
         self._data_directory = create_private_directory(data_directory)
         self._node_keywords: dict[str, Any] = msgspec.structs.asdict(config.node)
         self._node_keywords["allowed_models"] = tuple(config.upstreams)
+        self._node_keywords["store_url"] = config.store_url
         # A Router has threads, so each worker creates its own after the fork. This checks its settings beforehand.
         self._settings = NodeSettings(
             credentials=load_credentials(credentials_path),

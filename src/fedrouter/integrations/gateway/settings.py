@@ -64,6 +64,7 @@ class JudgeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
 class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
+    store_url: str | None = None
     embedder: EmbedderSettings | None = None
     upstreams: Annotated[dict[ModelName, UpstreamSettings], msgspec.Meta(min_length=1)]
     max_attempts: Annotated[int, msgspec.Meta(ge=1, le=64)] = DEFAULT_MAX_ATTEMPTS

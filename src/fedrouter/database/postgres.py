@@ -1,4 +1,4 @@
-"""The store on PostgreSQL: one server, a managed service, or the replicated cluster.
+"""A store on PostgreSQL: one server, a managed service, or the replicated cluster.
 
 A transaction that returns has been replicated together with everything that it read. See
 journal/postgres-transactions.md for the failure that each step prevents.
@@ -17,17 +17,15 @@ from sqlalchemy.engine import ExecutionContext
 from sqlalchemy.exc import DBAPIError, DisconnectionError, InterfaceError, InternalError, OperationalError
 from sqlalchemy.pool import ConnectionPoolEntry
 
-from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
-from fedrouter.coordinator.store.postgres_connections import Deadline, PrimaryConnector
-from fedrouter.coordinator.store.schema import BARRIER_SLOT_COUNT
+from fedrouter.database.interface import BARRIER_SLOT_COUNT, LockMode, StoreUnavailableError
+from fedrouter.database.postgres_connections import Deadline, PrimaryConnector
 
 POOL_SIZE = 16
 MAX_IDLE_SECONDS = 5.0
-_ROUND_LOCK_KEY = int.from_bytes(b"fedround")
 _LOCK_STATEMENTS = {
     "read": "",
-    "shared": f"SELECT pg_advisory_xact_lock_shared({_ROUND_LOCK_KEY})",
-    "exclusive": f"SELECT pg_advisory_xact_lock({_ROUND_LOCK_KEY})",
+    "shared": "SELECT pg_advisory_xact_lock_shared({key})",
+    "exclusive": "SELECT pg_advisory_xact_lock({key})",
 }
 _BARRIER_STATEMENT = "UPDATE commit_barriers SET counter = counter + 1 WHERE slot = %s"
 # Only a standby replays. A role without pg_read_all_stats sees no `state` and no position, and must go by the
@@ -52,7 +50,7 @@ _ABANDONED_COMMIT_STATEMENT = f"{_TERMINATE_OVERDUE_STATEMENT} AND wait_event = 
 _OUTAGE_ERRORS = (OperationalError, InterfaceError, InternalError, psycopg.OperationalError)
 
 
-def _create_begin_statement(lock: LockMode, timeout_seconds: float) -> str:
+def _create_begin_statement(lock: LockMode, timeout_seconds: float, lock_name: str) -> str:
     """Return the settings and the lock as one round trip. SET LOCAL also works behind a connection pooler."""
     timeout_ms = round(1000 * timeout_seconds)
     settings = {
@@ -61,10 +59,11 @@ def _create_begin_statement(lock: LockMode, timeout_seconds: float) -> str:
         "client_min_messages": "warning",
         # Before the client's deadline, so that the connection survives and leaves the lock's queue.
         "lock_timeout": f"{timeout_ms * 3 // 4}ms",
-        # Releases the locks of a coordinator that is paused or cut off.
+        # Releases the locks of a process that is paused or cut off.
         "idle_in_transaction_session_timeout": f"{timeout_ms // 3}ms",
     }
-    return "".join(f"SET LOCAL {name} = '{value}'; " for name, value in settings.items()) + _LOCK_STATEMENTS[lock]
+    lock_statement = _LOCK_STATEMENTS[lock].format(key=int.from_bytes(lock_name.encode()) % (2**63 - 25))
+    return "".join(f"SET LOCAL {name} = '{value}'; " for name, value in settings.items()) + lock_statement
 
 
 def _get_driver_connection(connection: sqlalchemy.Connection) -> psycopg.Connection[Any]:
@@ -89,8 +88,8 @@ def _write_barrier(connection: sqlalchemy.Connection, lock: LockMode) -> None:
     if is_write and result.scalar():
         raise StoreUnavailableError(
             "PostgreSQL has a standby, but synchronous_standby_names is empty, so a failover could lose an "
-            "acknowledged upload; name a standby in that setting, or run the server without standbys. If it is only "
-            "a WAL archiver, grant pg_read_all_stats to the coordinator's role, which can then tell the difference"
+            "acknowledged write; name a standby in that setting, or run the server without standbys. If it is only "
+            "a WAL archiver, grant pg_read_all_stats to fedrouter's role, which can then tell the difference"
         )
 
 
@@ -138,8 +137,8 @@ class _IdleConnectionCloser:
 class PostgresDatabase:
     """`url` is a libpq URL, which may list several hosts. The first transaction connects."""
 
-    def __init__(self, url: str) -> None:
-        self._connector = PrimaryConnector(url)
+    def __init__(self, url: str, url_name: str = "database_url") -> None:
+        self._connector = PrimaryConnector(url, url_name)
         self._thread_state = threading.local()
         self._engine = sqlalchemy.create_engine(
             "postgresql+psycopg://",
@@ -156,14 +155,17 @@ class PostgresDatabase:
         sqlalchemy.event.listen(self._engine, "before_cursor_execute", _select_result_format, named=True)
 
     @contextlib.contextmanager
-    def begin_transaction(self, lock: LockMode, timeout_seconds: float) -> Iterator[sqlalchemy.Connection]:
+    def begin_transaction(
+        self, lock: LockMode, timeout_seconds: float, lock_name: str = "fedround"
+    ) -> Iterator[sqlalchemy.Connection]:
         """Raise StoreUnavailableError, with the outcome unknown, unless the commit is confirmed in time."""
         deadline = self._thread_state.deadline = Deadline(timeout_seconds)
         self._thread_state.endpoint = None
         try:
             with self._engine.connect() as connection:
                 try:
-                    self._start_transaction(connection, _create_begin_statement(lock, timeout_seconds), deadline)
+                    statement = _create_begin_statement(lock, timeout_seconds, lock_name)
+                    self._start_transaction(connection, statement, deadline)
                     yield connection
                     _write_barrier(connection, lock)
                     _commit_transaction(connection)
@@ -182,7 +184,7 @@ class PostgresDatabase:
             if not isinstance(cause, psycopg.errors.LockNotAvailable):
                 self._abandon_server()
             # Only the first line: a DETAIL line can quote a row.
-            reason = f"timeout_seconds={timeout_seconds:g} passed" if deadline.has_expired else str(cause)
+            reason = f"timeout_seconds={timeout_seconds:.2g} passed" if deadline.has_expired else str(cause)
             raise StoreUnavailableError(f"PostgreSQL is unavailable: {reason.partition(chr(10))[0]}") from None
         finally:
             deadline.cancel()

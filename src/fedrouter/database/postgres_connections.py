@@ -95,15 +95,15 @@ class PrimaryConnector:
     A deposed primary still accepts connections as read-write, so a fixed order could select it every time.
     """
 
-    def __init__(self, url: str) -> None:
+    def __init__(self, url: str, url_name: str = "database_url") -> None:
         try:
             parameters = {name: str(value) for name, value in conninfo_to_dict(url).items()}
         except psycopg.Error:
             # libpq's message quotes the URL, password included.
-            raise InvalidInputError("database_url is not of the form postgresql://USER:PASSWORD@HOST/NAME") from None
+            raise InvalidInputError(f"{url_name} is not of the form postgresql://USER:PASSWORD@HOST/NAME") from None
         hosts, ports = parameters.pop("host", "").split(","), parameters.pop("port", "").split(",")
         if len(ports) not in (1, len(hosts)):
-            raise InvalidInputError(f"database_url has host_count={len(hosts)} but port_count={len(ports)}")
+            raise InvalidInputError(f"{url_name} has host_count={len(hosts)} but port_count={len(ports)}")
         self._endpoints: list[Endpoint] = list(zip(hosts, ports * (len(hosts) // len(ports)), strict=True))
         self._lock = threading.Lock()
         if parameters.get("sslrootcert", os.environ.get("PGSSLROOTCERT")) == "system":

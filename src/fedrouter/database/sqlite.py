@@ -5,17 +5,17 @@ import os
 import sqlite3
 import threading
 import time
-from collections.abc import Iterator
+import weakref
+from collections.abc import Collection, Iterator
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
-from sqlalchemy import Connection, CursorResult, Delete, QueuePool, create_engine, event
+from sqlalchemy import Connection, CursorResult, Delete, QueuePool, Table, create_engine, event
 from sqlalchemy.exc import DatabaseError, IntegrityError, ProgrammingError
 
-from fedrouter.coordinator.store.database import LockMode, StoreUnavailableError
-from fedrouter.coordinator.store.schema import upload_contents
-from fedrouter.formats.files import inherit_owner
+from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, LockMode, StoreUnavailableError
+from fedrouter.formats.files import inherit_owner, sync_directory
 
 BUSY_TIMEOUT_SECONDS = 3.0
 CHECKPOINT_TIMEOUT_SECONDS = 0.05
@@ -33,10 +33,51 @@ _PRAGMAS = (
 )
 
 
-class SqliteDatabase:
-    """SQLite has one writer, so `shared` and `exclusive` transactions are the same. The file must exist."""
+class _ForkGate:
+    """Closes every connection before a fork. A child would inherit SQLite's record of locks that it does not hold."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self) -> None:
+        self.databases: weakref.WeakSet[SqliteDatabase] = weakref.WeakSet()
+        self._reset()
+        os.register_at_fork(before=self._close_databases, after_in_parent=self._resume, after_in_child=self._reset)
+
+    @contextmanager
+    def hold(self) -> Iterator[None]:
+        with self._entry_lock, self._condition:
+            self._transaction_count += 1
+        try:
+            yield
+        finally:
+            with self._condition:
+                self._transaction_count -= 1
+                self._condition.notify_all()
+
+    def _close_databases(self) -> None:
+        self._entry_lock.acquire()
+        with self._condition:
+            self._condition.wait_for(lambda: self._transaction_count <= 0, LONG_TIMEOUT_SECONDS)
+        for database in list(self.databases):
+            database.close()
+
+    def _resume(self) -> None:
+        self._entry_lock.release()
+
+    def _reset(self) -> None:
+        self._entry_lock, self._condition, self._transaction_count = threading.Lock(), threading.Condition(), 0
+
+
+_fork_gate = _ForkGate()
+
+
+class SqliteDatabase:
+    """SQLite has one writer, so `shared` and `exclusive` transactions are the same.
+
+    The file must exist, unless `may_create` is set. No file keeps what a DELETE on one of `erased_tables` removes, or
+    a statement with the execution option `is_erasure`.
+    """
+
+    def __init__(self, path: Path, erased_tables: Collection[Table] = (), may_create: bool = False) -> None:
+        self._path, self._erased_tables, self._may_create = path.absolute(), erased_tables, may_create
         self._wal_path = f"{path.resolve()}-wal"
         self._lock_path = f"{path.resolve()}.lock"
         self._uri = f"{path.absolute().as_uri()}?mode=rw"
@@ -49,10 +90,12 @@ class SqliteDatabase:
         # as written, so a power loss would break the WAL there and lose every later commit.
         self._must_empty_wal = True
         event.listen(self._engine, "after_execute", self._record_statement, named=True)
+        _fork_gate.databases.add(self)
 
     def _record_statement(self, clauseelement: object, result: CursorResult[Any], **_: object) -> None:
-        """`secure_delete` writes its zeros to the WAL, so a deleted upload stays in both files until a checkpoint."""
-        if isinstance(clauseelement, Delete) and clauseelement.table is upload_contents and result.rowcount:
+        """`secure_delete` writes its zeros to the WAL, so a deleted row stays in both files until a checkpoint."""
+        is_erasure = isinstance(clauseelement, Delete) and clauseelement.table in self._erased_tables
+        if (is_erasure or result.context.execution_options.get("is_erasure")) and result.rowcount:
             self._must_empty_wal = True
 
     def _connect(self) -> sqlite3.Connection:
@@ -68,10 +111,14 @@ class SqliteDatabase:
         return connection
 
     @contextmanager
-    def begin_transaction(self, lock: LockMode, timeout_seconds: float) -> Iterator[Connection]:
+    def begin_transaction(
+        self, lock: LockMode, timeout_seconds: float, lock_name: str = "fedround"
+    ) -> Iterator[Connection]:
         deadline = time.monotonic() + timeout_seconds
         try:
-            with ExitStack() as stack:
+            with _fork_gate.hold(), ExitStack() as stack:
+                if self._may_create:
+                    self._create_file(deadline)
                 if lock != "read":
                     if not self._write_lock.acquire(timeout=timeout_seconds):
                         raise StoreUnavailableError(f"no write lock within timeout_seconds={timeout_seconds:g}")
@@ -87,6 +134,18 @@ class SqliteDatabase:
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
         except DatabaseError as error:
             raise StoreUnavailableError(f"SQLite failed: {error.orig}") from error
+
+    def _create_file(self, deadline: float) -> None:
+        """SQLite's switch to WAL mode fails at once, without the busy timeout, if another process races it."""
+        if not self._path.exists() or not self._path.stat().st_size:
+            with self._exclude_other_processes(deadline):
+                # Closing a descriptor of the file would release the locks of this process's connections.
+                if not self._path.exists():
+                    self._path.touch(mode=0o600)
+                    inherit_owner(self._path)
+                    sync_directory(self._path.parent)
+                self._connect().close()
+        self._may_create = False
 
     def _empty_wal(self) -> None:
         """Copy the WAL to the database and truncate it, if that is due. After a failure, the next write tries again."""

@@ -1,0 +1,43 @@
+"""The seam between a store's procedures and a database dialect."""
+
+from contextlib import AbstractContextManager
+from typing import Literal, Protocol
+
+from sqlalchemy import BigInteger, Column, Connection, Integer, MetaData, Table
+
+from fedrouter.errors import RetryLaterError
+
+# `read` takes no lock and writes nothing. `shared` transactions may overlap each other. An `exclusive` one
+# overlaps no `shared` or `exclusive` transaction, and sees all that committed before it.
+LockMode = Literal["read", "shared", "exclusive"]
+
+SHORT_TIMEOUT_SECONDS = 3.0
+# For transactions that move a table, or many rows.
+LONG_TIMEOUT_SECONDS = 20.0
+BARRIER_SLOT_COUNT = 256
+
+
+def define_barrier_table(metadata: MetaData) -> Table:
+    """PostgreSQL waits for replication only in a transaction that writes, so every transaction updates one slot."""
+    slot = Column("slot", Integer, primary_key=True, autoincrement=False)
+    return Table("commit_barriers", metadata, slot, Column("counter", BigInteger, nullable=False))
+
+
+class StoreUnavailableError(RetryLaterError):
+    """The database did not confirm a transaction, which may or may not have committed."""
+
+    code = "store_unavailable"
+
+
+class Database(Protocol):
+    def begin_transaction(
+        self, lock: LockMode, timeout_seconds: float, lock_name: str = "fedround"
+    ) -> AbstractContextManager[Connection]:
+        """Commit on a normal exit, and roll back on an exception. Locks with different names need not conflict.
+
+        A normal exit means that everything the transaction wrote or read is durable and was current. An outage, a
+        full disk or a wait beyond `timeout_seconds` raises StoreUnavailableError.
+        """
+
+    def close(self) -> None:
+        """Close all connections."""

@@ -1,0 +1,165 @@
+"""`FirmStore`: a PostgreSQL that a firm's machines share, or else a SQLite file in a data directory."""
+
+import asyncio
+import os
+import time
+import weakref
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+from typing import ParamSpec, Self, TypeVar
+
+from sqlalchemy.exc import ProgrammingError
+
+from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, Database, LockMode, StoreUnavailableError
+from fedrouter.database.sqlite import SqliteDatabase
+from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.firm_store.schema import prepare_topic
+from fedrouter.firm_store.topic import Procedure, Topic
+from fedrouter.formats.credentials import Credentials
+
+__all__ = ["STORE_FILE_NAME", "FirmStore", "StoreUnavailableError"]
+
+Parameters = ParamSpec("Parameters")
+ResultT = TypeVar("ResultT")
+
+STORE_FILE_NAME = "firm.sqlite"
+# Bounds the connections that one process opens for its event loop.
+THREAD_COUNT = 4
+_SCHEMA_LOCK_NAME = "schema"
+_EMPTY_TOPIC = Topic("core")
+
+
+class FirmStore:
+    """Thread-safe, and usable after `fork`. The constructor neither connects nor creates a file.
+
+    The first transaction of each topic creates what is missing, and raises ConflictError if the store belongs to
+    another firm or federation than `credentials`.
+    """
+
+    def __init__(
+        self, store_url: str | None, data_directory: Path | None = None, credentials: Credentials | None = None
+    ) -> None:
+        check_type("store_url", store_url, str | None)
+        if not store_url and data_directory is None:
+            raise InvalidInputError("neither a data directory nor a store URL is given, expected at least one")
+        self._url, self._data_directory, self._credentials = store_url, data_directory, credentials
+        self._prepared_topics: set[Topic] = set()
+        self._store_id = ""
+        self._start_in_process()
+        _stores.add(self)
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether the store is PostgreSQL, and so independent of this machine's disk."""
+        return bool(self._url)
+
+    def __repr__(self) -> str:
+        return f"FirmStore(is_shared={self.is_shared})"  # The URL may hold a password.
+
+    def get_store_id(self) -> str:
+        """Return the random ID that the store got at its creation."""
+        self._prepare_topic(_EMPTY_TOPIC, time.monotonic() + LONG_TIMEOUT_SECONDS)
+        return self._store_id
+
+    def run(
+        self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> ResultT:
+        """Return the result of `target` once all that it wrote or read is durable. An exception rolls it back.
+
+        After StoreUnavailableError the outcome is unknown, so `target` must be safe to repeat.
+        """
+        return self._run_until(time.monotonic() + target.timeout_seconds, target, *args, **kwargs)
+
+    def submit(
+        self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> Future[ResultT]:
+        """`run` in one of the store's threads. The wait for a thread counts toward the timeout."""
+        deadline = time.monotonic() + target.timeout_seconds
+        return self._executor.submit(lambda: self._run_until(deadline, target, *args, **kwargs))
+
+    async def run_async(
+        self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> ResultT:
+        """`run` for an event loop. Its timeout also holds while SQLite's disk is stalled."""
+        try:
+            return await asyncio.wait_for(
+                asyncio.wrap_future(self.submit(target, *args, **kwargs)), target.timeout_seconds + 1
+            )
+        except TimeoutError:
+            raise StoreUnavailableError(f"the firm store exceeded timeout_seconds={target.timeout_seconds:g}") from None
+
+    def close(self) -> None:
+        """Close the idle connections. A later transaction opens a new one."""
+        self._database.close()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.close()
+
+    def _start_in_process(self) -> None:
+        self._executor = ThreadPoolExecutor(THREAD_COUNT, "fedrouter-store")
+        self._database = self._create_database()
+
+    def _create_database(self) -> Database:
+        if not self._url:
+            assert self._data_directory is not None
+            return SqliteDatabase(self._data_directory / STORE_FILE_NAME, may_create=True)
+        if not self._url.startswith(("postgresql://", "postgres://")):
+            raise InvalidInputError("store_url must start with postgresql://; omit it to use SQLite")
+        # Importing psycopg takes 0.1 s, which a process on SQLite avoids.
+        from fedrouter.database.postgres import PostgresDatabase
+
+        return PostgresDatabase(self._url, "store_url")
+
+    def _run_until(
+        self, deadline: float, target: Procedure[Parameters, ResultT], /, *args: Parameters.args,
+        **kwargs: Parameters.kwargs,
+    ) -> ResultT:  # fmt: skip
+        self._prepare_topic(target.topic, deadline)
+        timeout_seconds = _get_remaining_seconds(deadline)
+        with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
+            return target(connection, *args, **kwargs)
+
+    def _prepare_topic(self, topic: Topic, deadline: float) -> None:
+        if topic in self._prepared_topics:
+            return
+        # Reading first lets a process start on a full disk, and keeps it out of the lock's queue.
+        locks: tuple[LockMode, ...] = ("read", "exclusive")
+        for lock in locks:
+            timeout_seconds = _get_remaining_seconds(deadline)
+            try:
+                with self._database.begin_transaction(lock, timeout_seconds, _SCHEMA_LOCK_NAME) as connection:
+                    store_id = prepare_topic(connection, topic, self._credentials, may_write=lock == "exclusive")
+                    if store_id is None:
+                        raise _MissingSchemaError  # An empty PostgreSQL database could not commit.
+            except _MissingSchemaError:
+                continue
+            except ProgrammingError as error:
+                reason = str(error.orig).partition("\n")[0]
+                raise InvalidInputError(f"the role in store_url cannot use the firm store: {reason}") from None
+            self._store_id = store_id
+            self._prepared_topics.add(topic)
+            return
+
+
+class _MissingSchemaError(Exception):
+    """A read-only transaction found that the schema needs a write."""
+
+
+def _get_remaining_seconds(deadline: float) -> float:
+    """A transaction with less time would fail, and close connections that work."""
+    if (remaining_seconds := deadline - time.monotonic()) < 0.25:
+        raise StoreUnavailableError("the firm store's earlier transactions did not end in time")
+    return remaining_seconds
+
+
+def _detach_stores() -> None:
+    """A forked child must use neither the parent's threads nor its connections."""
+    for store in _stores:
+        store._start_in_process()
+
+
+_stores: "weakref.WeakSet[FirmStore]" = weakref.WeakSet()
+os.register_at_fork(after_in_child=_detach_stores)

@@ -1,0 +1,67 @@
+"""The tables that every firm store has, and the creation of a topic's tables."""
+
+import secrets
+
+from sqlalchemy import Column, Connection, Integer, MetaData, Table, Text, insert, inspect, select, update
+
+from fedrouter.database.interface import BARRIER_SLOT_COUNT, define_barrier_table
+from fedrouter.errors import ConflictError
+from fedrouter.firm_store.topic import Topic
+from fedrouter.formats.credentials import Credentials
+
+_metadata = MetaData()
+_commit_barriers = define_barrier_table(_metadata)
+# One row. The first credentials that name a federation or a firm set those columns.
+_owner = Table(
+    "store_owner",
+    _metadata,
+    Column("store_id", Text, primary_key=True),
+    Column("public_key", Text),
+    Column("firm", Text),
+)
+_topics = Table(
+    "store_topics", _metadata, Column("name", Text, primary_key=True), Column("version", Integer, nullable=False)
+)
+
+
+def prepare_topic(connection: Connection, topic: Topic, credentials: Credentials | None, may_write: bool) -> str | None:
+    """Return the store's ID, or None if that needs a write. `may_write` requires the exclusive schema lock."""
+    table_names = set(inspect(connection).get_table_names())
+    if _owner.name not in table_names:
+        if _commit_barriers.name in table_names:
+            raise ConflictError("store_url names a coordinator's database, expected one inside the firm", "wrong_store")
+        if not may_write:
+            return None
+        _metadata.create_all(connection)
+        connection.execute(insert(_commit_barriers), [{"slot": n, "counter": 0} for n in range(BARRIER_SLOT_COUNT)])
+        connection.execute(insert(_owner).values(store_id=secrets.token_hex(16)))
+    owner = connection.execute(select(_owner)).one()
+    claims = {} if credentials is None else {"public_key": credentials.public_key, "firm": credentials.get_firm()}
+    for column, value in claims.items():
+        if (stored_value := getattr(owner, column)) is None and value is not None:
+            if not may_write:
+                return None
+            connection.execute(update(_owner).values({column: value}))
+        elif value not in (None, stored_value):
+            detail = f"firm={stored_value!r}, not to firm={value!r}" if column == "firm" else "another federation"
+            raise ConflictError(f"the firm store belongs to {detail}; use its credentials", "wrong_store")
+    versions = {row.name: row.version for row in connection.execute(select(_topics))}
+    for entry in _list_topics(topic):
+        if versions.get(entry.name, entry.version) > entry.version:
+            raise ConflictError(
+                f"the firm store has topic={entry.name} in version={versions[entry.name]}, expected at most "
+                f"{entry.version}; upgrade fedrouter on this machine",
+                "release_conflict",
+            )
+        if entry.name not in versions or not table_names.issuperset(entry.metadata.tables):
+            if not may_write:
+                return None
+            entry.metadata.create_all(connection)
+            if entry.name not in versions:
+                connection.execute(insert(_topics).values(name=entry.name, version=entry.version))
+                versions[entry.name] = entry.version
+    return str(owner.store_id)
+
+
+def _list_topics(topic: Topic) -> list[Topic]:
+    return [*(entry for dependency in topic.dependencies for entry in _list_topics(dependency)), topic]

@@ -1,0 +1,52 @@
+"""How a module declares its part of the firm store."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Concatenate, Generic, ParamSpec, TypeVar
+
+from sqlalchemy import Connection, MetaData, Table
+from sqlalchemy.dialects import postgresql, sqlite
+
+from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode
+
+__all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Topic", "create_insert"]
+
+Parameters = ParamSpec("Parameters")
+ResultT = TypeVar("ResultT")
+
+
+@dataclass(frozen=True, eq=False)
+class Topic:
+    """Tables that change together, under one lock. The first transaction on a topic creates those in `metadata`.
+
+    `dependencies` are the other topics whose tables its procedures use. A store with a later `version` is refused.
+    """
+
+    name: str
+    version: int = 1
+    dependencies: tuple["Topic", ...] = ()
+    metadata: MetaData = field(default_factory=MetaData)
+
+    def procedure(
+        self, lock: LockMode, timeout_seconds: float = SHORT_TIMEOUT_SECONDS
+    ) -> Callable[[Callable[Concatenate[Connection, Parameters], ResultT]], "Procedure[Parameters, ResultT]"]:
+        """Declare a function of a connection as one transaction under this topic's `lock`."""
+        return lambda function: Procedure(self, function, lock, timeout_seconds)
+
+
+@dataclass(frozen=True)
+class Procedure(Generic[Parameters, ResultT]):
+    """What `FirmStore.run` takes. Another procedure may call it directly, with its own connection."""
+
+    topic: Topic
+    function: Callable[Concatenate[Connection, Parameters], ResultT]
+    lock: LockMode
+    timeout_seconds: float
+
+    def __call__(self, connection: Connection, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> ResultT:
+        return self.function(connection, *args, **kwargs)
+
+
+def create_insert(connection: Connection, table: Table) -> postgresql.Insert | sqlite.Insert:
+    """Return an INSERT that has `on_conflict_do_nothing`, `on_conflict_do_update` and `excluded`."""
+    return postgresql.insert(table) if connection.dialect.name == "postgresql" else sqlite.insert(table)

@@ -1,0 +1,142 @@
+"""The contract of the firm store's core, on SQLite and on PostgreSQL."""
+
+import asyncio
+import multiprocessing
+import socket
+import threading
+import time
+
+import pytest
+from sqlalchemy import Column, Integer, Table, Text, delete, func, insert, select
+
+from fedrouter.database.postgres import PostgresDatabase
+from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.firm_store.topic import Topic, create_insert
+from fedrouter.formats.credentials import Credentials
+from tests.support.postgres import create_test_tables
+
+TOPIC = Topic("notes")
+notes = Table("notes", TOPIC.metadata, Column("number", Integer, primary_key=True), Column("text", Text))
+
+
+@TOPIC.procedure("exclusive", 30)
+def append_note(connection, text=""):
+    number = connection.execute(select(func.count()).select_from(notes)).scalar_one()
+    connection.execute(insert(notes).values(number=number, text=text))
+    return number
+
+
+@TOPIC.procedure("read", 1)
+def list_notes(connection):
+    return list(connection.execute(select(notes.c.text).order_by(notes.c.number)).scalars())
+
+
+def create_credentials(role="firm", name="firm-1", public_key="key-1", firm=None):
+    return Credentials(role=role, name=name, token="t", coordinator_urls=("u",), public_key=public_key, firm=firm)
+
+
+def test_racing_processes_create_one_schema_and_exclude_each_other(firm_store):
+    context = multiprocessing.get_context("fork")
+    barrier = context.Barrier(6)
+
+    def append_notes():
+        barrier.wait()
+        for _ in range(10):
+            firm_store.run(append_note)
+
+    for expected_count in (60, 120):  # The second time, the parent has open connections when it forks.
+        processes = [context.Process(target=append_notes) for _ in range(6)]
+        for process in processes:
+            process.start()
+        for process in processes:
+            process.join()
+        assert [process.exitcode for process in processes] == [0] * 6
+        assert firm_store.run(append_note) == expected_count + (expected_count == 120)
+
+
+def test_exception_rolls_back(firm_store):
+    @TOPIC.procedure("exclusive")
+    def append_and_fail(connection):
+        append_note(connection, "lost")
+        raise InvalidInputError("rejected")
+
+    with pytest.raises(InvalidInputError, match="rejected"):
+        firm_store.run(append_and_fail)
+    assert firm_store.run(list_notes) == []
+
+
+def test_repeated_insert_is_ignored(firm_store):
+    @TOPIC.procedure("shared")
+    def insert_once(connection, text):
+        connection.execute(create_insert(connection, notes).on_conflict_do_nothing(), {"number": 1, "text": text})
+
+    firm_store.run(insert_once, "first")
+    firm_store.run(insert_once, "second")
+    assert firm_store.run(list_notes) == ["first"]
+
+
+def test_other_firm_and_other_federation_are_refused(store_url, tmp_path):
+    def run_as(**fields):
+        with FirmStore(store_url, tmp_path, create_credentials(**fields)) as store:
+            return store.run(append_note)
+
+    assert run_as(role="node", name="node-1") == 0
+    assert run_as() == 1
+    assert run_as(role="node", name="node-2", firm="firm-1") == 2
+    for fields in ({"name": "firm-2"}, {"role": "node", "firm": "firm-2"}):
+        with pytest.raises(ConflictError, match="belongs to firm='firm-1'"):
+            run_as(**fields)
+    with pytest.raises(ConflictError, match="another federation"):
+        run_as(public_key="key-2")
+    assert run_as() == 3
+
+
+def test_later_version_of_a_topic_is_refused(firm_store):
+    firm_store.run(Topic("notes", version=2).procedure("read")(lambda _: None))
+    with pytest.raises(ConflictError, match="topic=notes in version=2"):
+        firm_store.run(list_notes)
+
+
+def test_event_loop_runs_during_a_transaction(firm_store):
+    release = threading.Event()
+
+    async def run_both():
+        task = asyncio.ensure_future(firm_store.run_async(TOPIC.procedure("read", 30)(lambda _: release.wait(5))))
+        await asyncio.sleep(0.05)
+        release.set()
+        return await task
+
+    assert asyncio.run(run_both())
+
+
+def test_erasure_leaves_no_bytes_in_sqlite_files(tmp_path):
+    with FirmStore(None, tmp_path) as store:
+        store.run(append_note, "confidential-marker")
+        store.run(TOPIC.procedure("exclusive")(lambda c: c.execute(delete(notes).execution_options(is_erasure=True))))
+        assert not any(b"confidential-marker" in path.read_bytes() for path in tmp_path.iterdir())
+
+
+def test_silent_server_times_out_without_naming_the_password():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        store = FirmStore(f"postgresql://firm:hunter2@127.0.0.1:{server.getsockname()[1]}/firm")
+        start_time = time.monotonic()
+        with pytest.raises(StoreUnavailableError) as failure:
+            store.run(list_notes)
+    assert time.monotonic() - start_time < 10
+    assert "hunter2" not in f"{failure.value} {store!r}"
+
+
+@pytest.mark.parametrize("url", ["mysql://firm:hunter2@localhost/firm", "postgresql://firm:hunter2%zz@localhost/firm"])
+def test_malformed_url_is_refused_without_naming_the_password(url):
+    with pytest.raises(InvalidInputError, match="store_url") as failure:
+        FirmStore(url)
+    assert "hunter2" not in str(failure.value)
+
+
+@pytest.mark.replicated
+def test_database_of_a_coordinator_is_refused(postgres_database_url):
+    create_test_tables(database := PostgresDatabase(postgres_database_url))
+    database.close()
+    with FirmStore(postgres_database_url) as store, pytest.raises(ConflictError, match="coordinator's database"):
+        store.run(list_notes)
