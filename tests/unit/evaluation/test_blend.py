@@ -18,6 +18,7 @@ from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import ModelChange
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates
+from fedrouter.router.migration.blend_rules import apply_released_rules
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -212,7 +213,7 @@ def test_stored_blend_gives_the_recorded_table(name, digest):
     """Audit replay depends on these exact bits, on every CPU and in every later release."""
     blend = load_blend(FIXTURE_DIRECTORY / name)
     assert blend.select_rows(slice(None)).to_bytes() == (FIXTURE_DIRECTORY / name).read_bytes()
-    arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
+    arrays = apply_released_rules(change_table(TABLE, quality_deviations=0.05), blend).arrays
     values = arrays.quality_scores, arrays.quality_margins, arrays.quality_deviations, arrays.compute_typical_costs()
     assert compute_digest(np.array(values).tobytes())[:16] == digest
 

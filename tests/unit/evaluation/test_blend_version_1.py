@@ -8,6 +8,7 @@ from fedrouter.errors import EmbeddingSpaceError, InvalidInputError
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.policy.table.blend import Blend, BlendHeader, apply_blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
+from fedrouter.router.migration.blend_rules import apply_released_rules
 from tests.support.samples import create_table_data
 
 FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/blend-v1.blend"
@@ -27,7 +28,7 @@ def sample_blend(offsets, cost_factor=1.0, row_count=30_000):
 
 def test_preferences_and_cost_level_are_recovered():
     blend = sample_blend([0.6, -0.6, 0], cost_factor=2)
-    blended = apply_blend(TABLE, blend)
+    blended = apply_released_rules(TABLE, blend)
     shifts = (blended.arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
     np.testing.assert_allclose(shifts, [0.6, -0.6, 0, 0], atol=0.06)
     np.testing.assert_allclose(blended.arrays.costs, 2 * TABLE.arrays.costs, rtol=1e-3)
@@ -37,17 +38,17 @@ def test_preferences_and_cost_level_are_recovered():
 
 
 def test_lenient_grader_does_not_favor_the_tried_models():
-    blended = apply_blend(TABLE, sample_blend([0.8, 0.8, 0.8]))
+    blended = apply_released_rules(TABLE, sample_blend([0.8, 0.8, 0.8]))
     np.testing.assert_allclose(blended.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.05)
 
 
 def test_blend_applies_to_a_later_table_with_other_regions_and_models():
     blend = sample_blend([1, -1, 0], row_count=3000)
     later = create_table_data(version=2, models=("new", "b", "a"), region_count=9, dimension=16, seed=5)
-    shifts = (apply_blend(later, blend).arrays.quality_scores - later.arrays.quality_scores).mean(axis=0)
+    shifts = (apply_released_rules(later, blend).arrays.quality_scores - later.arrays.quality_scores).mean(axis=0)
     assert shifts[1] < shifts[0] == 0 < shifts[2]
     unrelated = create_table_data(models=("x", "y"), dimension=16)
-    np.testing.assert_array_equal(apply_blend(unrelated, blend).arrays.costs, unrelated.arrays.costs)
+    np.testing.assert_array_equal(apply_released_rules(unrelated, blend).arrays.costs, unrelated.arrays.costs)
     with pytest.raises(EmbeddingSpaceError):
         apply_blend(create_table_data(dimension=32), blend)
 
@@ -56,7 +57,7 @@ def test_format_version_1_gives_the_recorded_table():
     """Audit replay depends on these exact bits, on every CPU and in every later release."""
     blend = load_blend(FIXTURE_PATH)
     assert blend.digest == compute_digest(FIXTURE_PATH.read_bytes())
-    arrays = apply_blend(TABLE, blend).arrays
+    arrays = apply_released_rules(TABLE, blend).arrays
     assert compute_digest(arrays.quality_scores.tobytes() + arrays.costs.tobytes())[:16] == "f3c6d9c5bfad65d8"
 
 

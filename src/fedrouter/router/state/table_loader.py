@@ -22,6 +22,7 @@ from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, list_segments, read_header
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.migration.blend_rules import LAST_AUDIT_FORMAT_VERSION, apply_released_rules
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.locks import get_file_signature
@@ -237,6 +238,8 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
+    if audit_format_version <= LAST_AUDIT_FORMAT_VERSION:
+        return RoutingTable(apply_released_rules(data, blend))
     return RoutingTable(data).apply_blend(blend)
 
 

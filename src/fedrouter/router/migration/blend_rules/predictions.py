@@ -1,0 +1,80 @@
+"""A table's predictions for the rows of a blend, and the effects of single regions in its errors."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.arrays import Array, Floats
+from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.policy.table.blend.rows import Blend, RowDetails
+from fedrouter.policy.table.reference import compute_estimates
+
+_CHUNK_ROW_COUNT = 1024
+
+
+class Predictions(NamedTuple):
+    """One entry for each row of a blend whose model the table has evidence on."""
+
+    blend_rows: NDArray[np.intp]
+    table_rows: NDArray[np.intp]  # Into the [K + 1, ...] arrays.
+    models: NDArray[np.intp]  # Into the table's pool.
+    predicted_quality: Floats
+    predicted_costs: Floats  # At the typical length and the latest prices.
+    predicted_output_costs: Floats
+    observed_quality: Floats
+    observed_costs: Floats
+
+    def select_rows(self, selection: NDArray[np.bool_]) -> "Predictions":
+        return Predictions._make(np.asarray(column)[selection] for column in self)
+
+
+def predict_rows(table: TableData, blend: Blend) -> Predictions:
+    indices = {model.name: index for index, model in enumerate(table.header.models)}
+    models = np.array([indices.get(name, -1) for name in blend.header.models], np.intp)[blend.model_indices]
+    parts = []
+    for rows in np.array_split(np.arange(len(models)), len(models) // _CHUNK_ROW_COUNT + 1):
+        estimates = compute_estimates(table, blend.queries[rows].astype(np.float32))
+        cells = np.arange(len(rows)), models[rows]
+        is_used = (models[rows] >= 0) & (estimates.margins[cells] < NO_EVIDENCE_MARGIN)
+        table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
+        predicted = estimates.quality[cells], estimates.cost[cells], estimates.output_cost[cells]
+        values = *predicted, blend.quality[rows], blend.costs[rows]
+        columns = rows, table_rows, models[rows], *np.array(values, np.float64)
+        parts.append([column[is_used] for column in columns])
+    return Predictions(*map(np.concatenate, zip(*parts, strict=True)))
+
+
+def estimate_topic_effects(
+    topics: NDArray[np.integer], models: NDArray[np.intp], residuals: Floats, slopes: Floats, dispersion: float,
+    min_variances: Array,
+) -> Floats:  # fmt: skip
+    """Return each model's shrunk effect on the score in each topic, beyond what all models share in that topic.
+
+    `slopes` are the derivatives of the rows' quality by their score. The effects' prior variance is fitted, but is
+    at least `min_variances` [topic count, M].
+    """
+    shape = min_variances.shape
+    residual_sums, precisions = (
+        np.bincount(topics * shape[1] + models, values, shape[0] * shape[1]).reshape(shape) / dispersion
+        for values in (residuals, slopes)
+    )
+    totals = np.maximum(sum_in_order(precisions)[:, None], 1e-12)
+    scores = residual_sums - precisions * (sum_in_order(residual_sums)[:, None] / totals)
+    precisions = np.maximum(precisions * (1 - precisions / totals), 0)
+    information = math.fsum((precisions * precisions).flat) + 1e-12
+    # The moment estimate less two standard errors: a firm that is like the others gets no effect.
+    variance = max(math.fsum((scores * scores - precisions).flat) - 2 * math.sqrt(2 * information), 0) / information
+    variances = np.maximum(variance, min_variances.astype(np.float64))
+    return np.asarray(variances * scores / (1 + variances * precisions))
+
+
+def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
+    """Return whether each row is known to follow every change in its model's `metric` that the table reports."""
+    min_versions = {model.name: 0 for model in table.header.models}
+    for change in table.header.model_changes:
+        if change.metric == metric and change.model in min_versions:
+            min_versions[change.model] = max(min_versions[change.model], change.since_version)
+    return details.table_versions >= np.fromiter(min_versions.values(), np.uint64)[rows.models]
