@@ -15,36 +15,13 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.formats.files import create_private_directory, sync_directory
-from fedrouter.formats.pricing import CostSource
+from fedrouter.integrations.usage.records import UsageRecord as UsageRecord
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 
 # Version 2 adds optional fields to a record, so one reader serves both.
 SPOOL_SUFFIX, _SPOOL_PATTERN = ".v2.spool", "*.v[12].spool"
 # This limits the memory that a process uses while the disk is full.
 _MAX_FILE_SIZE = 128 << 20
-
-
-class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """One call to a provider. A missing label is "". `cost_source` is None in a record of format version 1.
-
-    A cost at list prices has the version of the table that stated them, and `price_factor`, its ratio to the cost at
-    the registered prices. `is_substituted` means that the provider let another model answer.
-    """
-
-    decision_id: str
-    time: int
-    model: str
-    client: str
-    matter: str
-    input_tokens: int
-    cached_tokens: int
-    output_tokens: int
-    cost: float
-    is_estimate: bool
-    cost_source: CostSource | None = None
-    price_version: int | None = None
-    price_factor: float | None = None
-    is_substituted: bool = False
 
 
 class CallStart(msgspec.Struct, frozen=True, tag="start", gc=False):

@@ -104,7 +104,7 @@ _SUM_NEW_COSTS = (
 _HAS_LABELS = "(client, matter) IN (SELECT json_extract(value, '$[0]'), json_extract(value, '$[1]') FROM json_each(?))"
 # One statement for all rows: `executemany` would wait for the interpreter's lock after each row.
 _INSERT_RECORDS = "INSERT OR IGNORE INTO requests SELECT {} FROM json_each(?)".format(
-    ", ".join(f"json_extract(value, '$[{index}]')" for index in range(len(UsageRecord.__struct_fields__)))
+    ", ".join(f"json_extract(value, '$[{index}]')" for index in range(14))
 )
 
 

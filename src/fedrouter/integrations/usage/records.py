@@ -1,0 +1,102 @@
+"""What is recorded of a call to a provider."""
+
+from typing import Literal, NamedTuple
+
+import msgspec
+from msgspec.structs import replace
+
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import hash_identifier, parse_labels
+from fedrouter.formats.pricing import CostSource
+
+# Only an `answer` counts as a request. An `unanswered` call may have been billed, and a `refused` one was not, although
+# its provider received the text. An `unsent` call reached no provider.
+Outcome = Literal["answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding"]
+
+FIRM_SCOPE = "firm"
+
+
+class Caller(NamedTuple):
+    """Who made a request. `key` is the ID of the caller's key. A missing value is ""."""
+
+    user: str = ""
+    team: str = ""
+    key: str = ""
+
+    def list_scopes(self) -> list[str]:
+        """Return the names of the budgets toward which this caller's calls count."""
+        return [FIRM_SCOPE, *(f"{kind}:{value}" for kind, value in zip(self._fields, self, strict=True) if value)]
+
+
+class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One call to a provider. A missing text is "". `cost_source` is None in a record of format version 1.
+
+    A cost at list prices has the version of the table that stated them, and `price_factor`, its ratio to the cost at
+    the registered prices. `is_substituted` means that the provider let another model answer. `decision_id` is the
+    short ID, with a suffix such as `-judge` for a decision's other calls. The `routed_` fields hold what routing would
+    have chosen for a request that another model answers. `quality` is the answer's latest grade.
+    """
+
+    decision_id: str
+    time: int
+    model: str
+    client: str
+    matter: str
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cost: float
+    is_estimate: bool
+    cost_source: CostSource | None = None
+    price_version: int | None = None
+    price_factor: float | None = None
+    is_substituted: bool = False
+    outcome: Outcome = "answer"
+    user: str = ""
+    team: str = ""
+    key: str = ""
+    provider: str = ""
+    expected_cost: float = 0.0
+    expected_quality: float = 0.0
+    routed_model: str = ""
+    routed_cost: float = 0.0
+    routed_quality: float = 0.0
+    is_holdout: bool = False
+    trial_group: int = 0
+    quality: float | None = None
+
+    def get_caller(self) -> Caller:
+        return Caller(self.user, self.team, self.key)
+
+    def mark_unanswered(self) -> "UsageRecord":
+        return replace(self, outcome="unanswered") if self.outcome == "answer" else self
+
+    def mark_unbilled(self, is_sent: bool) -> "UsageRecord":
+        return replace(
+            self, outcome="refused" if is_sent else "unsent", input_tokens=0, cached_tokens=0, output_tokens=0,
+            cost=0.0, is_estimate=False, cost_source=None,
+        )  # fmt: skip
+
+    def remove_erased_labels(self, erased_set: ErasedSet) -> "UsageRecord":
+        """An answer can end after the erasure of its client, matter or decision."""
+        is_erased = (self.client or self.matter) and (
+            compute_decision_digest(self.decision_id) in erased_set.get_digests("query_id")
+            or erased_set.has_labels(parse_labels(self.client, self.matter))
+        )
+        return replace(self, client="", matter="") if is_erased else self
+
+
+class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """`model` answered the request that `key`, a signed 64-bit hash, identifies. Times are in Unix seconds."""
+
+    key: int
+    model: str
+    token_count: int
+    tag: int
+    time: float
+    expiry_time: int
+
+
+def compute_decision_digest(record_id: str) -> int:
+    """`record_id` can have a suffix, such as `-judge`."""
+    return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
