@@ -46,6 +46,15 @@ def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> Eras
     return ErasureEntry(identifiers=frozenset[Identifier]().union(*forms))
 
 
+def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
+    """Return one entry that erases what any of `entries` does."""
+    return ErasureEntry(
+        identifiers=frozenset[Identifier]().union(*(entry.identifiers for entry in entries)),
+        decision_digests=frozenset[int]().union(*(entry.decision_digests for entry in entries)),
+        text_digests=frozenset[int]().union(*(entry.text_digests for entry in entries)),
+    )
+
+
 class ErasedSet:
     """The union of some entries, in the form in which records are tested."""
 

@@ -1,0 +1,71 @@
+"""The firm's erasure log. Entries are never changed or removed, so copies merge by appending."""
+
+from collections.abc import Collection, Iterable, Sequence
+
+import msgspec
+from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, select
+
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, merge_entries, resolve_links
+
+TOPIC = Topic("erasures")
+
+_entries = Table(
+    "erasures",
+    TOPIC.metadata,
+    Column("erasure_id", Text, primary_key=True),
+    Column("entry", LargeBinary, nullable=False),
+)
+# The entries that every topic has applied to the rows that it held.
+_completions = Table("erasure_completions", TOPIC.metadata, Column("erasure_id", Text, primary_key=True))
+
+
+@TOPIC.procedure("read")
+def count_erasures(connection: Connection) -> int:
+    """The count identifies the log's state.
+
+    A procedure that inserts erasable rows filters them by the entries of this count, under its own topic's lock. That
+    topic's redaction takes the exclusive lock, so it sees every row that was filtered by an earlier count.
+    """
+    return connection.execute(select(func.count()).select_from(_entries)).scalar_one()
+
+
+@TOPIC.procedure("read")
+def count_incomplete_erasures(connection: Connection) -> int:
+    completed_count = connection.execute(select(func.count()).select_from(_completions)).scalar_one()
+    return count_erasures(connection) - completed_count
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def load_erasures(connection: Connection, is_incomplete: bool = False) -> list[ErasureEntry]:
+    statement = select(_entries.c.entry)
+    if is_incomplete:
+        statement = statement.where(_entries.c.erasure_id.not_in(select(_completions.c.erasure_id)))
+    return [msgspec.json.decode(content, type=ErasureEntry) for content in connection.scalars(statement)]
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def add_erasures(connection: Connection, entries: Iterable[ErasureEntry]) -> None:
+    if rows := [{"erasure_id": entry.erasure_id, "entry": msgspec.json.encode(entry)} for entry in entries]:
+        connection.execute(create_insert(connection, _entries).on_conflict_do_nothing(), rows)
+
+
+@TOPIC.procedure("exclusive")
+def complete_erasures(connection: Connection, entries: Collection[ErasureEntry]) -> None:
+    rows = [{"erasure_id": entry.erasure_id} for entry in entries]
+    connection.execute(create_insert(connection, _completions).on_conflict_do_nothing(), rows)
+
+
+def finish_stored_erasures(store: FirmStore, erasable_stores: Sequence[ErasableStore]) -> None:
+    """Apply the incomplete entries to `erasable_stores`, which are all that `store` holds, in one pass each."""
+    if entries := store.run(load_erasures, is_incomplete=True):
+        # Redaction destroys the links to further decisions, so they become an entry first.
+        linked_entry = resolve_links(merged_entry := merge_entries(entries), erasable_stores)
+        if linked_entry != merged_entry:
+            new_digests = linked_entry.decision_digests - merged_entry.decision_digests
+            entries.append(ErasureEntry(decision_digests=new_digests))
+            store.run(add_erasures, entries[-1:])
+        for erasable_store in erasable_stores:
+            erasable_store.redact_records(linked_entry)
+        store.run(complete_erasures, entries)
