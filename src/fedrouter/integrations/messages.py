@@ -36,6 +36,7 @@ class DecisionReport(msgspec.Struct, frozen=True, gc=False):
     cost_weight: float
     input_tokens: int
     is_embedded: bool
+    provider: str = ""
 
     def create_headers(self) -> dict[str, str]:
         return {

@@ -33,6 +33,7 @@ from fedrouter.integrations.rules.conversations import (
     should_hold_model,
 )
 from fedrouter.integrations.rules.provider_errors import ErrorKind
+from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
 from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
@@ -41,7 +42,9 @@ from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.policy.decision import (
     MAX_COST_WEIGHT,
     MAX_INPUT_TOKENS,
+    NO_QUALITY_LOSS_LIMIT,
     Decision,
+    ModelEstimate,
     apply_defaults,
     check_parameters,
     find_models_beyond_limit,
@@ -57,7 +60,7 @@ _MAX_RESERVED_OUTPUT_TOKENS = 131_072
 
 
 class Attempt(msgspec.Struct, frozen=True):
-    """One decision and the call that follows it. `probed_scopes` are those in which the model's circuit was open.
+    """One decision and the call that follows it. `probed_scopes` are those in which its circuit was open.
 
     `estimate` is recorded if the call may have been billed, but nothing is known of its answer. `tariff` is that at
     the time of the decision.
@@ -68,6 +71,7 @@ class Attempt(msgspec.Struct, frozen=True):
     probed_scopes: list[Scope]
     estimate: UsageRecord
     tariff: Tariff | None
+    endpoint: ModelEndpoint
 
 
 class RoutedRequest:
@@ -76,11 +80,15 @@ class RoutedRequest:
     Each attempt is a decision of its own, from the table in force at its time. The rules act only through the
     decision's `allowed_models` and `cost_weight`, so the audit log replays it. `fields` has no routing parameters.
     With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
+    Only `allowed_providers` receive its text.
     """
 
     is_retry = False
+    allowed_providers: AllowedProviders = None
+    _may_add_model = True
     _table: RoutingTable
     _models: dict[str, ModelSettings]
+    _endpoints_by_model: Mapping[str, Collection[ModelEndpoint]]
     _capable_models: list[str]
 
     def __init__(
@@ -92,6 +100,9 @@ class RoutedRequest:
         self._embedding: NDArray[np.float32] | None = None
         # The model of each earlier attempt, and whether it refused the request.
         self.refusals_by_model: dict[str, bool] = {}
+        # The untried endpoints of those models, the latest model last.
+        self._spare_endpoints: dict[str, list[ModelEndpoint]] = {}
+        # The name of the endpoint that failed, or of the model that refused.
         self._errors: list[tuple[str, ErrorKind]] = []
         self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
         if self._previous_turn is not None and profile.has_provider_state():
@@ -130,28 +141,42 @@ class RoutedRequest:
     def has_untried_model(self) -> bool:
         return any(name not in self.refusals_by_model for name in self._capable_models)
 
-    async def start_attempt(self, messages: object) -> Attempt:
-        """Decide among the models that have not been tried, or raise NoEligibleModelError."""
-        owner, result = self._owner, None
+    def may_embed(self) -> bool:
+        provider = self._owner.embedder_provider
+        return provider is None or self.allowed_providers is None or provider in self.allowed_providers
+
+    def has_spare_endpoint(self) -> bool:
+        return bool(self._spare_endpoints)
+
+    async def start_attempt(self, messages: object, may_add_model: bool = True) -> Attempt:
+        """Decide among the endpoints that have not been tried, or raise NoEligibleModelError.
+
+        Without `may_add_model`, only the other endpoints of the models that have been tried remain.
+        """
+        owner, result, self._may_add_model = self._owner, None, may_add_model
         while result is None:
             # A request that no model can serve is refused before it is embedded.
             self._select_models(table := owner.node.table)
             if table.embedding_space != self._space:
                 embedder = owner.get_embedder(table)
-                self._embedding, self._space = await owner.embed_messages(embedder, messages), embedder.embedding_space
+                self._embedding = await owner.embed_messages(embedder, messages) if self.may_embed() else None
+                self._space = embedder.embedding_space
             if not self.refusals_by_model:
                 await owner.wait_for_budget()
             result = self._decide(now := time.monotonic())
         decision, preference = result
         model, reasons = decision.model, preference.reasons
-        probed_scopes = [scope for scope, probe_times in self._probe_times_by_scope.items() if model in probe_times]
-        for scope in probed_scopes:
-            owner.circuits.start_probe(scope, model, now)
+        endpoint, probed_scopes = self._take_endpoint(model, now), []
+        for scope, probe_times in self._probe_times_by_scope.items():
+            if (name := endpoint.name if scope is PROVIDER_SCOPE else model) in probe_times:
+                owner.circuits.start_probe(scope, name, now)
+                probed_scopes.append(scope)
         report = DecisionReport(
             model, decision.table_version, str(decision.decision_id), decision.expected_quality,
-            decision.expected_cost, decision.is_unfamiliar, decision.is_exploration, tuple(self.refusals_by_model),
+            decision.expected_cost, decision.is_unfamiliar, decision.is_exploration,
+            tuple([name for name in self.refusals_by_model if name != model]),
             preference.skipped_models, tuple([str(reason.name).lower() for reason in reasons]) if reasons else (),
-            self._cost_weight, self.profile.input_tokens, self._embedding is not None,
+            self._cost_weight, self.profile.input_tokens, self._embedding is not None, endpoint.provider,
         )  # fmt: skip
         self.refusals_by_model[model] = False
         tariff = owner.tariffs.get(model)
@@ -163,11 +188,11 @@ class RoutedRequest:
         except BaseException:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise
-        call = owner.stalls.start_call(model, "stream" in self.profile.features, owner.clock.get_time())
+        call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
         if self.profile.is_deferred:
             owner.stalls.exempt_call(call)
         call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
-        return Attempt(report, call, probed_scopes, estimate, tariff)
+        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
 
     def end_attempt(self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None) -> None:
         """Each attempt needs either this or `record_usage`. `answer` has the usage of one that was not forwarded."""
@@ -180,24 +205,24 @@ class RoutedRequest:
 
     def record_failure(self, attempt: Attempt, kind: ErrorKind, retry_after_seconds: float = 0.0) -> None:
         self._owner.stalls.discard_call(attempt.call)
-        model = attempt.decision.model
+        name = attempt.endpoint.name if kind is ErrorKind.PROVIDER else attempt.decision.model
+        if kind is ErrorKind.CONTENT_FILTER:
+            self._spare_endpoints.pop(name, None)
         if kind is not ErrorKind.PROVIDER:
-            self.refusals_by_model[model] = True
-        elif retry_after_seconds > 0 or not (
-            self.is_retry or attempt.call.has_stalled or (model, kind) in self._errors
-        ):
-            self._owner.circuits.record_failure(PROVIDER_SCOPE, model, time.monotonic(), retry_after_seconds)
-        self._errors.append((model, kind))
+            self.refusals_by_model[name] = True
+        elif retry_after_seconds > 0 or not (self.is_retry or attempt.call.has_stalled or (name, kind) in self._errors):
+            self._owner.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic(), retry_after_seconds)
+        self._errors.append((name, kind))
 
     def record_overdue_call(self, attempt: Attempt) -> None:
         """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""
         if not attempt.call.has_stalled and attempt.call.is_overdue(self._owner.clock.get_time()):
-            self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.decision.model, time.monotonic())
+            self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.endpoint.name, time.monotonic())
 
     def record_success(self, attempt: Attempt) -> None:
         circuits, now = self._owner.circuits, time.monotonic()
-        for scope in (PROVIDER_SCOPE, self._refusal_scope):
-            circuits.record_success(scope, attempt.decision.model, now, scope in attempt.probed_scopes)
+        for scope, name in ((PROVIDER_SCOPE, attempt.endpoint.name), (self._refusal_scope, attempt.decision.model)):
+            circuits.record_success(scope, name, now, scope in attempt.probed_scopes)
         # Only an answer shows that the request was valid. Only one provider can continue what it has stored.
         for model, kind in dict.fromkeys(self._errors):
             if (
@@ -277,7 +302,37 @@ class RoutedRequest:
 
     def _select_models(self, table: RoutingTable) -> None:
         self._table, self._models = table, self._owner.get_models(table)
-        self._capable_models = select_capable_models(self._models.items(), self._options.allowed_models, self.profile)
+        self._endpoints_by_model, models = self._owner.endpoints_by_model, self._models
+        if (providers := self.allowed_providers) is not None:
+            names, endpoints = self._options.allowed_models or models, self._endpoints_by_model
+            models = {
+                name: models[name] for name in names if name in models and select_endpoints(endpoints[name], providers)
+            }
+            if not models:
+                raise NoEligibleModelError("no allowed model has an endpoint at one of the client's allowed_providers")
+        self._capable_models = select_capable_models(models.items(), self._options.allowed_models, self.profile)
+
+    def _list_endpoints(self, model: str) -> Collection[ModelEndpoint]:
+        """Return those of a capable model that the request may still use."""
+        endpoints = self._endpoints_by_model[model]
+        if model in self.refusals_by_model:
+            spare_names = [endpoint.name for endpoint in self._spare_endpoints.get(model, ())]
+            endpoints = [endpoint for endpoint in endpoints if endpoint.name in spare_names]
+        return select_endpoints(endpoints, self.allowed_providers)
+
+    def _take_endpoint(self, model: str, now: float) -> ModelEndpoint:
+        """Return the first that is not skipped. A fixed order keeps a conversation with its prompt cache."""
+        endpoint, *others = self._list_endpoints(model)
+        self._spare_endpoints.pop(model, None)
+        if others:
+            probe_times = self._probe_times_by_scope.get(PROVIDER_SCOPE, {})
+            endpoint, *others = sorted([endpoint, *others], key=lambda entry: probe_times.get(entry.name, now) > now)
+            self._spare_endpoints[model] = others
+        return endpoint
+
+    def _is_skipped(self, scope: Scope, model: str, now: float) -> bool:
+        names = [endpoint.name for endpoint in self._list_endpoints(model)] if scope is PROVIDER_SCOPE else [model]
+        return all(self._probe_times_by_scope.get(scope, {}).get(name, now) > now for name in names)
 
     def _decide(self, now: float) -> tuple[Decision, "_Preference"] | None:
         """Use the first preference in which a model passes the node's blocks, `min_quality` and `max_cost`.
@@ -297,7 +352,8 @@ class RoutedRequest:
                 if table.embedding_space != self._space:
                     raise EmbeddingSpaceError("the embedding space changed during the request")
                 self._select_models(table)
-            preferences[:] = [entry for entry in self._list_preferences(now) if entry not in rejected_preferences]
+            list_preferences = self._list_preferences if self._spare_endpoints else self._list_untried_preferences
+            preferences[:] = [entry for entry in list_preferences(now) if entry not in rejected_preferences]
             return self._create_options(preferences[0])
 
         while True:
@@ -317,14 +373,23 @@ class RoutedRequest:
                 self._embedding = None
 
     def _list_preferences(self, now: float) -> Iterator["_Preference"]:
+        """Yield the working endpoints of the tried models, then the untried models, then the other endpoints."""
+        reasons = self._reasons | DecisionReason.FALLBACK | DecisionReason.OTHER_ENDPOINT
+        models = [name for name in self._spare_endpoints if name in self._capable_models and self._list_endpoints(name)]
+        skipped = [name for name in models if self._is_skipped(PROVIDER_SCOPE, name, now)]
+        yield from (_Preference((name,), (), reasons) for name in reversed(models) if name not in skipped)
+        yield from (entry for entry in self._list_untried_preferences(now) if entry.models or not models)
+        yield from (_Preference((name,), (), reasons) for name in skipped)
+
+    def _list_untried_preferences(self, now: float) -> Iterator["_Preference"]:
         """Yield the conversation's model if it is held, then the models with closed circuits, then all."""
         all_models, reasons = self._capable_models, self._reasons
         if self.refusals_by_model:
-            all_models = [name for name in all_models if name not in self.refusals_by_model]
+            all_models = [name for name in all_models if self._may_add_model and name not in self.refusals_by_model]
             reasons |= DecisionReason.FALLBACK
         widest = preferred = working = _Preference(tuple(all_models), (), reasons)
-        for scope, probe_times in self._probe_times_by_scope.items():
-            if skipped := tuple(name for name in preferred.models if probe_times.get(name, now) > now):
+        for scope in self._probe_times_by_scope:
+            if skipped := tuple(name for name in preferred.models if self._is_skipped(scope, name, now)):
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
                 models = tuple(name for name in preferred.models if name not in skipped)
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
@@ -342,21 +407,39 @@ class RoutedRequest:
         ):
             yield preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)
         if preferred is not widest:
-            yield preferred
-        yield widest
+            yield self._apply_loss_limit(preferred)
+        yield self._apply_loss_limit(widest)
 
-    def _is_cache_worth_more(self, turn: PreviousTurn, models: Collection[str]) -> bool:
+    def _apply_loss_limit(self, preference: "_Preference") -> "_Preference":
+        """Count the loss from the best eligible model, also if that has failed, as `Decision.fallback_models` does.
+
+        If no model within the limit is left, the one with the highest quality answers.
+        """
+        limits = apply_defaults(self._options.cost_weight, self._options.max_quality_loss)
+        if len(preference.models) in (0, len(self._capable_models)) or min(limits[1:]) >= NO_QUALITY_LOSS_LIMIT:
+            return preference
+        estimates = self._estimate_eligible_models()
+        names = estimates.keys() - find_models_beyond_limit(estimates, *limits)
+        if models := tuple(name for name in preference.models if name in names):
+            return replace(preference, models=models, max_quality_loss=limits[1])
+        return replace(preference, max_quality_loss=0.0)
+
+    def _estimate_eligible_models(self) -> dict[str, ModelEstimate]:
         options, input_tokens = self._options, min(self.profile.input_tokens, MAX_INPUT_TOKENS)
-        estimates = {
+        return {
             name: estimate
             for name, estimate in self._table.estimate_models(self._embedding, input_tokens).items()
-            if name in models
+            if name in self._capable_models
             and name not in self._owner.node.excluded_models
             and estimate.cautious_quality >= (options.min_quality or 0)
             and (options.max_cost is None or estimate.cost <= options.max_cost)
         }
-        for name in find_models_beyond_limit(estimates, *apply_defaults(options.cost_weight, options.max_quality_loss)):
-            del estimates[name]
+
+    def _is_cache_worth_more(self, turn: PreviousTurn, models: Collection[str]) -> bool:
+        options, input_tokens = self._options, min(self.profile.input_tokens, MAX_INPUT_TOKENS)
+        estimates = self._estimate_eligible_models()
+        beyond = find_models_beyond_limit(estimates, *apply_defaults(options.cost_weight, options.max_quality_loss))
+        estimates = {name: estimate for name, estimate in estimates.items() if name in models and name not in beyond}
         if turn.model not in estimates:
             return False
         saving = compute_cache_saving(turn, self._models[turn.model], estimates[turn.model].cost, input_tokens)
@@ -368,6 +451,8 @@ class RoutedRequest:
             input_tokens=min(self.profile.input_tokens, MAX_INPUT_TOKENS),
             explore=self._options.explore and self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
         )  # fmt: skip
+        if preference.max_quality_loss is not None:
+            options = replace(options, max_quality_loss=preference.max_quality_loss)
         return annotate_options(options, preference.reasons) if preference.reasons else options
 
 
@@ -377,6 +462,7 @@ class _Preference(msgspec.Struct, frozen=True, gc=False):
     models: tuple[str, ...]
     skipped_models: tuple[str, ...]
     reasons: DecisionReason
+    max_quality_loss: float | None = None  # It replaces the request's.
 
     def hold_model(self, model: str, reason: DecisionReason) -> "_Preference":
         return _Preference((model,), self.skipped_models, self.reasons | reason)

@@ -38,6 +38,7 @@ from fedrouter.integrations.rules.conversations import (
     PreviousTurn,
 )
 from fedrouter.integrations.rules.loop_clock import LoopClock
+from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_call import SharedCall
@@ -78,8 +79,8 @@ class TextRouter:
     def __init__(
         self, node: Router, embedder: Embedder | None, models: Mapping[str, ModelSettings], settings: RoutingSettings
     ) -> None:
-        self.node, self.settings, self._embedder, self._models = node, settings, embedder, models
-        self.circuits = Circuits(open_shared_map(node.data_directory, "circuits"), (*models, _EMBEDDER_NAME))
+        self.node, self._embedder = node, embedder
+        self._circuit_entries = open_shared_map(node.data_directory, "circuits")
         self.conversations = Conversations(open_shared_map(node.data_directory, "conversations"), models)
         # This copy outlasts a reboot. It has the keys of providers' IDs, and none that depends on a prompt.
         self._durable_buffer = FileBuffer(node.data_directory, "conversations")
@@ -91,8 +92,22 @@ class TextRouter:
         self.tariffs: dict[str, Tariff] = {}
         # The names that providers use for the models, where those differ from the pool's.
         self.provider_names: Mapping[str, str] = {}
-        self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
+        # The provider of a hosted embedder, which receives text too.
+        self.embedder_provider: str | None = None
         self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
+        self.apply_settings(models, settings, {name: [ModelEndpoint(name)] for name in models})
+
+    def apply_settings(
+        self, models: Mapping[str, ModelSettings], settings: RoutingSettings,
+        endpoints_by_model: Mapping[str, Collection[ModelEndpoint]],
+    ) -> None:  # fmt: skip
+        """They apply from each request's next attempt. A model's endpoints are in the order of preference."""
+        self._models, self.settings, self.endpoints_by_model = models, settings, endpoints_by_model
+        endpoint_names = [endpoint.name for endpoints in endpoints_by_model.values() for endpoint in endpoints]
+        self.circuits = Circuits(self._circuit_entries, {*models, *endpoint_names, _EMBEDDER_NAME})
+        self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
+        self.conversations.add_models(models)
+        self.durable_conversations.add_models(models)
 
     def get_embedder(self, table: RoutingTable) -> Embedder:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
@@ -130,8 +145,13 @@ class TextRouter:
     def get_tariffs_by_provider_name(self) -> dict[str, Tariff]:
         return {self.provider_names.get(name, name): tariff for name, tariff in self.tariffs.items()}
 
-    def get_failing_models(self) -> Collection[str]:
+    def get_failing_endpoints(self) -> Collection[str]:
         return self.circuits.get_open_circuits(PROVIDER_SCOPE)
+
+    def get_failing_models(self) -> list[str]:
+        """Return the models of which every endpoint is skipped."""
+        names, entries = self.get_failing_endpoints(), self.endpoints_by_model.items()
+        return [model for model, endpoints in entries if all(endpoint.name in names for endpoint in endpoints)]
 
     def is_embedder_failing(self) -> bool:
         return bool(self.circuits.get_open_circuits(EMBEDDER_SCOPE))
@@ -169,7 +189,7 @@ class TextRouter:
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
         for call in self.stalls.take_stalled_calls(self.clock.get_time()):
-            self.circuits.record_failure(PROVIDER_SCOPE, call.model, time.monotonic())
+            self.circuits.record_failure(PROVIDER_SCOPE, call.endpoint_name, time.monotonic())
 
     async def record_feedback(self, fields: Mapping[str, Any]) -> FeedbackReceipt:
         """Feedback without a cost gets the cost and the token counts from the usage record."""

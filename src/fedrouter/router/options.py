@@ -51,6 +51,9 @@ class DecisionReason(enum.IntFlag):
     SKIPPED_INCAPABLE = 16
     FALLBACK = 32
     BUDGET = 64
+    OTHER_ENDPOINT = 128
+    SHADOW = 256
+    HOLDOUT = 512
 
 
 class AnnotatedOptions(RouteOptions, frozen=True, kw_only=True):

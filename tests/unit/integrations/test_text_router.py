@@ -225,6 +225,23 @@ def test_cache_holds_no_model_beyond_the_limit_on_quality_loss(open_text_router,
     assert (start_turn(text_router, messages, **options)[1].decision.model == "a") == is_held
 
 
+@pytest.mark.parametrize("options", [{}, {"cost_weight": 30, "max_quality_loss": 0.17}, {"max_quality_loss": 0.05}])
+def test_fallbacks_are_in_the_order_of_the_first_decision(publisher, open_router, options):
+    """So `max_quality_loss` counts from the best eligible model, also after that has failed."""
+
+    async def list_attempted_models(text):
+        messages = [{"role": "user", "content": text}]
+        routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**keywords))
+        return [(await routing.start_attempt(messages)).decision.model for _ in range(4)]
+
+    publisher.publish_table(1, models=list("abcdef"), embedder=get_test_spec())
+    router, keywords = open_router(exploration_rate=0), options | {"input_tokens": 20_000}
+    text_router = TextRouter(router, None, dict.fromkeys("abcdef", ModelSettings()), RoutingSettings())
+    for text in (f"{number} {number * 7}" for number in range(100, 160)):
+        decision = router.route_text(text, **keywords)
+        assert asyncio.run(list_attempted_models(text)) == [decision.model, *decision.fallback_models[:3]]
+
+
 def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
     async def answer_request():
         routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())

@@ -217,11 +217,11 @@ class CompletionService:
             return
         now = self._router.clock.get_time()
         self._router.record_stalls()
-        failing_models, stalled_calls = self._router.get_failing_models(), []
+        failing_names, stalled_calls = self._router.get_failing_endpoints(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
             timeout_seconds = self._upstreams[call.attempt.decision.model].settings.timeout_seconds
-            if call.is_waiting and call.attempt.call.needs_hedge(failing_models, timeout_seconds, now):
+            if call.is_waiting and call.attempt.call.needs_hedge(failing_names, timeout_seconds, now):
                 stalled_calls.append(call)
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))

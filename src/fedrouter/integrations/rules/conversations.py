@@ -26,7 +26,11 @@ class Conversations:
 
     def __init__(self, entries: SharedMap, models: Iterable[str]) -> None:
         self._entries = entries
-        self._tags_by_model = {model: compute_key(model) & _HALF_WORD_MASK for model in models}
+        self._tags_by_model: dict[str, int] = {}
+        self.add_models(models)
+
+    def add_models(self, models: Iterable[str]) -> None:
+        self._tags_by_model |= {model: compute_key(model) & _HALF_WORD_MASK for model in models}
         self._models_by_tag = {tag: model for model, tag in self._tags_by_model.items()}
 
     def record_turn(self, keys: Iterable[int], model: str, token_count: int, now: float) -> None:

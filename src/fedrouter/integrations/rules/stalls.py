@@ -5,7 +5,7 @@ from collections.abc import Container
 
 import msgspec
 
-# A call has stalled when its model has answered no call for this multiple of its slowest recent latency.
+# A call has stalled when its endpoint has answered no call for this multiple of its slowest recent latency.
 _LATENCY_FACTOR = 2.0
 MIN_STALL_SECONDS = 2.0
 # With this many calls since the last answer, a shorter silence is proof enough, and waiting would build a backlog.
@@ -26,7 +26,7 @@ class _Latency(msgspec.Struct, gc=False):
 
 
 class PendingCall(msgspec.Struct, eq=False):
-    model: str
+    endpoint_name: str
     start_time: float
     latency: _Latency
     # The limit at the start. A later increase does not apply, or each stalled call would prolong the others.
@@ -34,10 +34,10 @@ class PendingCall(msgspec.Struct, eq=False):
     has_stalled: bool = False
     is_held: bool = False  # It continues a tool exchange, which only a failure may move to another model.
 
-    def needs_hedge(self, failing_models: Container[str], timeout_seconds: float, now: float) -> bool:
+    def needs_hedge(self, failing_names: Container[str], timeout_seconds: float, now: float) -> bool:
         """One call cannot open a circuit, so it is also hedged once half of `timeout_seconds` has passed."""
         hedge_time = self.start_time + max(timeout_seconds / 2, _MIN_LONE_HEDGE_SECONDS)
-        return self.has_stalled and (self.model in failing_models or (now >= hedge_time and not self.is_held))
+        return self.has_stalled and (self.endpoint_name in failing_names or (now >= hedge_time and not self.is_held))
 
     def is_overdue(self, now: float) -> bool:
         return _get_silence(self, now) > min(self.max_silence_seconds, _get_limit(self.latency))
@@ -50,11 +50,11 @@ class StallDetector:
         self._latencies: dict[tuple[str, bool], _Latency] = {}
         self._pending_calls: set[PendingCall] = set()
 
-    def start_call(self, model: str, is_stream: bool, now: float) -> PendingCall:
-        if (latency := self._latencies.get((model, is_stream))) is None:
-            latency = self._latencies[model, is_stream] = _Latency()
+    def start_call(self, endpoint_name: str, is_stream: bool, now: float) -> PendingCall:
+        if (latency := self._latencies.get((endpoint_name, is_stream))) is None:
+            latency = self._latencies[endpoint_name, is_stream] = _Latency()
         latency.unanswered_count += 1
-        self._pending_calls.add(call := PendingCall(model, now, latency, _get_limit(latency)))
+        self._pending_calls.add(call := PendingCall(endpoint_name, now, latency, _get_limit(latency)))
         return call
 
     def exempt_call(self, call: PendingCall) -> None:
