@@ -36,7 +36,7 @@ def start_local_cluster(
         int | None, typer.Option(min=1, help="Coordinators.", show_default="1, or 3 with --replicated")
     ] = None,
     replicated: Annotated[
-        bool, typer.Option("--replicated", help="Store in 3 PostgreSQL servers under Patroni instead of SQLite.")
+        bool, typer.Option("--replicated", help="Run each store as 3 PostgreSQL servers under Patroni.")
     ] = False,
     embedder: EmbedderOption = None,
     dimension: Annotated[int | None, typer.Option(help="Embedding dimension.", show_default="256")] = None,
@@ -44,6 +44,10 @@ def start_local_cluster(
     router_argument: Annotated[
         list[str] | None, typer.Option(help="Passed to `router serve`: --router-argument=--exploration-rate=0.02.")
     ] = None,
+    gateways: Annotated[
+        int | None, typer.Option(min=0, help="Gateways. They and the routing nodes share a firm store in PostgreSQL.")
+    ] = None,
+    gateway_config: Annotated[Path | None, typer.Option(help="The TOML file of all gateways.")] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Start a cluster on free loopback ports, or restart those of its processes that are down."""
@@ -60,6 +64,8 @@ def start_local_cluster(
         dimension=dimension,
         embedding_space=embedding_space,
         router_arguments=router_argument or None,
+        gateway_count=gateways,
+        gateway_config=gateway_config,
     )
     overview = {
         "processes": [
@@ -68,6 +74,7 @@ def start_local_cluster(
         ],
         "admin_credentials": cluster.admin_credentials,
         "urls_and_tokens": f"{cluster.directory}/cluster.json",
+        **({"store_url": cluster.store_url} if cluster.store_url else {}),
     }
     print_result(cluster, as_json, format_value(overview))
 
@@ -120,6 +127,20 @@ def run_store_process(
 
     run_service(role.value, node_directory, data_directory, listen_host, allow_missing_node, metrics_port)
     print_result({"stopped": role.value}, as_json)
+
+
+@app.command("run-single-postgres", hidden=True)
+def run_single_postgres(
+    data_directory: Annotated[Path, typer.Option()],
+    port: Annotated[int, typer.Option()],
+    password_file: Annotated[Path, typer.Option()],
+    as_json: JsonOption = False,
+) -> None:
+    """Run the firm store of a local cluster in the foreground, until SIGTERM."""
+    from fedrouter.cluster.store.single_server import run_single_server
+
+    run_single_server(data_directory, port, password_file)
+    print_result({"stopped": "postgres"}, as_json)
 
 
 @app.command("status")

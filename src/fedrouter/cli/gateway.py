@@ -27,6 +27,7 @@ def serve_gateway(
     credentials: CredentialsOption,
     data_directory: Annotated[Path, typer.Option(help="Holds tables, the audit log and feedback.")],
     store_url: StoreUrlOption = None,
+    name: Annotated[str | None, typer.Option(help="Overrides name of [node].")] = None,
     floor_directory: Annotated[Path | None, typer.Option(help="Overrides floor_directory of [node].")] = None,
     host: HostOption = "127.0.0.1",
     port: PortOption = 8800,
@@ -49,6 +50,8 @@ def serve_gateway(
     settings = load_gateway_config(config)
     if store_url:
         settings = replace(settings, store_url=store_url)
+    if name:
+        settings = replace(settings, node=replace(settings.node, name=name))
     if floor_directory is not None:
         settings = replace(settings, node=replace(settings.node, floor_directory=floor_directory))
     server = GatewayServer(

@@ -10,7 +10,7 @@ from fedrouter.formats.files import PathLike, write_file_atomically
 
 INFO_FILE_NAME = "cluster.json"
 
-ProcessRole = Literal["etcd", "postgres", "coordinator", "router"]
+ProcessRole = Literal["etcd", "postgres", "coordinator", "router", "gateway", "firm-etcd", "firm-postgres"]
 
 
 class ClusterError(FedRouterError):
@@ -31,6 +31,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     embedding_space: str
     embedder: str | None = None
     router_arguments: tuple[str, ...] = ()
+    gateway_count: int = 0
+    gateway_config: str | None = None
 
 
 class RouterInfo(msgspec.Struct, frozen=True, kw_only=True):
@@ -55,11 +57,15 @@ class ProcessInfo(msgspec.Struct, kw_only=True):
 
 
 class ClusterInfo(msgspec.Struct, kw_only=True):
+    """`store_url` is that of the firm store, which all routers and gateways use. Only gateways bring one."""
+
     format_version: Literal[1] = 1
     directory: str
     coordinator_urls: list[str]
     admin_credentials: str
     routers: list[RouterInfo]
+    gateways: list[RouterInfo] = []
+    store_url: str | None = None
     processes: list[ProcessInfo]
     settings: ClusterSettings
 

@@ -20,8 +20,10 @@ from fedrouter.cluster.info import (
 )
 from fedrouter.cluster.layout import (
     FEDROUTER_COMMAND,
+    FIRM_PREFIX,
+    STORE_ROLES,
     create_layout,
-    create_router_process,
+    create_node_process,
     get_coordinator_directory,
     get_store_directory,
 )
@@ -38,6 +40,7 @@ from fedrouter.cluster.processes import (
     wait_until_listening,
 )
 from fedrouter.cluster.store.configuration import STORE_NODE_COUNT, load_node_configuration, read_database_url
+from fedrouter.cluster.store.programs import check_program
 from fedrouter.cluster.store.service import check_installation
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import ConflictError, InvalidInputError
@@ -52,7 +55,11 @@ from fedrouter.formats.files import PathLike, create_private_directory, lock_dir
 START_TIMEOUT_SECONDS = 120.0
 MAX_PROCESS_COUNT = 1024
 # Patroni needs etcd to stop cleanly, and the others need the database.
-_STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (("router", "coordinator"), ("postgres",), ("etcd",))
+_STOP_ORDER: tuple[tuple[ProcessRole, ...], ...] = (
+    ("router", "gateway", "coordinator"),
+    ("postgres", "firm-postgres"),
+    ("etcd", "firm-etcd"),
+)
 
 
 def start_cluster(
@@ -67,10 +74,13 @@ def start_cluster(
     dimension: int | None = None,
     embedding_space: str | None = None,
     router_arguments: Sequence[str] | None = None,
+    gateway_count: int | None = None,
+    gateway_config: PathLike | None = None,
 ) -> ClusterInfo:
     """Create the cluster in `directory`, or restart those of its processes that are down. Return when they listen.
 
     A new cluster defaults to one routing node with one worker, and to one coordinator, or three if `replicated`.
+    Gateways need `gateway_config`, and bring a firm store that they share with the routing nodes.
     For an existing cluster, each argument is None or the value that the cluster was created with, except that
     `worker_count` and `router_arguments` may change while no routing node runs.
     """
@@ -84,6 +94,8 @@ def start_cluster(
         "dimension": dimension,
         "embedding_space": embedding_space,
         "router_arguments": None if router_arguments is None else tuple(map(str, router_arguments)),
+        "gateway_count": gateway_count,
+        "gateway_config": None if gateway_config is None else str(Path(gateway_config).resolve()),
     }
     given_settings = {name: value for name, value in arguments.items() if value is not None}
     path = Path(directory).resolve()
@@ -141,7 +153,13 @@ def _create_settings(directory: Path, given_settings: dict[str, Any]) -> Cluster
     settings = ClusterSettings(**(defaults | given_settings))
     if settings.replicated:
         check_installation()
-    for name, minimum in (("router_count", 0), ("worker_count", 1), ("coordinator_count", 1)):
+    if bool(settings.gateway_count) != bool(settings.gateway_config):
+        raise InvalidInputError("give gateway_count (--gateways) and gateway_config (--gateway-config) together")
+    if settings.gateway_config:
+        if not Path(settings.gateway_config).is_file():
+            raise InvalidInputError(f"gateway_config={settings.gateway_config!r} is not a file")
+        check_program("postgres")
+    for name, minimum in (("router_count", 0), ("gateway_count", 0), ("worker_count", 1), ("coordinator_count", 1)):
         if not minimum <= getattr(settings, name) <= MAX_PROCESS_COUNT:
             raise InvalidInputError(f"{name}={getattr(settings, name)}, expected {minimum} to {MAX_PROCESS_COUNT}")
     try:
@@ -159,12 +177,14 @@ def _apply_settings(cluster: ClusterInfo, directory: Path, given_settings: dict[
         difference = f"the cluster in {directory} has {name}={getattr(cluster.settings, name)!r}, not {value!r}"
         if name not in ("worker_count", "router_arguments"):
             raise ConflictError(f"{difference}; omit the option to restart it, or choose another directory")
-        if any(map(find_group_leader, cluster.get_processes("router"))):
+        if any(map(find_group_leader, cluster.get_processes("router", "gateway"))):
             raise ConflictError(f"{difference}; stop the cluster to change that")
     if changes:
         cluster.settings = msgspec.structs.replace(cluster.settings, **changes)
-        for process in cluster.get_processes("router"):
-            process.argv = create_router_process(directory, cluster.settings, process.name, process.ports[0]).argv
+        for process in cluster.get_processes("router", "gateway"):
+            process.argv = create_node_process(
+                directory, cluster.settings, cluster.store_url, process.role, process.name, process.ports[0]
+            ).argv
 
 
 def _spawn_missing_processes(cluster: ClusterInfo, infos: Sequence[ProcessInfo]) -> dict[str, psutil.Process]:
@@ -197,6 +217,7 @@ def _start_missing_processes(cluster: ClusterInfo) -> None:
     is_store_running = all(map(find_group_leader, cluster.get_processes("etcd", "postgres")))
     # A running store that is degraded must not keep the other processes from restarting, so it is awaited last.
     is_store_awaited_last = is_store_running and all(path.exists() for path in paths)
+    firm_leaders = _spawn_missing_processes(cluster, cluster.get_processes(*STORE_ROLES[FIRM_PREFIX]))
     if cluster.settings.replicated and not is_store_awaited_last:
         start_store(cluster)
     for path in paths:
@@ -204,19 +225,23 @@ def _start_missing_processes(cluster: ClusterInfo) -> None:
             _initialize_coordinator(cluster, path)
     leaders = _spawn_missing_processes(cluster, cluster.get_processes("coordinator"))
     _enroll_routers(cluster, leaders)
-    leaders |= _spawn_missing_processes(cluster, cluster.get_processes("router"))
+    leaders |= _spawn_missing_processes(cluster, cluster.get_processes("router", "gateway"))
     _wait_for_processes(cluster, leaders)
+    if cluster.store_url and cluster.settings.replicated:
+        start_store(cluster, FIRM_PREFIX)
+    else:
+        _wait_for_processes(cluster, firm_leaders)
     if cluster.settings.replicated and is_store_awaited_last:
         start_store(cluster)
 
 
-def start_store(cluster: ClusterInfo) -> None:
+def start_store(cluster: ClusterInfo, prefix: str = "") -> None:
     """Start the etcd and postgres processes that are down. Return when the store tolerates the loss of a node."""
     # Imported here, because psycopg would slow down the start of every cluster.
     from fedrouter.cluster.store.status import open_status_reader
 
-    leaders = _spawn_missing_processes(cluster, cluster.get_processes("etcd", "postgres"))
-    configuration = load_node_configuration(get_store_directory(Path(cluster.directory)) / "store-0")
+    leaders = _spawn_missing_processes(cluster, cluster.get_processes(*STORE_ROLES[prefix]))
+    configuration = load_node_configuration(get_store_directory(Path(cluster.directory), prefix) / "store-0")
     with open_status_reader(configuration) as fetch_status:
 
         def check_health() -> bool:
@@ -227,9 +252,11 @@ def start_store(cluster: ClusterInfo) -> None:
 
         if poll_until(check_health, START_TIMEOUT_SECONDS, interval_seconds=0.3):
             return
-        infos = [cluster.get_process(f"{role}-{index}") for role, index in fetch_status().list_failing_services()]
+        infos = [
+            cluster.get_process(f"{prefix}{role}-{index}") for role, index in fetch_status().list_failing_services()
+        ]
     reason = f"is not part of a fully replicated store after {START_TIMEOUT_SECONDS:g} s"
-    for info in cluster.get_processes("etcd", "postgres"):
+    for info in cluster.get_processes(*STORE_ROLES[prefix]):
         if any(map(is_paused, find_group_members(info))):
             raise create_start_error(info, f"is paused, and {reason}")
     # The processes that only wait for the failing one write nothing.
@@ -238,7 +265,7 @@ def start_store(cluster: ClusterInfo) -> None:
 
 def _initialize_coordinator(cluster: ClusterInfo, missing_path: Path) -> None:
     directory, settings = Path(cluster.directory), cluster.settings
-    if any(process.pid for process in cluster.get_processes("router")):
+    if any(process.pid for process in cluster.get_processes("router", "gateway")):
         raise ClusterError(
             f"{missing_path} is missing although the cluster has run; restore "
             f"{get_coordinator_directory(directory)} from a backup, because a new signing key would be refused"
@@ -260,7 +287,7 @@ def _initialize_coordinator(cluster: ClusterInfo, missing_path: Path) -> None:
 
 
 def _enroll_routers(cluster: ClusterInfo, coordinator_leaders: dict[str, psutil.Process]) -> None:
-    routers = [router for router in cluster.routers if not Path(router.credentials).exists()]
+    routers = [router for router in (*cluster.routers, *cluster.gateways) if not Path(router.credentials).exists()]
     if not routers:
         return
     # Imported here, so that a restart does not load the HTTP client.

@@ -109,13 +109,15 @@ def spawn_process(info: ProcessInfo) -> psutil.Process:
     log_path = Path(info.log_path)
     log_path.parent.mkdir(exist_ok=True)
     with log_path.open("ab") as log_file:
+        # A store that the caller uses belongs to another federation.
+        environment = {name: value for name, value in os.environ.items() if name != "FEDROUTER_STORE_URL"}
         child = subprocess.Popen(
             info.argv,
             stdin=subprocess.DEVNULL,
             stdout=log_file,
             stderr=log_file,
             cwd=log_path.parent,
-            env={**os.environ, _MARKER_VARIABLE: info.log_path},
+            env={**environment, _MARKER_VARIABLE: info.log_path},
             start_new_session=True,
         )
     info.pid = child.pid
