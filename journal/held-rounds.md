@@ -51,6 +51,12 @@ That is reversible. The rejection publishes a new version, which ends the period
 
 Dropping the sums in the builder would need every client to keep those periods apart, also across a change of the embedder. A cell has the period of its middle row, so a few rows on either side of a boundary go the wrong way.
 
-**Open:** an unrouted row has the period of its first upload, whatever its timestamp. When two of five firms missed the held round, their faulty rows arrived after the discarded range had ended, and a quality of 0.679 was published as 0.584, with no hold or flag. Dating such rows by their timestamps has not been tried.
+An unrouted row had the period of its first upload, whatever its timestamp. When two of five firms missed the held round, their faulty rows arrived after the discarded range had ended, and a quality of 0.679 was published as 0.584, with no hold or flag. A version is a time, so a new row whose timestamp is in a discarded range now joins that range. So does one without a timestamp if the firm took part in no round of the range, which the round IDs in its ledger show. Both variants of that history now publish within 0.03 of the true quality.
 
 A rollback logs the old table's price history as commands. A later entry with the old price would leave the mistyped one in force for the time between, and clients would divide the true costs of that time by it.
+
+## Decisions are commands
+
+A refit only changed a field of the store, and a rollback existed only as its table. A restore thus lost the first, and the second unless a node held that table. Both are now commands, as are approvals and rejections, which `history` therefore lists. A recovery takes the estimates that the latest such command names, unless a later round or choice has replaced them. Logging the table itself was the alternative, and would put megabytes into every member's copy of the log.
+
+The check of an implausible price moved from the command line into the store's transaction. It applies the change, compares, and fails, so it also closes the gap between a preview and its change.

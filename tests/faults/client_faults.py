@@ -149,7 +149,9 @@ class ClientFaults(FaultInjector):
                 if "ledger" in (firm.error_code or ""):
                     return "refused"
                 if may_catch_up and lost_uploads and firm.success_count > success_count:
-                    return lost_uploads <= _read_acknowledged_uploads(firm.state_directory).items() and "caught_up"
+                    different_uploads = lost_uploads - _read_acknowledged_uploads(firm.state_directory).items()
+                    assert not different_uploads, f"the client continued without {sorted(dict(different_uploads))}"
+                    return "caught_up"
                 return None
 
             if wait_until(find_outcome, RECOVERY_TIMEOUT_SECONDS) == "refused":

@@ -19,7 +19,7 @@ from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.embedders import fetch_embedder_files, load_embedder
 from fedrouter.errors import ConflictError, NotFoundError, RetryLaterError
-from fedrouter.formats.admin_messages import NewEmbeddingSpace
+from fedrouter.formats.admin_messages import APPROVE_ROUND, NewEmbeddingSpace, RoundSelector
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
 from tests.faults.closed_loop_traffic import FIRM_NAME, LIST_PRICES
@@ -118,6 +118,7 @@ class Workload:
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
         remote_weights = {name: 3000 if name == FIRM_NAME else 1000 for name in remote_firm_names}
         self.remote_credentials = list(self.admin.add_firms(remote_weights).values()) if remote_weights else []
+        self._held_round_ids = set()
         self.raw_firms = [RawFirm(credentials[name], self.writer) for name in raw_weights]
         self._revocable_firms = [firm for firm in self.raw_firms if firm.name.startswith("revocable")]
         self.is_extended, self._invalid_credentials, self._node_credentials = is_extended, [], {}
@@ -303,8 +304,12 @@ class Workload:
         rng, operator = self._rng, self._operator
         status = operator.get_status()
         if status.latest_round and status.latest_round.state == "held":
-            # The firms' scores are random, so they can look like those of a broken judge.
-            operator.reject_round(status.latest_round.round_id)
+            # The firms' scores are random, so they can look like those of a broken judge. Every other hold is approved.
+            self._held_round_ids.add(round_id := status.latest_round.round_id)
+            if len(self._held_round_ids) % 2 and not any(firm.may_be_revoked for firm in self.raw_firms):
+                operator.call(APPROVE_ROUND, RoundSelector(round_id))
+            else:
+                operator.reject_round(round_id)
             return
         if status.latest_round and not status.latest_round.is_finished:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)

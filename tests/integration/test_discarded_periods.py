@@ -19,7 +19,8 @@ def upload_timestamped_logs(federation, logs):
     federation.admin.open_round()
     for (name, credentials), log in zip(federation.credentials.items(), logs, strict=False):
         table = pq.read_table(path := log.write_parquet(federation.directory / f"{name}.parquet"))
-        pq.write_table(table.append_column("timestamp", pa.array(log.timestamp, pa.timestamp("ms", "UTC"))), path)
+        if (log.timestamp > 0).all():
+            pq.write_table(table.append_column("timestamp", pa.array(log.timestamp, pa.timestamp("ms", "UTC"))), path)
         upload_log(path, credentials, federation.directory / name)
     return federation.admin.close_round()
 
@@ -31,14 +32,14 @@ def get_mean_quality(federation):
     return sum(decision.expected_quality for decision in decisions) / len(decisions)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unrouted row has the period of its first upload")
-def test_discarded_period_omits_unrouted_rows_of_firms_that_missed_the_held_round(federation):
-    logs = [create_log(firm, TOPICS).replace_columns(timestamp=get_time_ms()) for firm in range(FIRM_COUNT)]
+@pytest.mark.parametrize("get_timestamp", [get_time_ms, lambda: -1], ids=["dated", "undated"])
+def test_discarded_period_omits_unrouted_rows_of_firms_that_missed_the_held_round(federation, get_timestamp):
+    logs = [create_log(firm, TOPICS).replace_columns(timestamp=get_timestamp()) for firm in range(FIRM_COUNT)]
     upload_timestamped_logs(federation, logs)
     expected_quality = get_mean_quality(federation)
     for firm in range(FIRM_COUNT):
         rows = create_log(100 + firm, TOPICS)
-        logs[firm] += rows.replace_columns(quality=0.1 * rows.quality, timestamp=get_time_ms())
+        logs[firm] += rows.replace_columns(quality=0.1 * rows.quality, timestamp=get_timestamp())
     upload_timestamped_logs(federation, logs[:3])
     federation.admin.reject_round(discard_periods=True)
 

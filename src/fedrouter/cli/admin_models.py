@@ -8,7 +8,6 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, print_reply
 from fedrouter.cli.output import JsonOption
-from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import PoolChange
 from fedrouter.formats.federation import ModelSpec
@@ -46,7 +45,6 @@ def _change_pool(
     request: api.PoolRequest,
     *,
     dry_run: bool,
-    confirm: bool,
     as_json: bool,
 ) -> None:
     client = create_publishing_client(context)
@@ -54,18 +52,6 @@ def _change_pool(
     result = {"effect": preview.effect, "warnings": preview.warnings}
     if dry_run:
         print_reply({"table_version": None, "models": describe_models(preview.models), **result}, as_json)
-    elif preview.warnings and not confirm:
-        effect = preview.effect
-        consequence = "" if effect is None else f" It would move {effect['changed_traffic_share']:.0%} of the traffic."
-        if effect is not None and effect["spend_change"] is not None:
-            consequence += (
-                f" Spend would change by {effect['spend_change']:+.0%} if the price is right, and by "
-                f"{effect['spend_change_at_old_prices']:+.0%} at the current prices."
-            )
-        raise ConflictError(
-            f"{'; '.join(preview.warnings)}.{consequence} Nothing has changed; if the price is right, add --confirm",
-            "implausible_price",
-        )
     else:
         change = client.call(operation, request.add or request.retire or request.set_price)
         print_reply(
@@ -92,8 +78,10 @@ def add_model(
     as_json: JsonOption = False,
 ) -> None:
     """Add a model. It gets traffic only through exploration until a round brings evidence."""
-    request = api.PoolRequest(add=api.NewModel(name, context_tokens, input_price, output_price, cached_input_price))
-    _change_pool(context, api.ADD_MODEL, request, dry_run=dry_run, confirm=confirm, as_json=as_json)
+    request = api.PoolRequest(
+        add=api.NewModel(name, context_tokens, input_price, output_price, cached_input_price, confirm)
+    )
+    _change_pool(context, api.ADD_MODEL, request, dry_run=dry_run, as_json=as_json)
 
 
 @app.command("retire")
@@ -101,7 +89,7 @@ def retire_model(context: typer.Context, name: str, dry_run: DryRunOption = Fals
     """Remove a model from the pool at once."""
     if dry_run:
         request = api.PoolRequest(retire=api.ModelSelector(name))
-        _change_pool(context, api.RETIRE_MODEL, request, dry_run=True, confirm=False, as_json=as_json)
+        _change_pool(context, api.RETIRE_MODEL, request, dry_run=True, as_json=as_json)
     else:
         _print_change(create_admin_client(context).retire_model(name), as_json)
 
@@ -140,6 +128,6 @@ def set_price(
         raise typer.BadParameter("give either --factor, or --input-price and --output-price")
     time_ms = None if since is None else int(1000 * since.replace(tzinfo=UTC).timestamp())
     request = api.PoolRequest(
-        set_price=api.NewPrice(name, factor, time_ms, input_price, output_price, cached_input_price)
+        set_price=api.NewPrice(name, factor, time_ms, input_price, output_price, cached_input_price, confirm)
     )
-    _change_pool(context, api.SET_PRICE, request, dry_run=dry_run, confirm=confirm, as_json=as_json)
+    _change_pool(context, api.SET_PRICE, request, dry_run=dry_run, as_json=as_json)

@@ -30,7 +30,8 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
     api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
-    api.CHANGE_URL, api.REJECT_ROUND, api.RESTORE_PERIODS, api.ROLL_BACK_TABLE,
+    api.CHANGE_URL, api.REJECT_ROUND, api.RESTORE_PERIODS, api.ROLL_BACK_TABLE, api.APPROVE_ROUND,
+    api.REPUBLISH_TABLE, api.REFIT_TABLE,
 }  # fmt: skip
 
 logger = logging.getLogger(__name__)
@@ -226,10 +227,10 @@ class AdminClient:
         input_price: float | None = None,
         output_price: float | None = None,
         cached_input_price: float | None = None,
+        confirm: bool = False,
     ) -> api.PoolChange:
-        return self.call(
-            api.ADD_MODEL, api.NewModel(name, context_tokens, input_price, output_price, cached_input_price)
-        )
+        prices = input_price, output_price, cached_input_price
+        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens, *prices, confirm))
 
     def retire_model(self, name: str) -> api.PoolChange:
         return self.call(api.RETIRE_MODEL, api.ModelSelector(name))
@@ -243,10 +244,10 @@ class AdminClient:
         input_price: float | None = None,
         output_price: float | None = None,
         cached_input_price: float | None = None,
+        confirm: bool = False,
     ) -> api.PoolChange:
-        return self.call(
-            api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, input_price, output_price, cached_input_price)
-        )
+        prices = input_price, output_price, cached_input_price
+        return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, *prices, confirm))
 
     def set_model_context(self, name: str, context_tokens: int) -> api.PoolChange:
         return self.call(api.SET_CONTEXT_SIZE, api.NewContextSize(name, context_tokens))

@@ -97,6 +97,8 @@ def apply_command(federation: Federation, command: Command) -> None:
             federation.state = replace(state, embedding_space=space.embedding_space, embedder=space.embedder)
         case commands.RotateKey(key_chain):
             federation.state = replace(state, trusted_key_chain=key_chain)
+        case commands.RefitTable(round_id):
+            federation.state = replace(state, removal_round_id=max(state.removal_round_id, round_id))
         case commands.AddModel() | commands.RetireModel() | commands.SetPrice() | commands.SetModelFields():
             with suppress(InvalidInputError):
                 federation.state = _change_model(state, command)

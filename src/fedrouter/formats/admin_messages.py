@@ -90,6 +90,7 @@ class NewModel(ModelSelector, frozen=True):
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
+    confirm: bool = False  # Accepts an implausible price.
 
 
 class NewContextSize(ModelSelector, frozen=True):
@@ -104,6 +105,7 @@ class NewPrice(ModelSelector, frozen=True):
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
+    confirm: bool = False  # Accepts an implausible price.
 
 
 class PoolRequest(Request, frozen=True):

@@ -71,6 +71,32 @@ class SetUrl(_Command, frozen=True):
     is_removed: bool = False
 
 
+class RestoreTable(_Command, frozen=True):
+    """A rollback or a republish has put the estimates of table `version` in force."""
+
+    version: int
+
+
+class RefitTable(_Command, frozen=True):
+    """No build may start from the table of a round up to `round_id`."""
+
+    round_id: int
+
+
+class _RoundDecision(_Command, frozen=True):
+    """Only a record: a recovery refuses any unfinished round, whatever the operator had decided."""
+
+    round_id: int
+
+
+class ApproveRound(_RoundDecision, frozen=True):
+    pass
+
+
+class RejectRound(_RoundDecision, frozen=True):
+    pass
+
+
 class ModelCommand(_Command, frozen=True):
     name: str
 
@@ -157,6 +183,7 @@ class RevokeMember(_NamedMemberCommand, frozen=True):
 
 Command = (
     SetBaseline | SetValues | SetFloor | SetSchedule | SetEmbedder | RotateKey | SetUrl
+    | RestoreTable | RefitTable | ApproveRound | RejectRound
     | AddModel | RetireModel | SetPrice | SetModelFields | RevokeToken
     | SetMemberBaseline | EnrolMember | SetWeight | ReplaceToken | RevokeMember
 )  # fmt: skip
@@ -220,6 +247,7 @@ def describe_command(command: Command, holders: Mapping[str, tuple[str, str]]) -
     if isinstance(command, SetBaseline | SetMemberBaseline | RotateKey):
         return name
     fields |= fields.pop("fields", {}) | fields.pop("price", {})
+    fields.pop("confirm", None)
     if (holder := holders.get(fields.pop("token_digest", ""))) and isinstance(command, RevokeToken):
         fields = {"role": holder[0], "name": holder[1], **fields}
     return " ".join([name, *(f"{key}={msgspec.json.encode(value).decode()[:200]}" for key, value in fields.items())])

@@ -204,7 +204,7 @@ def test_long_polls_return_the_next_table(coordinator):
     with ThreadPoolExecutor(30) as executor:
         futures = [executor.submit(poll_table, firms[0], proof, 50, f"node-{index}") for index in range(30)]
         wait_until(lambda: coordinator.get_metric("waiting_polls") == 30)
-        new_version = coordinator.admin.republish_table(version).version
+        new_version = coordinator.run_round(firms).table_version
         assert {future.result() for future in futures} == {coordinator.admin.download_table(new_version)}
     wait_until(lambda: sum(node.table_version == version for node in coordinator.admin.list_nodes()) == 31)
     wait_until(lambda: coordinator.get_metric("table_version") == new_version)
@@ -242,7 +242,7 @@ def test_waiting_node_gets_the_compressed_table_in_the_same_reply(coordinator):
         poll = TablePoll("node", proof, 55, NodeState(node_id="1", change_digest=digest))
         future = executor.submit(connection.send_request, "POST", "/v1/tables/poll", poll, timeout_seconds=120)
         wait_until(lambda: coordinator.get_metric("waiting_polls") == 1)
-        content = coordinator.admin.download_table(coordinator.admin.republish_table(proof.version).version)
+        content = coordinator.admin.download_table(coordinator.run_round(firms).table_version)
         assert decode_poll_reply(future.result()) == content
         assert len(future.result().content) < len(content)
 

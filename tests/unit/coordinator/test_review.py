@@ -2,8 +2,19 @@
 
 import pytest
 
+from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.coordinator.rounds import build_worker
-from fedrouter.coordinator.store import builds, federation, members, review, rounds, tables
+from fedrouter.coordinator.store import (
+    builds,
+    change_log,
+    federation,
+    members,
+    price_review,
+    recovery,
+    review,
+    rounds,
+    tables,
+)
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats import admin_messages as api
 from tests.support.samples import create_table_data
@@ -154,3 +165,72 @@ def test_refused_rollback_changes_nothing(driver, first_version):
         with pytest.raises(error_type, match=f"version={version}"):
             driver.run(review.roll_back_table, api.Rollback(version, discard_periods=True))
     assert get_status(driver) == status
+
+
+@pytest.mark.parametrize("is_returned_late", [False, True])
+@pytest.mark.parametrize("is_rollback", [False, True])
+def test_restore_keeps_the_choice_of_a_table_that_no_node_holds(
+    driver, open_driver, tmp_path, first_version, is_rollback, is_returned_late
+):
+    driver.publish_round(seed=1)
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    if is_rollback:
+        driver.run(review.roll_back_table, api.Rollback(first_version))
+    else:
+        driver.run(tables.republish_table, api.TableSelector(first_version))
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    if is_returned_late:
+        restored.run(recovery.recover_store, api.Request())
+    restored.run(recovery.adopt_changes, driver.run(change_log.read_admin_change_log).changes)
+    if not is_returned_late:
+        restored.run(recovery.recover_store, api.Request())
+
+    def read_scores(version=None):
+        return restored.read_table(version or restored.list_tables()[0].version)[0].arrays.quality_scores.tolist()
+
+    assert read_scores() == read_scores(first_version)
+    later_version = restored.publish_round(seed=2).version
+    restored.run(recovery.recover_store, api.Request())
+    assert read_scores() == read_scores(later_version) != read_scores(first_version)
+
+
+def test_restore_keeps_a_refit(driver, open_driver, tmp_path, first_version):
+    back_up_coordinator(driver.directory, tmp_path / "backup")
+    driver.run(review.request_refit, api.Request())
+    restored = open_driver(tmp_path / "backup", driver.now_ms + 1000)
+    restored.run(recovery.adopt_changes, driver.run(change_log.read_admin_change_log).changes)
+    restored.run(recovery.recover_store, api.Request())
+    assert restored.run(builds.read_build_input, restored.open_round()).previous is None
+
+
+def test_floors_do_not_change_during_a_hold(driver, held_round_id):
+    with pytest.raises(ConflictError, match=f"round_id={held_round_id} is held"):
+        driver.run(federation.change_settings, api.SettingsChange(min_cell_size=10))
+    assert get_status(driver).min_cell_size == 5
+
+
+def test_history_lists_decisions_on_rounds_and_tables(driver, first_version, held_round_id):
+    driver.run(review.reject_round, api.Rejection())
+    driver.run(builds.hold_round, round_id := driver.seal_full_round(), "quality fell", {})
+    driver.run(review.approve_round, api.RoundSelector())
+    driver.run(review.roll_back_table, api.Rollback(first_version))
+    assert [entry.command for entry in driver.run(change_log.list_history, api.Page(3))] == [
+        f"restore-table version={first_version}",
+        f"approve-round round_id={round_id}",
+        f"reject-round round_id={held_round_id}",
+    ]
+
+
+@pytest.mark.parametrize(
+    ("target", "create_request"),
+    [
+        (price_review.set_price, lambda **fields: api.NewPrice("a", 10.0, **fields)),
+        (price_review.add_model, lambda **fields: api.NewModel("d", input_price=9, output_price=1, **fields)),
+    ],
+)
+def test_store_refuses_an_implausible_price_unless_it_is_confirmed(driver, first_version, target, create_request):
+    status = get_status(driver)
+    with pytest.raises(ConflictError, match=r"of the traffic.*Nothing has changed"):
+        driver.run(target, create_request())
+    assert get_status(driver) == status
+    assert driver.run(target, create_request(confirm=True)).table_version > first_version

@@ -16,6 +16,7 @@ from fedrouter.coordinator.rounds.build_worker import finish_round
 from fedrouter.coordinator.store import builds, federation, members, migrations, review, tables, uploads
 from fedrouter.coordinator.store.change_log import list_history, read_admin_change_log, read_changes
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, recover_store
+from fedrouter.coordinator.store.rounds import cancel_round
 from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError
 from fedrouter.formats.admin_messages import (
@@ -167,7 +168,7 @@ def test_floor_from_after_the_first_upgrade_returns_after_the_second(
     change_store_as_release_0_2(directories[0], backup_floor, now_ms)
     first = open_driver(directories[0], now_ms + 10_000)
     first.run(federation.start_coordinator)
-    first.seal_round()
+    first.run(cancel_round, RoundSelector())
     first.run(federation.change_settings, SettingsChange(min_centroid_size=50))
     # This also stands for `admin recover` under release 0.2.
     change_store_as_release_0_2(directories[1], later_floor, now_ms + 100_000)

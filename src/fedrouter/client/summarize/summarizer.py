@@ -23,6 +23,7 @@ from fedrouter.client.erasure.exclusion import (
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
+from fedrouter.client.ledger.discarded_rows import assign_discarded_periods
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.holds import (
@@ -268,6 +269,7 @@ def create_summary(
         copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
         ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
     move_renamed_cells(ledger, sizes.evaluation_count)
+    assign_discarded_periods(ledger, sizes.evaluation_count, discarded_periods)
     if hold_new_queries(ledger, sizes):
         ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}

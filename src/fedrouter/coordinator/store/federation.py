@@ -6,7 +6,7 @@ from typing import get_args
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.rounds.rules import RoundProgress
+from fedrouter.coordinator.rounds.rules import RoundProgress, is_unfinished
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_baseline, log_commands, read_changes
 from fedrouter.coordinator.store.members import (
@@ -183,8 +183,10 @@ def set_schedule(transaction: Transaction, request: ScheduleChange) -> Federatio
 def change_settings(transaction: Transaction, request: SettingsChange) -> FederationReport:
     """Change the privacy floors, the upload retention or the grading rubric."""
     latest = find_round(transaction)
-    if (request.min_centroid_size or request.min_cell_size) and latest is not None and latest.state == "open":
-        raise ConflictError(f"floors cannot change while round_id={latest.round_id} is open", "round_unfinished")
+    if (request.min_centroid_size or request.min_cell_size) and latest and is_unfinished(latest.state):
+        raise ConflictError(
+            f"floors cannot change while round_id={latest.round_id} is {latest.state}", "round_unfinished"
+        )
     fields = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
     floors = [
         commands.SetFloor(name, fields.pop(name), getattr(transaction.state, name))

@@ -5,8 +5,11 @@ from collections.abc import Iterator
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.store.schema import routing_tables, table_origins
+from fedrouter.coordinator.commands import decode_commands
+from fedrouter.coordinator.store.change_log import IS_PUBLIC, read_changes
+from fedrouter.coordinator.store.schema import changes, routing_tables, table_origins
 from fedrouter.coordinator.store.transactions import Transaction
+from fedrouter.formats.commands import RestoreTable
 from fedrouter.formats.proofs import TableOrigin
 
 _origins, _tables = table_origins.c, routing_tables.c
@@ -37,8 +40,18 @@ def list_builds(transaction: Transaction) -> Iterator[tuple[int, int]]:
 def find_latest_estimates(transaction: Transaction) -> int | None:
     """Return the table with the estimates that a round or the operator put in force last.
 
-    A table that this store has derived from another does not count, because its pool may have been out of date.
+    A table that this store has derived from another does not count, because its pool may have been out of date. The
+    change log still names the operator's choice if a restore has lost the table that carried it.
     """
     query = select(_origins.version).join(routing_tables, _tables.version == _origins.version)
     query = query.where((_origins.estimates_version == _origins.version) | (_tables.cause == "adopted"))
-    return transaction.execute(query.order_by(_origins.estimates_version.desc(), _origins.version.desc())).scalar()
+    query = query.order_by(_origins.estimates_version.desc(), _origins.version.desc())
+    if (version := transaction.execute(query).scalar()) is None:
+        return None
+    is_later = changes.c.version > read_origin(transaction, version).estimates_version
+    for _, entry in reversed(decode_commands(read_changes(transaction, IS_PUBLIC, is_later))):
+        if isinstance(command := entry.command, RestoreTable):
+            # If the chosen table is lost too, the one before it at least precedes the damage.
+            chosen = select(func.max(_origins.version)).where(_origins.version <= command.version)
+            return int(transaction.execute(chosen).scalar() or version)
+    return int(version)

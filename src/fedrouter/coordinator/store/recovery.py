@@ -155,7 +155,7 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
     lost = _find_lost_changes(transaction, offered_changes, is_admin)
     if not lost:
         return 0
-    version, old_state = max(lost).version, transaction.state
+    version, old_state, old_estimates = max(lost).version, transaction.state, find_latest_estimates(transaction)
     _record_loss(transaction, version, f"it does not know change version={version}")
     insert_changes(transaction, lost, transaction.now_ms)
     replay_change_log(transaction, lost)
@@ -165,7 +165,10 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
         for name in ROUND_FIELDS:
             if getattr(state, name) != getattr(old_state, name):
                 refuse_unfinished_round(transaction, f"a member proved a change of the setting {name} after it opened")
-        if state.models != old_state.models:
+        if find_latest_estimates(transaction) != old_estimates:
+            refuse_unfinished_round(transaction, "a member proved a rollback after it opened")
+            _republish_latest_estimates(transaction)
+        elif state.models != old_state.models:
             republish_latest_table(transaction, "recover")
     if _list_model_names(old_state) - _list_model_names(state):
         refuse_unfinished_round(transaction, "a member proved another model pool after it opened")

@@ -43,6 +43,7 @@ def approve_round(transaction: Transaction, request: RoundSelector) -> RoundRepo
     row = _require_held_round(transaction, request.round_id)
     if (reason := find_refusal_reason(list_active_participants(transaction, row.round_id))) is not None:
         raise ConflictError(f"without the revoked firms' uploads, {reason}; run `round reject`")
+    log_commands(transaction, [commands.ApproveRound(row.round_id)])
     change_state(transaction, row, "sealed", approved_by=transaction.operator, build_lease_ms=0, build_claim_count=0)
     return get_round(transaction, RoundSelector(row.round_id))
 
@@ -53,6 +54,7 @@ def reject_round(transaction: Transaction, request: Rejection) -> RoundReport:
     row = _require_held_round(transaction, request.round_id)
     reason = f"operator={transaction.operator!r} rejected its table: {row.hold_reason}"
     change_state(transaction, row, "refused", refusal_reason=reason)
+    log_commands(transaction, [commands.RejectRound(row.round_id)])
     # A new version ends the period, so that the rows from now on count.
     if request.discard_periods and (version := republish_latest_table(transaction, f"reject {row.round_id}")):
         _discard_periods(transaction, version)
@@ -67,13 +69,12 @@ def roll_back_table(transaction: Transaction, request: Rollback) -> TableRecord:
     check_removed_firms(transaction, request.version)
     refuse_unfinished_round(transaction, f"the operator rolled back to table version={request.version}")
     current_models = {model.name: model for model in (*state.models, *state.retired_models)}
-    price_commands = list[commands.Command]()
+    new_commands: list[commands.Command] = [commands.RestoreTable(request.version)]
     for model in data.header.models:
         prices, current = {name: getattr(model, name) for name in _PRICE_FIELDS}, current_models.get(model.name, model)
         if any(getattr(current, name) != price for name, price in prices.items()):
-            price_commands.append(commands.SetModelFields(model.name, prices))
-    if price_commands:
-        log_commands(transaction, price_commands)
+            new_commands.append(commands.SetModelFields(model.name, prices))
+    log_commands(transaction, new_commands)
     record = publish_table(transaction, data, f"rollback {request.version}", is_chosen=True)
     if request.discard_periods:
         _discard_periods(transaction, record.version)
@@ -87,7 +88,7 @@ def request_refit(transaction: Transaction, request: Request) -> TableRecord:
     if (record := find_table_record(transaction)) is None:
         raise NotFoundError("no table has been published")
     latest_round_id = transaction.execute(select(func.max(routing_tables.c.round_id))).scalar_one()
-    transaction.update_state(removal_round_id=max(transaction.state.removal_round_id, latest_round_id))
+    log_commands(transaction, [commands.RefitTable(latest_round_id)])
     return record
 
 

@@ -3,7 +3,6 @@
 import math
 from contextlib import suppress
 from itertools import compress
-from typing import Any
 
 import msgspec
 from sqlalchemy import func, insert, select
@@ -26,7 +25,7 @@ from fedrouter.coordinator.store.rounds import (
 from fedrouter.coordinator.store.schema import changes, participants, routing_tables, table_origins
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
-from fedrouter.errors import ConflictError, InvalidInputError, InvalidTableError, NotFoundError, SignatureError
+from fedrouter.errors import ConflictError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
     ModelSelector,
@@ -35,8 +34,6 @@ from fedrouter.formats.admin_messages import (
     NewPrice,
     Page,
     PoolChange,
-    PoolPreview,
-    PoolRequest,
     TableRecord,
     TableSelector,
 )
@@ -47,7 +44,6 @@ from fedrouter.formats.migrations.change_entries import list_earlier_price_chang
 from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, TableHeader, decode_table
-from fedrouter.policy.comparison import compare_tables
 from fedrouter.policy.derivation import (
     PriceCorrection,
     derive_table_data,
@@ -56,7 +52,6 @@ from fedrouter.policy.derivation import (
     raise_free_costs,
     scale_costs,
 )
-from fedrouter.policy.price_checks import list_price_warnings
 from fedrouter.policy.table.pricing import renew_assumed_split
 
 # A change that clients have restated stays in the table, with a size near 0.
@@ -321,6 +316,7 @@ def republish_table(transaction: Transaction, request: TableSelector) -> TableRe
     check_removed_firms(transaction, source.version)
     refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
     data = read_table_data(transaction, source.version)
+    log_commands(transaction, [commands.RestoreTable(source.version)])
     return publish_table(transaction, data, f"republish {source.version}", is_chosen=True)
 
 
@@ -399,30 +395,6 @@ def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolC
     _require_model(transaction, request.name)
     log_commands(transaction, [commands.SetModelFields(request.name, {"context_tokens": request.context_tokens})])
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
-
-
-@procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def preview_pool_change(transaction: Transaction, request: PoolRequest) -> PoolPreview:
-    """Report the traffic and the spend that a change of the pool would move, and change nothing."""
-    options: list[tuple[Any, Any]] = [
-        (add_model, request.add),
-        (retire_model, request.retire),
-        (set_price, request.set_price),
-    ]
-    if len(options := [option for option in options if option[1]]) != 1:
-        raise InvalidInputError("give exactly one of add, retire and set_price")
-    (target, message), old_state, latest, effect = options[0], transaction.state, find_table_record(transaction), None
-    with transaction.connection.begin_nested() as savepoint:
-        change, state = target(transaction, message), transaction.state
-        if latest is not None and change.table_version is not None:
-            old, new = (read_table_data(transaction, version) for version in (latest.version, change.table_version))
-            effect = msgspec.to_builtins(compare_tables(old, new))
-            del effect["new_version"]
-        savepoint.rollback()
-    transaction.state = old_state
-    (model,) = (model for model in (*state.models, *state.retired_models) if model.name == message.name)
-    warnings = list_price_warnings((*old_state.models, *old_state.retired_models), model)
-    return PoolPreview(change.models, effect, tuple(warnings))
 
 
 def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:
