@@ -26,7 +26,7 @@ from fedrouter.policy.table import kernels, region_products
 from fedrouter.policy.table.packing import pack_table
 from fedrouter.policy.table.quantization import load_quantization
 from fedrouter.policy.table.region_search import bind_region_search
-from fedrouter.policy.table.routing_table import ALL_MODELS_MASK, RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
 from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
 from fedrouter.router.context import LABELS_OFFSET
@@ -59,7 +59,7 @@ def time_steps(table, embeddings, settings, row_count=256):
     packed, writer = pack_table(table.data), AuditWriter(settings, lambda digest: None)
     queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
     rows = np.empty((row_count, embeddings.shape[1]), np.float32)
-    parameters = np.array([(10, 0, np.inf, 1, 1, ALL_MODELS_MASK, 0, 0, 0)], kernels.PARAMETER_DTYPE)
+    parameters = create_parameters(10, 0, np.inf, 1, 1, table.get_allowed_mask(None), False)
     region_arguments = queries, inverse_norms, row_count, features, decisions
     steps = {"quantize": (load_quantization(), rows, row_count, queries, inverse_norms, decisions)}
     steps["search"] = bind_region_search(packed), *region_arguments

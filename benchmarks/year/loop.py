@@ -13,7 +13,7 @@ import pyarrow.parquet
 
 import fedrouter
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.policy.table.kernels import FLAG_EXPLORED
+from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.policy.table.routing_table import create_parameters, set_row_parameters
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
 from fedrouter.simulation.models import MODEL_NAMES
@@ -94,7 +94,7 @@ def route_requests(run: Run, table, firm_index: int, requests: Requests, explore
 
 
 def get_models(decisions: np.ndarray) -> np.ndarray:
-    return decisions["ranking"].astype(np.uint8).astype(np.intp)
+    return decisions["ranking"] & NO_MODEL
 
 
 def run_period(run: Run, period: int, firm_index: int) -> dict:

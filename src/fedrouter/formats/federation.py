@@ -12,7 +12,7 @@ MIN_CENTROID_SIZE = 20
 MIN_CELL_SIZE = 5
 MIN_COVERAGE_PERCENT = 60
 MAX_CENTROID_COUNT = 256
-MAX_MODEL_COUNT = 64
+MAX_MODEL_COUNT = 512
 MAX_DIMENSION = 4096
 # The share of input tokens in a typical request. It turns two list prices into one factor.
 INPUT_TOKEN_SHARE = 0.75
@@ -156,7 +156,7 @@ def parse_model_pool(models: Iterable[str | ModelSpec]) -> tuple[ModelSpec, ...]
         raise InvalidInputError(f"model_count={len(pool)}, expected 1 to {MAX_MODEL_COUNT}")
     names = [model.name for model in pool]
     if len(set(names)) != len(names):
-        raise InvalidInputError(f"models={names} contains a duplicate name")
+        raise InvalidInputError(f"models contains the duplicate name {max(names, key=names.count)!r}")
     return pool
 
 

@@ -81,7 +81,7 @@ def test_kernel_equals_the_reference(table):
     rng, embeddings = np.random.default_rng(0), create_embeddings(3000, 64)
     parameters = create_parameters(10, 0, np.inf, 1, 1, 0, False).repeat(3000)
     parameters["max_quality_loss"], parameters["explore"] = rng.choice([0, 0.05, 0.3, 1], 3000), rng.random(3000) < 0.5
-    parameters["allowed_mask"] = rng.integers(2**17, size=3000) & rng.integers(2**17, size=3000)
+    parameters["allowed_mask"][:, 0] = rng.integers(2**17, size=3000) & rng.integers(2**17, size=3000)
     parameters["max_length_loss"] = rng.choice([0.05, 1], 3000)
     parameters["input_tokens"] = rng.choice([0, 100_000], 3000)
     decisions = table.decide(embeddings, parameters)[1]

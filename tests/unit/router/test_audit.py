@@ -19,9 +19,9 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.http.server.supervisor import supervise_workers
 from fedrouter.policy.derivation import derive_table_data
-from fedrouter.policy.table import kernels, reference
+from fedrouter.policy.table import reference
 from fedrouter.policy.table.blend import Blend, apply_blend
-from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
 from fedrouter.router.audit import writer
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record, parse_decision_id
@@ -43,7 +43,7 @@ from tests.support.erasure import erase_label
 from tests.support.routing import create_blend, create_embeddings, fail_writing, stall_function
 from tests.support.samples import add_input_costs, change_table, create_table_data
 
-RECORD_SIZE = get_record_dtype(256).itemsize
+RECORD_SIZE = get_record_dtype(256, 3).itemsize
 
 
 @pytest.fixture
@@ -185,7 +185,7 @@ def test_blended_model_without_evidence_is_explained_without_an_interval(publish
 def test_replay_detects_a_damaged_record_and_a_changed_decision(publisher, open_router, replay, directory):
     embeddings, parameters = (
         create_embeddings(10),
-        np.array([(10, 0, np.inf, 1, 1, 255, 0, 0, 0)], kernels.PARAMETER_DTYPE),
+        create_parameters(10, 0, np.inf, 1, 1, 255, False),
     )
     with open_router() as router:
         batch = router.route_batch(embeddings)

@@ -20,7 +20,7 @@ def create_decisions(values):
     rng, decisions = np.random.default_rng(0), np.zeros(len(values), kernels.DECISION_DTYPE)
     decisions["quality"], decisions["cost"] = values, values[::-1]
     decisions["flags"], decisions["region"] = rng.integers(0, 4, len(values)), rng.integers(0, 16384, len(values))
-    decisions["ranking"] = rng.choice([0xFFFFFF02, 0xFFFF0001, 0xFF010300, 0x00010203], len(values))
+    decisions["ranking"] = rng.choice([0xFFFFFFFFF002, 0xFFFFFF000001, 0xFFF001003000, 0x000001002003], len(values))
     return decisions
 
 

@@ -35,7 +35,7 @@ from tests.support.erasure import erase_label
 from tests.support.routing import create_blend, create_embeddings, fail_writing, read_feedback_rows, stall_function
 
 EMBEDDINGS = create_embeddings(3)
-RECORD_SIZE = get_record_dtype(256).itemsize
+RECORD_SIZE = get_record_dtype(256, 3).itemsize
 
 
 @pytest.fixture

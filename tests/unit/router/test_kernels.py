@@ -54,7 +54,7 @@ def create_difficult_table(model_count, dimension, feature_count):
     return TableData(data.header, dataclasses.replace(data.arrays, region_vectors=vectors, quality_margins=margins))
 
 
-@pytest.mark.parametrize("shape", [(14, 256, 12), (1, 3, 0), (17, 385, 33), (64, 1536, 2)])
+@pytest.mark.parametrize("shape", [(14, 256, 12), (1, 3, 0), (17, 385, 33), (64, 1536, 2), (512, 64, 5)])
 @pytest.mark.parametrize("limits", [{}, {"min_quality": 0.55, "max_cost": 0.02}])
 def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, limits):
     data = create_difficult_table(*shape)
@@ -70,7 +70,7 @@ def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, li
     estimates = reference.compute_estimates(data, embeddings)
     expected_models = reference.choose_models(data, estimates, 7, allowed_models, **limits)
     assert np.array_equal(decisions["region"], estimates.regions)
-    assert np.array_equal(decisions["ranking"] & 255, expected_models & 255)
+    assert np.array_equal(decisions["ranking"] & kernels.NO_MODEL, expected_models & kernels.NO_MODEL)
     rows = np.flatnonzero(expected_models >= 0)
     assert np.array_equal(decisions["quality"][rows], estimates.quality[rows, expected_models[rows]])
     assert np.array_equal(decisions["cost"][rows], estimates.cost[rows, expected_models[rows]])
@@ -90,7 +90,7 @@ def test_lengths_give_the_reference_costs_and_exclude_small_contexts(batch_path)
     decisions = RoutingTable(data).decide(embeddings, parameters)[1]
     estimates = reference.compute_estimates(data, embeddings, lengths)
     expected_models = reference.choose_models(data, estimates, 7, max_cost=0.05, input_tokens=lengths)
-    assert np.array_equal(decisions["ranking"] & 255, expected_models)
+    assert np.array_equal(decisions["ranking"] & kernels.NO_MODEL, expected_models)
     assert np.array_equal(decisions["cost"], estimates.cost[np.arange(400), expected_models])
     assert set(expected_models[lengths > 8000] % 3) == {0}
 
@@ -201,7 +201,7 @@ def test_every_fallback_product_is_exact(monkeypatch, saturating_kinds):
     assert np.array_equal(matrix_product.create_matrix_product(matrix)(queries), expected)
 
 
-@pytest.mark.parametrize("model_count", [1, 14, 64])
+@pytest.mark.parametrize("model_count", [1, 14, 64, 300, 512])
 @pytest.mark.parametrize("format_version", [2, 3])
 def test_records_equal_the_reference_for_random_parameters(batch_path, model_count, format_version):
     rng, row_count = np.random.default_rng(model_count), 3000
@@ -215,7 +215,7 @@ def test_records_equal_the_reference_for_random_parameters(batch_path, model_cou
     }  # fmt: skip
     for name, values in choices.items():
         parameters[name] = rng.choice(values, row_count)
-    parameters["allowed_mask"] = np.bitwise_and.reduce(rng.integers(2**64, size=(2, row_count), dtype=np.uint64))
+    parameters["allowed_mask"] = np.bitwise_and.reduce(rng.integers(2**32, size=(2, *parameters["allowed_mask"].shape)))
     queries, decisions = RoutingTable(data).decide(embeddings, parameters)
     expected_queries, expected_decisions, _ = decide_rows(data, embeddings, parameters)
     assert np.array_equal(queries, expected_queries)

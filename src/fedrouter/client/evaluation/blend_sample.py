@@ -105,7 +105,7 @@ def _convert_batch(batch: LogBatch) -> Columns:
     # A table's version is about the time of its publication.
     details = details._replace(times_ms=np.where(details.times_ms > 0, details.times_ms, details.table_versions))
     values = batch.quality.astype(np.float32), batch.cost.astype(np.float32)
-    return [keys, queries, batch.model_indices.astype(np.uint8), *values, *details]
+    return [keys, queries, batch.model_indices.astype(np.uint16), *values, *details]
 
 
 def _select_label_sets(parts: Sequence[Array], columns: Columns) -> Array:

@@ -10,6 +10,7 @@ from typing import Any
 
 import numpy as np
 
+from fedrouter.formats.federation import MAX_MODEL_COUNT
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
@@ -25,7 +26,11 @@ FLAG_UNFAMILIAR = 1
 FLAG_EXPLORED = 2
 # The chosen model and up to three fallbacks, padded with NO_MODEL.
 RANKING_LENGTH = 4
-NO_MODEL = 255
+RANK_BITS = 12
+NO_MODEL = (1 << RANK_BITS) - 1
+# A `cached_tokens` that the request does not give.
+UNKNOWN_CACHED_TOKENS = 2**32 - 1
+MASK_SIZE = MAX_MODEL_COUNT // 8
 # Times `2 - quality`, this ranks the models beyond `max_quality_loss` by quality, and after every other model.
 BEYOND_LOSS_LIMIT_BOUND = -1e300
 
@@ -35,19 +40,27 @@ BEYOND_LOSS_LIMIT_BOUND = -1e300
 PARAMETER_DTYPE = np.dtype(
     [
         ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("max_quality_loss", "<f4"),
-        ("max_length_loss", "<f4"), ("allowed_mask", "<u8"),
-        ("explore", "<u2"), ("ignores_embedding", "<u2"), ("input_tokens", "<u4"),
+        ("max_length_loss", "<f4"), ("allowed_mask", "<u4", MASK_SIZE // 4),
+        ("explore", "<u2"), ("ignores_embedding", "<u2"), ("cached_tokens", "<u4"), ("input_tokens", "<u4"),
     ]
 )  # fmt: skip
-PARAMETER_STRUCT = struct.Struct("<dddffQHHI")
-# Byte i of `ranking`, from the least significant, is the model of rank i. The struct format is "<BBHIff".
+PARAMETER_STRUCT = struct.Struct(f"<dddff{MASK_SIZE}sHHII")
+# `ranking` has RANK_BITS bits for each rank, starting at the least significant.
 DECISION_DTYPE = np.dtype(
-    [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<u4"), ("quality", "<f4"), ("cost", "<f4")]
+    [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<i8"), ("quality", "<f4"), ("cost", "<f4")]
 )
 
-_EMPTY_RANKING = 0xFFFFFFFF
+_EMPTY_RANKING = (1 << RANK_BITS * RANKING_LENGTH) - 1
 # The link functions run over this many queries at once, which hides the latency of square roots and divisions.
 _CHUNK_ROW_COUNT = 16
+# From this index on, a model rarely enters the ranking, so a branch is predicted well.
+_MIN_SKIPPED_MODEL = 32
+
+
+def unpack_masks(parameters: Array, model_count: int) -> Array:
+    """Return [..., model_count]: whether each PARAMETER_DTYPE record allows each model."""
+    masks = np.array(parameters["allowed_mask"], order="C").view(np.uint8)
+    return np.unpackbits(masks, axis=-1, count=model_count, bitorder="little").view(bool)
 
 
 def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, Array, int, Array, Array], None]:
@@ -98,14 +111,14 @@ def _compute_scores(features: Array, means: Array, slopes: Array, model_count: i
 
 @compile_inline
 def _compute_outcomes(
-    factors: Array, costs: Array, model_values: Array, model_count: int, typical_length: Any, entry: Any,
+    factors: Array, values: Array, model_values: Array, model_count: int, typical_length: Any, entry: Any,
     outcomes: Array,
-) -> Any:  # fmt: skip
-    """Fill `outcomes` with quality, cost and output cost. Return the mask of the allowed models whose context fits.
+) -> None:  # fmt: skip
+    """Fill `outcomes` with quality, cost, output cost, and the margin, which is infinite for an excluded model.
 
     `factors` holds the cost link of each score.
     """
-    given_length = np.float32(entry.input_tokens)
+    given_length, costs = np.float32(entry.input_tokens), values[0]
     for model in range(len(costs)):
         outcomes[0, model] = np.float32(1) / (np.float32(1) + factors[model])
     for model in range(len(costs)):
@@ -114,22 +127,24 @@ def _compute_outcomes(
         length = given_length if given_length else typical_length * length_factor
         outcomes[2, model] = costs[model] * factor
         outcomes[1, model] = outcomes[2, model] + length * model_values[0, model]
-    overflow_mask = np.int64(0)
     for model in range(len(costs)):
-        overflow_mask |= np.int64(given_length > model_values[1, model]) << model
-    return np.int64(entry.allowed_mask) & ~overflow_mask
+        is_too_long = given_length > model_values[1, model]
+        outcomes[3, model] = values[1, model] + (np.float32(np.inf) if is_too_long else np.float32(0))
+    for word in range((model_count + 31) >> 5):
+        excluded_bits = np.int64(~entry.allowed_mask[word]) & (1 << min(32, model_count - 32 * word)) - 1
+        for bit in range(32 if excluded_bits else 0):
+            if excluded_bits >> bit & 1:
+                outcomes[3, np.uint64(32 * word + bit)] = np.inf
 
 
 @compile_inline
-def _compute_bounds(
-    outcomes: Array, margins: Array, entry: Any, mask: Any, max_margin: float, margin_sign: float, bounds: Array
-) -> None:
+def _compute_bounds(outcomes: Array, entry: Any, max_margin: float, margin_sign: float, bounds: Array) -> None:
     """Set `utility + margin_sign * margin` for the eligible models with a margin below `max_margin`, and else -inf."""
     cost_weight, max_cost = entry.cost_weight, entry.max_cost
     max_margin = NO_EVIDENCE_MARGIN if entry.min_quality > 0 else max_margin
     for model in range(len(bounds)):
-        quality, cost, margin = outcomes[0, model], outcomes[1, model], np.float64(margins[model])
-        is_eligible = ((mask >> model) & 1 != 0) & (margin < max_margin) & (cost <= max_cost)
+        quality, cost, margin = outcomes[0, model], outcomes[1, model], np.float64(outcomes[3, model])
+        is_eligible = (margin < max_margin) & (cost <= max_cost)
         bounds[model] = quality - cost_weight * cost + margin_sign * margin if is_eligible else -np.inf
 
 
@@ -156,13 +171,15 @@ def _apply_loss_limit(outcomes: Array, margins: Array, model_count: int, entry: 
 
 @compile_inline
 def _rank_models(bounds: Array, model_count: int) -> int:
-    # An insertion into the four highest bounds, with no branch to mispredict. A shift of 32 changes nothing.
+    # An insertion into the four highest bounds, with no branch to mispredict. The largest shift changes nothing.
     first = second = third = fourth = -np.inf
     ranking = _EMPTY_RANKING
     for model in range(model_count):
         bound = bounds[model]
-        shift = 8 * (np.int64(bound <= first) + (bound <= second) + (bound <= third) + (bound <= fourth))
-        ranking = (ranking + ((255 * (ranking >> shift) + model) << shift)) & _EMPTY_RANKING
+        if model >= _MIN_SKIPPED_MODEL and bound <= fourth:
+            continue
+        shift = RANK_BITS * (np.int64(bound <= first) + (bound <= second) + (bound <= third) + (bound <= fourth))
+        ranking = (ranking + ((NO_MODEL * (ranking >> shift) + model) << shift)) & _EMPTY_RANKING
         fourth, third = max(fourth, min(third, bound)), max(third, min(second, bound))
         second, first = max(second, min(first, bound)), max(first, bound)
     return ranking
@@ -184,35 +201,34 @@ def _find_explored_model(
 
 @compile_inline
 def _choose_model(
-    outcomes: Array, values: Array, is_in_logits: Array, model_count: int, entry: Any, mask: Any, bounds: Array,
-    decision: Any,
-) -> None:  # fmt: skip
-    margins = values[1]
+    outcomes: Array, values: Array, is_in_logits: Array, model_count: int, entry: Any, bounds: Array, decision: Any
+) -> None:
     if entry.min_quality > 0:
         for model in range(model_count):
-            mask &= ~(np.int64(outcomes[0, model] - values[3, model] < entry.min_quality) << model)
+            if outcomes[0, model] - values[3, model] < entry.min_quality:
+                outcomes[3, model] = np.inf
     ranking, threshold = _EMPTY_RANKING, -np.inf
     # Models without evidence are candidates only if no other is eligible.
     for max_margin in (NO_EVIDENCE_MARGIN, np.inf):
         if ranking == _EMPTY_RANKING:
-            _compute_bounds(outcomes, margins, entry, mask, max_margin, -1.0, bounds)
-            threshold = _apply_loss_limit(outcomes, margins, model_count, entry, bounds)
+            _compute_bounds(outcomes, entry, max_margin, -1.0, bounds)
+            threshold = _apply_loss_limit(outcomes, values[1], model_count, entry, bounds)
             ranking = _rank_models(bounds, model_count)
     if entry.explore:
-        _compute_bounds(outcomes, margins, entry, mask, np.inf, 0.0, bounds)
+        _compute_bounds(outcomes, entry, np.inf, 0.0, bounds)
         explored_model = _find_explored_model(outcomes, values[2], is_in_logits, threshold, bounds[:model_count])
-        if explored_model != ranking & 255:
+        if explored_model != ranking & NO_MODEL:
             fallbacks = ranking
-            for shift in (16, 8, 0):
-                if ranking >> shift & 255 == explored_model:
-                    fallbacks = ranking >> shift + 8 << shift | ranking & (1 << shift) - 1
-            ranking = (fallbacks << 8 | explored_model) & _EMPTY_RANKING
+            for shift in (2 * RANK_BITS, RANK_BITS, 0):
+                if ranking >> shift & NO_MODEL == explored_model:
+                    fallbacks = ranking >> shift + RANK_BITS << shift | ranking & (1 << shift) - 1
+            ranking = (fallbacks << RANK_BITS | explored_model) & _EMPTY_RANKING
             decision.flags |= FLAG_EXPLORED
     decision.ranking = ranking
     if ranking == _EMPTY_RANKING:
         decision.status = STATUS_NO_ELIGIBLE_MODEL
     else:
-        decision.quality, decision.cost = outcomes[0, ranking & 255], outcomes[1, ranking & 255]
+        decision.quality, decision.cost = outcomes[0, ranking & NO_MODEL], outcomes[1, ranking & NO_MODEL]
 
 
 @define_kernel(
@@ -228,7 +244,7 @@ def load_model_choice(
 ) -> None:  # fmt: skip
     """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them.
 
-    `outcomes` [3, M'] ends with every model's quality, cost and output cost for the last valid query.
+    `outcomes` [4, M'] ends with the result of `_compute_outcomes` for the last valid query.
     """
     if len(parameters) != 1 and len(parameters) < row_count:
         raise ValueError("parameters has neither 1 nor row_count rows")
@@ -263,5 +279,5 @@ def load_model_choice(
                 entry = parameters[np.uint64(min(start + index, len(parameters) - 1))]
                 region = np.uint64(len(scores) - 1 if decision.flags else decision.region)
                 values, length = costs_and_margins[region], typical_input_tokens[region]
-                mask = _compute_outcomes(factors[index], values[0], model_values, model_count, length, entry, outcomes)
-                _choose_model(outcomes, values, model_values[2], model_count, entry, mask, bounds, decision)
+                _compute_outcomes(factors[index], values, model_values, model_count, length, entry, outcomes)
+                _choose_model(outcomes, values, model_values[2], model_count, entry, bounds, decision)

@@ -19,7 +19,7 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     estimates = reference.compute_estimates(table, embeddings, parameters["input_tokens"], ignores_embedding)
     is_valid |= ignores_embedding
 
-    is_allowed = parameters["allowed_mask"][:, None] >> np.arange(model_count, dtype=np.uint64) & 1 != 0
+    is_allowed = kernels.unpack_masks(parameters, model_count)
     limits = (parameters[name][:, None] for name in ("min_quality", "max_cost", "input_tokens"))
     is_eligible, is_candidate = reference.find_candidates(table, estimates, is_allowed & is_valid[:, None], *limits)
     utility = estimates.quality - parameters["cost_weight"][:, None] * estimates.cost
@@ -49,7 +49,7 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     is_unfamiliar = is_valid & estimates.is_unfamiliar
     decisions["flags"] = kernels.FLAG_UNFAMILIAR * is_unfamiliar + kernels.FLAG_EXPLORED * is_explored
     decisions["region"] = estimates.regions * (is_valid & ~ignores_embedding)
-    decisions["ranking"] = is_valid * (ranking << 8 * np.arange(kernels.RANKING_LENGTH)).sum(axis=1)
+    decisions["ranking"] = is_valid * (ranking << kernels.RANK_BITS * np.arange(kernels.RANKING_LENGTH)).sum(axis=1)
     decisions["quality"] = has_model * estimates.quality[rows, order[:, 0]]
     decisions["cost"] = has_model * estimates.cost[rows, order[:, 0]]
     return queries.astype(np.uint8), decisions, estimates

@@ -20,7 +20,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
 from fedrouter.formats.signatures import check_current_signer
 from fedrouter.formats.table import TableData, TableHeader, decode_table
-from fedrouter.numerics.compilation import is_compiling
+from fedrouter.numerics.compilation import allocate_arrays, is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
@@ -28,6 +28,7 @@ from fedrouter.policy.decision import ModelEstimate, apply_defaults, parse_input
 from fedrouter.policy.decision import check_parameters as check_parameters
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.blend import Blend, apply_blend
+from fedrouter.policy.table.kernels import NO_MODEL, UNKNOWN_CACHED_TOKENS
 from fedrouter.policy.table.packing import PackedTable, pack_table
 from fedrouter.policy.table.prepared import Buffer, PreparedTable, decode_prepared_table, encode_prepared_table
 from fedrouter.policy.table.quantization import load_quantization
@@ -35,7 +36,7 @@ from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.region_products import bind_region_products, has_fast_product
 from fedrouter.policy.table.region_search import bind_region_search
 
-ALL_MODELS_MASK = 2**64 - 1
+_RANK_SHIFTS = tuple(kernels.RANK_BITS * rank for rank in range(kernels.RANKING_LENGTH))
 # Below this count, the call into ONNX Runtime costs more than it saves.
 _MIN_PRODUCT_ROW_COUNT = 64
 # The queries and products of one chunk stay in the L2 cache between the kernels.
@@ -75,10 +76,9 @@ def create_parameters(
     explore: bool,
 ) -> NDArray[Any]:  # fmt: skip
     """Return one read-only PARAMETER_DTYPE record."""
-    fields = cost_weight, min_quality, max_cost, max_quality_loss, max_length_loss, mask, explore, 0, 0
-    parameters = np.array([fields], kernels.PARAMETER_DTYPE)
-    parameters.flags.writeable = False
-    return parameters
+    limits = cost_weight, min_quality, max_cost, max_quality_loss, max_length_loss
+    fields = *limits, mask.to_bytes(kernels.MASK_SIZE, "little"), explore, 0, UNKNOWN_CACHED_TOKENS, 0
+    return np.frombuffer(kernels.PARAMETER_STRUCT.pack(*fields), kernels.PARAMETER_DTYPE)
 
 
 def set_row_parameters(
@@ -175,7 +175,7 @@ class RoutingTable:
         Without it and `cost_weight`, those 0.05 below the choice for the bare question are excluded.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore, max_quality_loss)
-        return self._decide_query(embedding, (*fields, False, parse_input_tokens(input_tokens)))
+        return self._decide_query(embedding, *fields, False, UNKNOWN_CACHED_TOKENS, parse_input_tokens(input_tokens))
 
     def route_without_embedding(
         self,
@@ -190,7 +190,7 @@ class RoutingTable:
         """Decide from the cooperative-wide estimates, as for an unfamiliar query."""
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         embedding = np.zeros(self.embedding_space.dimension, np.float32)
-        return self._decide_query(embedding, (*fields, True, parse_input_tokens(input_tokens)))
+        return self._decide_query(embedding, *fields, True, UNKNOWN_CACHED_TOKENS, parse_input_tokens(input_tokens))
 
     def route_batch(
         self,
@@ -217,7 +217,18 @@ class RoutingTable:
         """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
         packed = self._pack_table()
         outcomes = np.zeros_like(packed.model_values)
-        fields = 0, 0, math.inf, 0, 0, 0, False, embedding is None, parse_input_tokens(input_tokens)
+        fields = (
+            0,
+            0,
+            math.inf,
+            0,
+            0,
+            0,
+            False,
+            embedding is None,
+            UNKNOWN_CACHED_TOKENS,
+            parse_input_tokens(input_tokens),
+        )
         rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
         buffers = self.allocate_buffers(1)
         self.decide_into(rows[None], np.array([fields], kernels.PARAMETER_DTYPE), 1, buffers, outcomes=outcomes)
@@ -289,15 +300,14 @@ class RoutingTable:
     def get_allowed_mask(self, allowed_models: Collection[str] | None) -> int:
         """Return the bit mask of `allowed_models`. Names outside the pool, such as retired models, are ignored."""
         if allowed_models is None:
-            return ALL_MODELS_MASK
+            return self._all_models_mask
         if isinstance(allowed_models, str):
             raise InvalidInputError("allowed_models is a string, expected a list of model names")
         return sum({self._masks_by_model.get(name, 0) for name in allowed_models})
 
     def get_ranked_models(self, ranking: int) -> list[str]:
         """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
-        indices = ranking.to_bytes(kernels.RANKING_LENGTH, "little")
-        return [self.models[index] for index in indices if index != kernels.NO_MODEL]
+        return [self.models[index] for shift in _RANK_SHIFTS if (index := ranking >> shift & NO_MODEL) != NO_MODEL]
 
     def create_decision(self, decisions: NDArray[Any], decision_id: str | None = None) -> Decision:
         """Convert the first DECISION_DTYPE record, or raise its error."""
@@ -316,7 +326,7 @@ class RoutingTable:
             row_index = int(np.flatnonzero(decisions["status"])[0])
             raise create_status_error(decisions["status"][row_index], f"embeddings[{row_index}]")
         return BatchDecision(
-            self._model_array.take(decisions["ranking"].astype(np.uint8)).tolist(),
+            self._model_array.take(decisions["ranking"] & NO_MODEL).tolist(),
             self.version,
             self.blend_digest,
             unfamiliar_indices=(decisions["flags"] & kernels.FLAG_UNFAMILIAR).nonzero()[0].tolist(),
@@ -360,9 +370,9 @@ class RoutingTable:
                 "names"
             ) from None
         check_parameters(*limits)
-        return *limits, max_length_loss, allowed_mask & ((1 << len(self.models)) - 1), bool(explore)
+        return *limits, max_length_loss, allowed_mask, bool(explore)
 
-    def _decide_query(self, embedding: ArrayLike, fields: tuple[Any, ...]) -> Decision:
+    def _decide_query(self, embedding: ArrayLike, *fields: Any) -> Decision:
         embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
         try:
             buffers, parameters, record = self._idle_buffers.pop()
@@ -370,7 +380,8 @@ class RoutingTable:
             record = bytearray(kernels.PARAMETER_STRUCT.size)
             buffers, parameters = self.allocate_buffers(1), np.frombuffer(record, kernels.PARAMETER_DTYPE)
         try:
-            kernels.PARAMETER_STRUCT.pack_into(record, 0, *fields)
+            mask = fields[5].to_bytes(kernels.MASK_SIZE, "little")
+            kernels.PARAMETER_STRUCT.pack_into(record, 0, *fields[:5], mask, *fields[6:])
             self.decide_into(embeddings, parameters, 1, buffers)
             return self.create_decision(buffers.decisions)
         finally:
@@ -384,6 +395,7 @@ class RoutingTable:
         self._model_array = np.array(self.models, object)
         # Buffers and parameters for single queries; one entry per concurrent call.
         self._idle_buffers: list[tuple[DecisionBuffers, NDArray[Any], bytearray]] = []
+        self._all_models_mask = (1 << len(self.models)) - 1
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
 
     def _pack_table(self) -> PackedTable:
@@ -392,7 +404,7 @@ class RoutingTable:
 
     def _bind_kernels(self) -> tuple[Kernel, Kernel, Kernel]:
         packed = self._pack_table()
-        self._outcomes = np.empty_like(packed.model_values)
+        self._outcomes = allocate_arrays((np.float32, packed.model_values.shape))[0]
         self._kernels = (
             load_quantization(),
             bind_region_search(packed),

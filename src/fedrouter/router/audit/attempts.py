@@ -9,7 +9,7 @@ from typing import NamedTuple
 
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.table.kernels import NO_MODEL
-from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
+from fedrouter.router.audit.reader import get_contexts, get_decisions, get_queries, read_records
 from fedrouter.router.audit.segments import has_header, list_segments, read_header
 from fedrouter.router.options import DecisionReason
 
@@ -64,7 +64,7 @@ def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[_Attempt]:
             header, index = read_header(file), 0
             while len(records := read_records(file, header, index, _CHUNK_ROW_COUNT)[0]):
                 queries, contexts = get_queries(records, header.dimension), get_contexts(records).tolist()
-                models = (records["decision"]["ranking"] & NO_MODEL).tolist()
+                models = (get_decisions(records)["ranking"] & NO_MODEL).tolist()
                 for query, (client, matter, reasons), model in zip(queries, contexts, models, strict=True):
                     if client or matter or query.any():
                         key, is_fallback = (client, matter, query.tobytes()), bool(reasons & DecisionReason.FALLBACK)

@@ -138,7 +138,7 @@ def _mark_quality_losses(
 def _find_exclusion(
     parameters: Any, index: int, quality: float, cost: float, has_evidence: bool, context_tokens: float
 ) -> Outcome:
-    if not int(parameters["allowed_mask"]) >> index & 1:
+    if not kernels.unpack_masks(parameters, index + 1)[index]:
         return "not_allowed"
     if parameters["input_tokens"] > context_tokens:
         return "context_too_short"

@@ -13,7 +13,16 @@ from fedrouter.errors import InvalidAuditLogError, InvalidInputError, NotFoundEr
 from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
-from fedrouter.policy.table.kernels import PARAMETER_DTYPE, STATUS_NOT_FINITE, STATUS_ZERO_VECTOR
+from fedrouter.policy.table.kernels import (
+    DECISION_DTYPE,
+    NO_MODEL,
+    PARAMETER_DTYPE,
+    RANK_BITS,
+    RANKING_LENGTH,
+    STATUS_NOT_FINITE,
+    STATUS_ZERO_VECTOR,
+    UNKNOWN_CACHED_TOKENS,
+)
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, list_segments, read_header
 from fedrouter.router.context import CONTEXT_DTYPE
@@ -32,7 +41,7 @@ class AuditRecord(NamedTuple):
 
 def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_count: int) -> tuple[Array, Array]:
     """Return up to `max_count` whole records, and whether each is intact."""
-    dtype = get_record_dtype(header.dimension, header.format_version)
+    dtype = get_record_dtype(header.dimension, header.model_count, header.format_version)
     content = os.pread(file.fileno(), max_count * dtype.itemsize, HEADER_SIZE + first_index * dtype.itemsize)
     records = np.frombuffer(content, dtype, len(content) // dtype.itemsize)
     words = records.view(np.uint32).reshape(len(records), dtype.itemsize // 4)
@@ -64,8 +73,21 @@ def get_parameters(records: Array) -> Array:
     """Return a copy of the PARAMETER_DTYPE records. Before format version 5, none limits the quality loss."""
     parameters = np.zeros(len(records), PARAMETER_DTYPE)
     parameters["max_quality_loss"] = parameters["max_length_loss"] = NO_QUALITY_LOSS_LIMIT
-    parameters[list(records.dtype["parameters"].names or ())] = records["parameters"]
+    parameters["cached_tokens"] = UNKNOWN_CACHED_TOKENS
+    for name in records.dtype["parameters"].names or ():
+        values = records["parameters"][name]
+        parameters[name][tuple(map(slice, values.shape))] = values
     return parameters
+
+
+def get_decisions(records: Array) -> Array:
+    """Return a copy of the DECISION_DTYPE records. Before format version 5, a rank has one byte, and 255 is empty."""
+    decisions = records["decision"].astype(DECISION_DTYPE)
+    if records.dtype["decision"] != DECISION_DTYPE:
+        ranks = np.arange(RANKING_LENGTH)
+        models = decisions["ranking"][:, None] >> 8 * ranks & 255
+        decisions["ranking"] = (np.where(models == 255, NO_MODEL, models) << RANK_BITS * ranks).sum(axis=1)
+    return decisions
 
 
 def get_queries(records: Array, dimension: int) -> NDArray[np.float32]:
@@ -109,7 +131,8 @@ def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
     if find_erased_records(records, header.dimension)[0]:
         raise NotFoundError(f"the query of decision_id={decision_id} was erased", "erased")
     context, query = get_contexts(records)[0], get_queries(records, header.dimension)[0]
-    return AuditRecord(header, int(record["time_ms"]), get_parameters(records)[0], record["decision"], context, query)
+    parameters, decision = get_parameters(records)[0], get_decisions(records)[0]
+    return AuditRecord(header, int(record["time_ms"]), parameters, decision, context, query)
 
 
 def find_start_time_ms(data_directory: Path, segments: list[Segment]) -> int:
@@ -117,7 +140,7 @@ def find_start_time_ms(data_directory: Path, segments: list[Segment]) -> int:
     for segment in segments:
         with contextlib.suppress(InvalidAuditLogError, OSError), FileIO(segment.get_path(data_directory)) as file:
             header = read_header(file)
-            dtype = get_record_dtype(header.dimension, header.format_version)
+            dtype = get_record_dtype(header.dimension, header.model_count, header.format_version)
             if len(content := os.pread(file.fileno(), dtype.itemsize, HEADER_SIZE)) == dtype.itemsize:
                 return int(np.frombuffer(content, dtype)["time_ms"][0])
             return int(os.fstat(file.fileno()).st_mtime_ns // 1_000_000)

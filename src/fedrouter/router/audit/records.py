@@ -1,24 +1,31 @@
 """The layout of an audit record, and the kernels that write and check it."""
 
 from functools import cache
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, cast
 
 import numpy as np
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
-from fedrouter.policy.table.kernels import DECISION_DTYPE, PARAMETER_DTYPE
+from fedrouter.policy.table.kernels import DECISION_DTYPE, MASK_SIZE, PARAMETER_DTYPE
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
 from fedrouter.router.byte_kernels import copy_bytes
 from fedrouter.router.context import CONTEXT_DTYPE
 
-# Offsets in 32-bit words.
+# Offsets and sizes in 32-bit words. A record has only those words of `allowed_mask` that its table's models need.
 _TIME_OFFSET = 2
 _PARAMETER_OFFSET = 4
-_DECISION_OFFSET = _PARAMETER_OFFSET + PARAMETER_DTYPE.itemsize // 4
-_CONTEXT_OFFSET = _DECISION_OFFSET + DECISION_DTYPE.itemsize // 4
+_PARAMETER_SIZE, _DECISION_SIZE = PARAMETER_DTYPE.itemsize // 4, DECISION_DTYPE.itemsize // 4
+_MASK_END = (cast(Any, PARAMETER_DTYPE.fields)["allowed_mask"][1] + MASK_SIZE) // 4
 _CONTEXT_SIZE = CONTEXT_DTYPE.itemsize
-_VERSION_4_PARAMETER_DTYPE = np.dtype([field for field in PARAMETER_DTYPE.descr if not field[0].endswith("_loss")])
+# Before format version 5. Each rank has one byte of `ranking`.
+_VERSION_4_FIELDS = [
+    ("parameters", [
+        ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("allowed_mask", "<u4", 2),
+        ("explore", "<u2"), ("ignores_embedding", "<u2"), ("input_tokens", "<u4"),
+    ]),
+    ("decision", [(name, "<u4" if name == "ranking" else dtype) for name, dtype, *_ in DECISION_DTYPE.descr]),
+]  # fmt: skip
 
 
 class DecisionRows(NamedTuple):
@@ -37,15 +44,16 @@ DECISION_ROWS_TYPES = int, int, (PARAMETER_DTYPE, 1), (np.uint8, 2), (DECISION_D
 
 
 @cache
-def get_record_dtype(dimension: int, format_version: int = AUDIT_FORMAT_VERSION) -> np.dtype[np.void]:
+def get_record_dtype(dimension: int, model_count: int, format_version: int = AUDIT_FORMAT_VERSION) -> np.dtype[np.void]:
     """`sequence` holds the low 32 bits of the sequence number. `query` is padded to a multiple of 4 bytes."""
+    mask = "allowed_mask", "<u4", (-(-model_count // 32),)
+    parameters = [mask if field[0] == mask[0] else field for field in PARAMETER_DTYPE.descr]
     return np.dtype(
         [
             ("checksum", "<u4"),
             ("sequence", "<u4"),
             ("time_ms", "<u8"),
-            ("parameters", PARAMETER_DTYPE if format_version > 4 else _VERSION_4_PARAMETER_DTYPE),
-            ("decision", DECISION_DTYPE),
+            *([("parameters", parameters), ("decision", DECISION_DTYPE)] if format_version > 4 else _VERSION_4_FIELDS),
             *([("context", CONTEXT_DTYPE)] if format_version > 1 else []),
             ("query", "u1", (dimension + 3) // 4 * 4),
         ]
@@ -68,17 +76,21 @@ def load_record_packing(
 ) -> None:  # fmt: skip
     """Fill `records`, as words with zeroed padding, from the rows `start` to `end`. Row 0 has `first_sequence`."""
     parameter_words, decision_words = parameters.view(np.uint32), decisions.view(np.uint32)
-    parameter_size, decision_size = _DECISION_OFFSET - _PARAMETER_OFFSET, _CONTEXT_OFFSET - _DECISION_OFFSET
+    context_offset = records.shape[1] - (queries.shape[1] + 3) // 4 - _CONTEXT_SIZE // 4
+    decision_offset = context_offset - _DECISION_SIZE
+    shift = decision_offset - _PARAMETER_SIZE  # Of the parameters after the mask.
     for row in range(start, end):
-        words, parameter_row = records[np.uint64(row - start)], min(row, len(parameters) - 1)
+        words, first_word = records[np.uint64(row - start)], _PARAMETER_SIZE * min(row, len(parameters) - 1)
         words[1] = (first_sequence + row) & 0xFFFFFFFF
         words[_TIME_OFFSET], words[_TIME_OFFSET + 1] = time_ms & 0xFFFFFFFF, time_ms >> 32
-        for index in range(parameter_size):
-            words[_PARAMETER_OFFSET + index] = parameter_words[np.uint64(parameter_size * parameter_row + index)]
-        for index in range(decision_size):
-            words[_DECISION_OFFSET + index] = decision_words[np.uint64(decision_size * row + index)]
+        for index in range(_MASK_END + shift - _PARAMETER_OFFSET):
+            words[np.uint64(_PARAMETER_OFFSET + index)] = parameter_words[np.uint64(first_word + index)]
+        for index in range(_MASK_END, _PARAMETER_SIZE):
+            words[np.uint64(shift + index)] = parameter_words[np.uint64(first_word + index)]
+        for index in range(_DECISION_SIZE):
+            words[np.uint64(decision_offset + index)] = decision_words[np.uint64(_DECISION_SIZE * row + index)]
         content, context = words.view(np.uint8), contexts[min(row, len(contexts) - 1)]
-        position = copy_bytes(content, 4 * _CONTEXT_OFFSET, context, 0, _CONTEXT_SIZE)
+        position = copy_bytes(content, 4 * context_offset, context, 0, _CONTEXT_SIZE)
         copy_bytes(content, position, queries[np.uint64(row)], 0, queries.shape[1])
     # A separate pass reads no word while its store is in flight.
     for index in range(end - start):

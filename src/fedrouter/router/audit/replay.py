@@ -17,6 +17,7 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import (
     find_erased_records,
     find_unwritten_records,
+    get_decisions,
     get_parameters,
     get_queries,
     read_records,
@@ -37,6 +38,7 @@ from fedrouter.router.state.table_loader import ErasedBlendError
 
 _CHUNK_RECORD_COUNT = 4096
 _MAX_LISTED_ID_COUNT = 20
+_RAW_DTYPE = np.dtype((np.void, kernels.DECISION_DTYPE.itemsize))
 
 # `SegmentHeader.get_table_key()` -> the table as it was served.
 TableSource = Callable[[int, str, int], RoutingTable]
@@ -127,23 +129,24 @@ def _replay_segment(
     try:
         table = load_table(*header.get_table_key())
     except ErasedBlendError:
-        record_size = get_record_dtype(header.dimension, header.format_version).itemsize
+        record_size = get_record_dtype(header.dimension, header.model_count, header.format_version).itemsize
         record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // record_size
         report.gaps.append(Gap(segment.stream_id, segment.first_sequence, record_count, "erased"))
         return record_count
-    if (header.dimension, header.first_sequence) != (table.embedding_space.dimension, segment.first_sequence):
+    expected = table.embedding_space.dimension, segment.first_sequence, header.model_count and len(table.models)
+    if (header.dimension, header.first_sequence, header.model_count) != expected:
         raise FedRouterError(f"the header of audit segment {file.name} contradicts its name or its table")
     record_count = 0
     while True:
         records, is_intact = read_records(file, header, record_count, _CHUNK_RECORD_COUNT)
         if not len(records):
             return record_count
-        recorded = records["decision"].copy()
+        recorded = get_decisions(records)
         # A query with NaN has no quantized form, and is recorded as the zero vector.
         recorded["status"][recorded["status"] == kernels.STATUS_NOT_FINITE] = kernels.STATUS_ZERO_VECTOR
         _, replayed = table.decide(get_queries(records, header.dimension), get_parameters(records))
         is_erased = is_intact & find_erased_records(records, header.dimension)
-        is_mismatch = is_intact & ~is_erased & (recorded.view("V16") != replayed.view("V16"))
+        is_mismatch = is_intact & ~is_erased & (recorded.view(_RAW_DTYPE) != replayed.view(_RAW_DTYPE))
         is_unwritten = find_unwritten_records(records, is_intact, header.dimension)
         is_damaged = ~is_intact & ~is_unwritten
         report.table_versions.append(table.version)

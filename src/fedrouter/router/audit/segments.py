@@ -18,17 +18,17 @@ from pathlib import Path
 from typing import NamedTuple
 
 from fedrouter.errors import InvalidAuditLogError
-from fedrouter.formats.federation import MAX_DIMENSION
+from fedrouter.formats.federation import MAX_DIMENSION, MAX_MODEL_COUNT
 from fedrouter.formats.files import sync_directory
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.storage.log_files import append_content, delete_expired_file
 
 # Version 2 adds each request's context to its record.
 # Versions 3 and 4 have the layout of version 2. Their decisions follow the rules of table format versions 4 and 5.
-# Version 5 adds the limits of quality loss to the parameters, and has typed label values.
+# Version 5 has more parameters, typed label values, and masks and rankings for any `model_count`.
 AUDIT_FORMAT_VERSION = 5
 _MAGIC = b"FRAUDIT\0"
-_HEADER = struct.Struct("<8sHHIQQQ64s24x")
+_HEADER = struct.Struct("<8sHHIQQQ64sH22x")
 _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
 # A stream ID on each line. The name ends with the format version.
 _ROTATED_STREAMS_FILE_NAME = "rotated-streams.1"
@@ -51,6 +51,7 @@ class SegmentHeader(NamedTuple):
     first_sequence: int
     end_sequence: int
     blend_digest: str
+    model_count: int  # 0 before format version 5.
     format_version: int = AUDIT_FORMAT_VERSION
 
     def get_table_key(self) -> tuple[int, str, int]:
@@ -58,7 +59,7 @@ class SegmentHeader(NamedTuple):
         return self.table_version, self.blend_digest, self.format_version
 
     def to_bytes(self) -> bytes:
-        return _HEADER.pack(_MAGIC, self.format_version, *self[:5], self.blend_digest.encode())
+        return _HEADER.pack(_MAGIC, self.format_version, *self[:5], self.blend_digest.encode(), self.model_count)
 
 
 class Segment(NamedTuple):
@@ -85,15 +86,16 @@ def read_header(file: FileIO) -> SegmentHeader:
     content = os.pread(file.fileno(), HEADER_SIZE, 0)
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
         raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
-    _, format_version, state, dimension, version, first_sequence, end_sequence, digest = _HEADER.unpack(content)
+    _, format_version, state, dimension, *positions, digest, model_count = _HEADER.unpack(content)
     if not 1 <= format_version <= AUDIT_FORMAT_VERSION:
         raise InvalidAuditLogError(
             f"audit segment {file.name} has format_version={format_version}, expected 1 to {AUDIT_FORMAT_VERSION}"
         )
-    if not 2 <= dimension <= MAX_DIMENSION or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
+    is_in_range = 2 <= dimension <= MAX_DIMENSION and model_count <= MAX_MODEL_COUNT
+    if not is_in_range or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
         raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
     blend_digest = digest.rstrip(b"\0").decode()
-    return SegmentHeader(state, dimension, version, first_sequence, end_sequence, blend_digest, format_version)
+    return SegmentHeader._make((state, dimension, *positions, blend_digest, model_count, format_version))
 
 
 def has_writer(file: FileIO) -> bool:

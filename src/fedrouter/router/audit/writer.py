@@ -79,7 +79,8 @@ class AuditWriter:
         """
         self.log.check_disk()
         if is_queued := time.monotonic() >= self._retry_time:
-            records = np.zeros((row_count, get_record_dtype(table.embedding_space.dimension).itemsize // 4), np.uint32)
+            record_size = get_record_dtype(table.embedding_space.dimension, len(table.models)).itemsize
+            records = np.zeros((row_count, record_size // 4), np.uint32)
             load_record_packing()(records, *rows, 0, row_count)
             entry = _QueuedRecords(table, self.next_sequence, records, bytes(self._pending_label_sets))
             self.log.append_record(entry, self.next_sequence + row_count)
@@ -156,7 +157,7 @@ class AuditWriter:
     def _open_segment(self, table: RoutingTable, sequence: int) -> None:
         dimension = table.embedding_space.dimension
         header = SegmentHeader(
-            SegmentState.OPEN, dimension, table.version, sequence, sequence, table.blend_digest or ""
+            SegmentState.OPEN, dimension, table.version, sequence, sequence, table.blend_digest or "", len(table.models)
         )
         if self._header is None and sequence > 0:
             # An empty first segment tells a replay that the stream's start was dropped, not rotated out.

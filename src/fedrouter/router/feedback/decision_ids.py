@@ -22,6 +22,7 @@ from cryptography.hazmat.primitives.ciphers.aead import AESOCB3
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, round_up
+from fedrouter.policy.table.kernels import NO_MODEL
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.records import DECISION_ROWS_TYPES, DecisionRows
 from fedrouter.router.byte_kernels import MAX_DIGIT_COUNT, copy_bytes, count_digits, read_uint16, write_digits
@@ -100,7 +101,7 @@ def load_token_packing(
     position = 0
     for row in range(start, end):
         decision, context, query = decisions[row], contexts[min(row, len(contexts) - 1)], queries[row]
-        word, model = position // 8, 0 if decision["status"] else decision["ranking"] & 255
+        word, model = position // 8, 0 if decision["status"] else decision["ranking"] & NO_MODEL
         blocks[word], blocks[word + 1], blocks[word + 2] = time_ms, table_words[0], table_words[1]
         integers[2 * word + 6] = parameters[min(row, len(parameters) - 1)]["input_tokens"]
         floats[2 * word + 7], floats[2 * word + 8] = decision["quality"], decision["cost"]

@@ -19,6 +19,7 @@ from fedrouter.policy.table.kernels import (
     FLAG_EXPLORED,
     FLAG_UNFAMILIAR,
     NO_MODEL,
+    RANK_BITS,
     RANKING_LENGTH,
     STATUS_OK,
 )
@@ -86,7 +87,7 @@ def _write_body_start(body: Array, decision: Any, sequence: int, fragments: byte
     """Write everything before the token of the decision ID."""
     position = 0
     for rank in range(RANKING_LENGTH):
-        model = int(np.int64(decision["ranking"])) >> 8 * rank & 255
+        model = int(decision["ranking"]) >> RANK_BITS * rank & NO_MODEL
         if model != NO_MODEL:
             position = _write_fragment(body, position, fragments, offsets, _FIRST_MODEL + 3 * model + min(rank, 2))
     position = _write_fragment(body, position, fragments, offsets, _REGION_KEY)

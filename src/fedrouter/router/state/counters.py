@@ -9,14 +9,15 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.errors import RetryLaterError
+from fedrouter.formats.federation import MAX_MODEL_COUNT
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel
-from fedrouter.policy.table.kernels import DECISION_DTYPE, FLAG_EXPLORED, FLAG_UNFAMILIAR, STATUS_OK
+from fedrouter.policy.table.kernels import DECISION_DTYPE, FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL, STATUS_OK
 
 ERROR_STATUSES = (400, 401, 404, 405, 408, 409, 413, 417, 422, 431, 500, 503)
 # Bucket i counts requests answered in under 2**(i + 4) microseconds. The last bucket has no limit.
 DURATION_BUCKET_COUNT = 18
-_MODEL_SLOT_COUNT = 512
+_MODEL_SLOT_COUNT = 3 * MAX_MODEL_COUNT
 
 DECISION_COUNT, UNFAMILIAR_COUNT, EXPLORATION_COUNT, AUDIT_FAILURE_COUNT = range(4)
 SHED_COUNT, START_COUNT, FEEDBACK_COUNT, DURATION_SUM_US = range(4, 8)
@@ -89,7 +90,7 @@ def load_decision_counting(row: Array, model_indices: Array, decisions: Array, r
             row[DECISION_COUNT] += 1
             row[UNFAMILIAR_COUNT] += decision["flags"] & FLAG_UNFAMILIAR != 0
             row[EXPLORATION_COUNT] += decision["flags"] & FLAG_EXPLORED != 0
-            row[model_indices[decision["ranking"] & 255]] += 1
+            row[model_indices[decision["ranking"] & NO_MODEL]] += 1
 
 
 def _hash_name(name: str) -> int:

@@ -24,8 +24,8 @@ LAST_CONTACT_MS = 1
 SYNC_FAILURE_COUNT = 2
 REFUSED_MS = 3  # Above LAST_CONTACT_MS if a coordinator has since refused the token, or sent an invalid signature.
 # While the node cannot store the latest table: a bit for each model of table RETIREMENT_VERSION that the latest lacks.
-# The mask can fall. Both words outlast a restart, which is safe because they apply to one table only.
-RETIREMENT_VERSION, RETIRED_MASK = 4, 5
+# The mask can fall. These words outlast a restart, which is safe because they apply to one table only.
+RETIREMENT_VERSION, _RETIRED_MASK_WORDS = 4, (5, *range(16, 23))
 _INODE = 6  # Of the file itself, so that a copy of the file can be recognized.
 # A lower bound of the time: that of a coordinator's last reply, plus the follower's running time since. It can fall.
 COORDINATOR_TIME_MS = 7
@@ -36,7 +36,7 @@ AUDIT_START_MS = 10  # The time of the oldest audit record.
 UNSAVED_FLOOR = 11
 # A follower that takes over from a paused one has its own word for ACTIVE_VERSION, and the highest of them applies.
 # So the paused one cannot lower the version with a store that it was about to make.
-_FIRST_STANDBY_VERSION, FOLLOWER_SLOT_COUNT = 16, 8
+_FIRST_STANDBY_VERSION, FOLLOWER_SLOT_COUNT = 24, 8
 _SIZE = 8 * (_FIRST_STANDBY_VERSION + FOLLOWER_SLOT_COUNT - 1)
 FOLLOWER_LOCK_NAME = "sync.lock"
 
@@ -159,7 +159,17 @@ class SharedState:
     def get_retired_mask(self, version: int) -> int:
         """One file can still hold the mask of an earlier table, if its disk has refused the later one."""
         all_words = self._first_words, self._second_words
-        return max((words[RETIRED_MASK] for words in all_words if words[RETIREMENT_VERSION] == version), default=0)
+        masks = (
+            sum(words[word] << 64 * index for index, word in enumerate(_RETIRED_MASK_WORDS))
+            for words in all_words
+            if words[RETIREMENT_VERSION] == version
+        )
+        return max(masks, default=0)
+
+    def set_retired_mask(self, version: int, mask: int) -> None:
+        for index, word in enumerate(_RETIRED_MASK_WORDS):
+            self.set_word(word, mask >> 64 * index & 2**64 - 1)
+        self.set_word(RETIREMENT_VERSION, version)
 
     def repair_words(self) -> None:
         """Keep the version visible to processes that start after both files were replaced or overwritten."""

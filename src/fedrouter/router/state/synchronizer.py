@@ -31,8 +31,6 @@ from fedrouter.router.state.shared_state import (
     COORDINATOR_TIME_MS,
     LAST_CONTACT_MS,
     REFUSED_MS,
-    RETIRED_MASK,
-    RETIREMENT_VERSION,
     UNSAVED_FLOOR,
     SharedState,
     read_stored_word,
@@ -235,8 +233,8 @@ class Synchronizer:
         """Keep the table in force from choosing a model that `latest_table` lacks. This needs no disk space."""
         if self._table is not None:
             table = self._table.table
-            self._state.set_word(RETIRED_MASK, table.get_allowed_mask(set(table.models) - set(latest_table.models)))
-            self._state.set_word(RETIREMENT_VERSION, table.version)
+            retired_models = set(table.models) - set(latest_table.models)
+            self._state.set_retired_mask(table.version, table.get_allowed_mask(retired_models))
 
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version

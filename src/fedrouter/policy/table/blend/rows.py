@@ -44,7 +44,7 @@ _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputErr
 _EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
 _COLUMN_DTYPES: dict[str, Any] = {
     "queries": np.int8,
-    "model_indices": np.uint8,
+    "model_indices": np.uint16,
     "quality": np.float32,
     "costs": np.float32,
 }
@@ -56,7 +56,7 @@ class Blend:
 
     header: BlendHeader
     queries: NDArray[np.int8]  # [n, dimension]; from `quantize_embeddings`.
-    model_indices: NDArray[np.uint8]  # [n]; into `header.models`.
+    model_indices: NDArray[np.uint8 | np.uint16]  # [n]; into `header.models`. Before format version 4, uint8.
     quality: NDArray[np.float32]  # [n]
     costs: NDArray[np.float32]  # [n]; USD as paid. In format version 1, at the price at registration.
     details: RowDetails | None = None  # None in format version 1.
@@ -70,9 +70,8 @@ class Blend:
             "queries": (*shape, self.header.embedding_space.dimension),
             "label_sets": (self.label_sets.size // 2, 2),
         }
-        _FORMAT.check_arrays(
-            arrays, {name: (_COLUMN_DTYPES.get(name, np.uint64), shapes.get(name, shape)) for name in arrays}
-        )
+        dtypes = _COLUMN_DTYPES | ({"model_indices": np.uint8} if self.model_indices.dtype == np.uint8 else {})
+        _FORMAT.check_arrays(arrays, {name: (dtypes.get(name, np.uint64), shapes.get(name, shape)) for name in arrays})
         is_valid = (self.model_indices < len(self.header.models)) & (self.quality >= 0) & (self.quality <= 1)
         if not (is_valid & (self.costs >= 0) & self.queries.any(axis=1)).all():
             raise InvalidInputError("blend has a row with a zero query or a value out of range")
