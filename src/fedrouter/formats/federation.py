@@ -76,6 +76,7 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     Summaries state costs at the price at registration: clients divide each cost by the factor in force at the
     row's time, and tables multiply by the latest factor. `price_changes` is in ascending time order.
     The three prices are the list prices at registration, in USD per million tokens.
+    Models with the same `family` are versions of one model, or that model at several levels of reasoning `effort`.
     """
 
     name: ModelName
@@ -84,6 +85,8 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
     input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
+    family: ModelName | None = None
+    effort: ModelName | None = None
 
     @property
     def price_factor(self) -> float:
@@ -137,7 +140,8 @@ def parse_model_list(text: str) -> tuple[ModelSpec, ...]:
             raise InvalidInputError(
                 f"model={entry!r}, expected NAME or NAME=INPUT_PRICE/OUTPUT_PRICE, optionally with /CACHED_INPUT_PRICE"
             ) from error
-        models.append(ModelSpec(name.strip() if separator else entry, None, (), input_price, output_price, *rest))
+        all_prices = input_price, output_price, rest[0] if rest else None
+        models.append(ModelSpec(name.strip() if separator else entry, None, (), *all_prices))
     return parse_model_pool(models)
 
 

@@ -5,24 +5,24 @@ from numpy.typing import NDArray
 from scipy.special import expit, logit
 
 from fedrouter.simulation.families import WorldSettings
-from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE, SimulatedModels
+from fedrouter.simulation.models import SimulatedModels
 from fedrouter.simulation.topics import LatentQueries, TopicSpace, compute_zipf_shares, sample_latent_queries
 
 MIN_ROW_COUNT, MAX_ROW_COUNT = 20_000, 2_000_000
 _TEMPLATE_COUNT = 200
 # Distance of a varied template from its original, relative to the spread of a topic.
 _TEMPLATE_VARIATION = 0.25
-_STANDARD_PRICE_RANKS = (np.arange(POOL_SIZE) - (POOL_SIZE - 1) / 2) / np.arange(POOL_SIZE).std()
 _COST_TAIL_INDEX = 2.2
 
 
 class SimulatedFirm:
-    """`model_popularity` [POOL_SIZE] is the probability that a firm tries each model first."""
+    """`model_popularity` is the probability that a firm tries each model of the pool first."""
 
     def __init__(
         self,
         settings: WorldSettings,
         topics: TopicSpace,
+        models: SimulatedModels,
         model_popularity: NDArray[np.float64],
         firm_index: int,
         rng: np.random.Generator,
@@ -31,15 +31,17 @@ class SimulatedFirm:
         self.full_row_count = round(MIN_ROW_COUNT * (MAX_ROW_COUNT / MIN_ROW_COUNT) ** rng.random())
         self.topic_shares = topics.sample_mixture(rng)
         self._past_topic_shares = topics.sample_mixture(rng) if settings.topic_drift_share else self.topic_shares
-        tried_count = rng.integers(3, 7) if rng.random() < 0.9 else rng.integers(7, 12)
-        self.tried_models = np.sort(rng.choice(POOL_SIZE, tried_count, replace=False, p=model_popularity))
+        tried_count = rng.integers(3, 7) if rng.random() < 0.9 or models.catalog else rng.integers(7, 12)
+        self.tried_models = np.sort(rng.choice(len(model_popularity), tried_count, replace=False, p=model_popularity))
+        ranks = models.prices[:-1].argsort().argsort()
+        self._price_ranks = ((ranks - ranks.mean()) / ranks.std())[self.tried_models]
         self._model_shares = rng.dirichlet(np.ones(tried_count))
         self._grader_offset = rng.normal(0, settings.grader_offset_std)
         # Means of standardized ranks over a firm's models have a standard deviation near 0.5.
-        mean_price_rank = 2 * self._model_shares @ _STANDARD_PRICE_RANKS[self.tried_models]
+        mean_price_rank = 2 * self._model_shares @ self._price_ranks
         self._leniency = -settings.grader_price_effect * mean_price_rank
         self._score_step_count = 4 if firm_index % 2 else 1
-        self.preferences = rng.normal(0, settings.firm_preference_std, len(MODEL_NAMES))
+        self.preferences = models.sample_affinities(rng, settings.firm_preference_std, ())
         self._template_seed = rng.integers(2**63)
 
     def sample_queries(self, times: NDArray[np.float64], rng: np.random.Generator) -> LatentQueries:
@@ -61,7 +63,7 @@ class SimulatedFirm:
         """Return the index of the model that the firm tried on each query."""
         row_count = len(queries.topics)
         if self._settings.selection_effect:
-            slopes = self._settings.selection_effect * _STANDARD_PRICE_RANKS[self.tried_models]
+            slopes = self._settings.selection_effect * self._price_ranks
             log_odds = np.log(self._model_shares) + np.outer(models.compute_difficulties(queries), slopes)
             choices = np.argmax(log_odds + rng.gumbel(size=log_odds.shape), axis=1)
         else:

@@ -6,6 +6,7 @@ from dataclasses import dataclass, field, replace
 from functools import lru_cache
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
@@ -14,14 +15,16 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import (
     DEFAULT_DIMENSION,
     MAX_DIMENSION,
+    MAX_MODEL_COUNT,
     EmbeddingSpace,
     ModelSpec,
     PriceChange,
     get_time_ms,
 )
+from fedrouter.simulation.catalog import Catalog
 from fedrouter.simulation.families import get_family_settings
 from fedrouter.simulation.firms import SimulatedFirm
-from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE, SimulatedModels
+from fedrouter.simulation.models import POOL_SIZE, SimulatedModels
 from fedrouter.simulation.topics import LatentQueries, TopicSpace, compute_zipf_shares, sample_latent_queries
 
 # The stream of queries on which routers are scored. Other callers use higher numbers.
@@ -38,11 +41,11 @@ _SHARED_KEY, _FIRM_KEY, _LOG_KEY, _QUERY_KEY, _EVALUATION_KEY, _TOPIC_KEY = rang
 
 @dataclass(frozen=True, repr=False)
 class Queries:
-    """New queries with their ground truth, for the 14 models of the pool and then the held-back model."""
+    """New queries with their ground truth, for the models of the pool and then the held-back model."""
 
     embeddings: NDArray[np.float32]  # [n, dimension]
-    quality: NDArray[np.float64]  # [n, 15]; expected, free of any grader's bias.
-    cost: NDArray[np.float64]  # [n, 15]; expected, in USD at the latest prices.
+    quality: NDArray[np.float64]  # [n, model_count + 1]; expected, free of any grader's bias.
+    cost: NDArray[np.float64]  # [n, model_count + 1]; expected, in USD at the latest prices.
     topics: NDArray[np.intp]  # [n]
 
     def select_rows(self, rows: Any) -> "Queries":
@@ -52,20 +55,31 @@ class Queries:
 class World:
     """Topics, models and firms. Use `create_world`."""
 
-    def __init__(self, family: str, seed: int, firm_count: int, scale: float, dimension: int) -> None:
+    def __init__(
+        self, family: str, seed: int, firm_count: int, scale: float, dimension: int, model_count: int | None = None
+    ) -> None:
         self.family, self.seed, self.firm_count, self.scale = family, seed, firm_count, scale
         self.settings = get_family_settings(family)
         self.embedding_space = EmbeddingSpace(dimension=dimension)
-        self.all_models, self.models, self.held_back_model = MODEL_NAMES, MODEL_NAMES[:POOL_SIZE], MODEL_NAMES[-1]
+        self.catalog = Catalog(seed, model_count) if model_count else None
         self.firm_ids = tuple(f"firm-{index:03d}" for index in range(firm_count))
         # Logs with drift end at the last midnight, so that a limit on the age of evidence acts alike on any day.
         self.end_time_ms = get_time_ms() // _DAY_MS * _DAY_MS
         rng = self._create_generator(_SHARED_KEY)
         self.topics = TopicSpace(self.settings, dimension, rng)
-        self.simulated_models = SimulatedModels(self.settings, self.topics, rng)
-        popularity = rng.permutation(compute_zipf_shares(POOL_SIZE, 1.5))
+        self.simulated_models = SimulatedModels(self.settings, self.topics, rng, self.catalog)
+        self.all_models = self.simulated_models.names
+        self.models, self.held_back_model = self.all_models[:-1], self.all_models[-1]
+        popularity = self.catalog.popularity if self.catalog else rng.permutation(compute_zipf_shares(POOL_SIZE, 1.5))
         self.firms = tuple(
-            SimulatedFirm(self.settings, self.topics, popularity, index, self._create_generator(_FIRM_KEY, index))
+            SimulatedFirm(
+                self.settings,
+                self.topics,
+                self.simulated_models,
+                popularity,
+                index,
+                self._create_generator(_FIRM_KEY, index),
+            )
             for index in range(firm_count)
         )
         self.row_counts = tuple(max(round(scale * firm.full_row_count), _MIN_SCALED_ROW_COUNT) for firm in self.firms)
@@ -74,17 +88,19 @@ class World:
         return f"World(family={self.family!r}, seed={self.seed}, firm_count={self.firm_count}, scale={self.scale})"
 
     def __reduce__(self) -> tuple[Any, ...]:
-        # A task for a worker process carries five arguments instead of megabytes of arrays.
-        return create_world, (self.family, self.seed, self.firm_count, self.scale, self.embedding_space.dimension)
+        # A task for a worker process carries a few arguments instead of megabytes of arrays.
+        sizes = self.embedding_space.dimension, self.catalog and len(self.models)
+        return create_world, (self.family, self.seed, self.firm_count, self.scale, *sizes)
 
     @property
     def model_specs(self) -> tuple[ModelSpec, ...]:
         """The pool with the price changes that an operator would have registered."""
         models = self.simulated_models
         times_ms = self._convert_times(models.price_change_times).tolist()
+        specs = self.catalog.list_specs()[:-1] if self.catalog else map(ModelSpec, self.models)
         return tuple(
-            ModelSpec(name, price_changes=() if factor == 1 else (PriceChange(time_ms, factor),))
-            for name, factor, time_ms in zip(self.models, models.price_factors.tolist(), times_ms, strict=False)
+            msgspec.structs.replace(spec, price_changes=() if factor == 1 else (PriceChange(time_ms, factor),))
+            for spec, factor, time_ms in zip(specs, models.price_factors.tolist(), times_ms, strict=False)
         )
 
     def get_log(self, firm_index: int, row_count: int | None = None) -> "SimulatedLog":
@@ -103,7 +119,7 @@ class World:
         """Return queries of one topic, asked by a firm without preferences."""
         rng = self._create_generator(_TOPIC_KEY, topic, stream)
         queries = sample_latent_queries(np.full(count, topic), np.ones(count), rng)
-        return self._add_ground_truth(queries, np.zeros(len(MODEL_NAMES)))
+        return self._add_ground_truth(queries, np.zeros(len(self.all_models)))
 
     def evaluate_models(self, firm_index: int, queries: Queries, model_indices: ArrayLike, stream: int) -> LogBatch:
         """Run one model on each query and grade it as the firm would. Indices are into `all_models`."""
@@ -134,7 +150,7 @@ class World:
 
     def _add_ground_truth(self, queries: LatentQueries, preferences: NDArray[np.float64]) -> Queries:
         quality, cost = self.simulated_models.compute_expectations(
-            queries, np.arange(len(MODEL_NAMES))[None], preferences
+            queries, np.arange(len(self.all_models))[None], preferences
         )
         return Queries(self.topics.compute_embeddings(queries), quality, cost, queries.topics)
 
@@ -176,7 +192,7 @@ class SimulatedLog:
         dimension = self.world.embedding_space.dimension
         embedding_space.check_match(EmbeddingSpace(embedding_space.name, dimension), "the simulated log")
         indices_by_name = {name: index for index, name in enumerate(models)}
-        index_map = np.array([indices_by_name.get(name, -1) for name in MODEL_NAMES], np.int32)
+        index_map = np.array([indices_by_name.get(name, -1) for name in self.world.all_models], np.int32)
         for batches in (self.world.generate_batches(self.firm_index, self.row_count), self.appended_batches):
             for batch in batches:
                 batch = replace(batch, model_indices=index_map[batch.model_indices])
@@ -198,14 +214,19 @@ def create_world(
     firm_count: int = 400,
     scale: float = 1.0,
     dimension: int = DEFAULT_DIMENSION,
+    model_count: int | None = None,
 ) -> World:
-    """Return a world whose firms have `scale` times 20,000 to 2 million evaluations, and at least 100."""
+    """Return a world whose firms have `scale` times 20,000 to 2 million evaluations, and at least 100.
+
+    With `model_count`, the pool is a `Catalog` of models in families, and otherwise it has 14 unrelated models.
+    """
     for name, value, minimum, maximum in (
         ("seed", seed, 0, 2**32 - 1),
         ("firm_count", firm_count, 1, MAX_FIRM_COUNT),
         ("scale", scale, 1e-9, MAX_SCALE),
         ("dimension", dimension, 2, MAX_DIMENSION),
+        ("model_count", POOL_SIZE if model_count is None else model_count, 6, MAX_MODEL_COUNT),
     ):
         if not minimum <= value <= maximum:
             raise InvalidInputError(f"{name}={value}, expected {minimum} to {maximum}")
-    return _create_cached_world(family, seed, firm_count, scale, dimension)
+    return _create_cached_world(family, seed, firm_count, scale, dimension, model_count)

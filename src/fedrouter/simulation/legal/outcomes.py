@@ -7,49 +7,52 @@ from numpy.typing import NDArray
 from scipy.special import expit
 
 from fedrouter.embedders import estimate_token_count
+from fedrouter.simulation.catalog import (
+    OUTPUT_PRICE_RATIO,
+    TYPICAL_INPUT_TOKENS,
+    TYPICAL_OUTPUT_TOKENS,
+    compute_input_prices,
+)
 from fedrouter.simulation.legal.vocabulary import DIFFICULTIES, SUBJECTS, TASKS
-from fedrouter.simulation.models import SimulatedModels
-
-# A query of these lengths costs a model's price in `SimulatedModels`.
-_TYPICAL_INPUT_TOKENS, _TYPICAL_OUTPUT_TOKENS = 1500, 400
-_OUTPUT_PRICE_RATIO = 4
+from fedrouter.simulation.models import SimulatedModels, compute_sensitivities
 
 
 @dataclass(frozen=True, repr=False)
 class LegalQueries:
-    """Queries with their ground truth, for the 14 models of the pool and then the held-back model."""
+    """Queries with their ground truth, for the models of the pool and then the held-back model."""
 
     texts: list[str]
     tasks: NDArray[np.intp]  # [n]; indices into TASKS.
     subjects: NDArray[np.intp]  # [n]; indices into SUBJECTS.
     difficulties: NDArray[np.intp]  # [n]; indices into DIFFICULTIES.
     input_tokens: NDArray[np.int64]  # [n]; includes attachments, which the text does not show.
-    output_tokens: NDArray[np.float64]  # [n, 15]; expected.
-    quality: NDArray[np.float64]  # [n, 15]; expected, free of any grader's bias.
-    cost: NDArray[np.float64]  # [n, 15]; expected, in USD.
+    output_tokens: NDArray[np.float64]  # [n, model_count + 1]; expected.
+    quality: NDArray[np.float64]  # [n, model_count + 1]; expected, free of any grader's bias.
+    cost: NDArray[np.float64]  # [n, model_count + 1]; expected, in USD.
 
 
 class LegalOutcomes:
     """Logits add a model's affinities for the task, for the subject and, with `interaction_std`, for their pair."""
 
     def __init__(self, models: SimulatedModels, interaction_std: float, rng: np.random.Generator) -> None:
-        model_count, pair_shape = len(models.prices), (len(TASKS), len(SUBJECTS))
+        catalog, pair_shape = models.catalog, (len(TASKS), len(SUBJECTS))
         # USD per million tokens.
-        self.input_prices = 1e6 * models.prices / (_TYPICAL_INPUT_TOKENS + _OUTPUT_PRICE_RATIO * _TYPICAL_OUTPUT_TOKENS)
-        self.output_prices = _OUTPUT_PRICE_RATIO * self.input_prices
+        self.input_prices = compute_input_prices((catalog or models).prices)
+        self.output_prices = OUTPUT_PRICE_RATIO * self.input_prices
         self._pair_logits = (
             models.skills
-            + rng.normal(0, 0.35, (len(TASKS), 1, model_count))
-            + rng.normal(0, 0.35, (len(SUBJECTS), model_count))
-            + interaction_std * rng.standard_normal((*pair_shape, model_count))
+            + models.sample_affinities(rng, 0.35, (len(TASKS), 1))
+            + models.sample_affinities(rng, 0.35, (len(SUBJECTS),))
+            + interaction_std * models.sample_affinities(rng, 1, pair_shape)
         )
         self._pair_difficulties = rng.normal(0, 0.5, (len(TASKS), 1)) + rng.normal(0, 0.4, len(SUBJECTS))
         self._levels = np.linspace(-1.2, 1.2, len(DIFFICULTIES))
-        self._sensitivities = np.interp(models.skills, (-0.1, 1.9), (1.2, 0.5))
-        self._attachment_tokens = 0.7 * _TYPICAL_INPUT_TOKENS * rng.lognormal(0, 0.5, len(TASKS))
-        self._output_tokens = _TYPICAL_OUTPUT_TOKENS * np.outer(
-            rng.lognormal(-0.125, 0.5, len(TASKS)), rng.lognormal(0, 0.15, model_count)
+        self._sensitivities = compute_sensitivities(models.skills)
+        self._attachment_tokens = 0.7 * TYPICAL_INPUT_TOKENS * rng.lognormal(0, 0.5, len(TASKS))
+        self._output_tokens = TYPICAL_OUTPUT_TOKENS * np.outer(
+            rng.lognormal(-0.125, 0.5, len(TASKS)), np.exp(models.sample_affinities(rng, 0.15, ()))
         )
+        self._output_tokens *= catalog.length_factors if catalog else 1
 
     def add_ground_truth(
         self,

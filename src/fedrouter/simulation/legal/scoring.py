@@ -1,10 +1,13 @@
 """Scores a table on a firm's held-out legal queries."""
 
+from collections.abc import Sequence
+
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation.legal.outcomes import LegalQueries
+from fedrouter.simulation.models import MODEL_NAMES
 from fedrouter.simulation.scoring import FRONTIER_COST_WEIGHTS, Score, get_model_indices, score_choices
 from fedrouter.simulation.world import Queries
 
@@ -14,10 +17,15 @@ def attach_embeddings(queries: LegalQueries, embeddings: NDArray[np.float32]) ->
     return Queries(embeddings, queries.quality, queries.cost, queries.subjects)
 
 
-def score_legal_table(table: RoutingTable, queries: LegalQueries, embeddings: NDArray[np.float32]) -> Score:
-    """Score the decisions for `embeddings` of `queries.texts`, whose count is a multiple of `BLOCK_COUNT`."""
+def score_legal_table(
+    table: RoutingTable, queries: LegalQueries, embeddings: NDArray[np.float32], models: Sequence[str] = MODEL_NAMES
+) -> Score:
+    """Score the decisions for `embeddings` of `queries.texts`, whose count is a multiple of `BLOCK_COUNT`.
+
+    `models` are the `all_models` of the world.
+    """
     choices = [
-        get_model_indices(table.route_batch(embeddings, weight, input_tokens=queries.input_tokens).models)
+        get_model_indices(table.route_batch(embeddings, weight, input_tokens=queries.input_tokens).models, models)
         for weight in FRONTIER_COST_WEIGHTS
     ]
-    return score_choices(np.stack(choices), attach_embeddings(queries, embeddings))
+    return score_choices(np.stack(choices), attach_embeddings(queries, embeddings), len(models) - 1)

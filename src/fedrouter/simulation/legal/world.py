@@ -17,7 +17,6 @@ from fedrouter.simulation.legal.matters import NAME_KIND_SHARES, Matter, MatterF
 from fedrouter.simulation.legal.outcomes import LegalOutcomes, LegalQueries
 from fedrouter.simulation.legal.texts import TextComposer
 from fedrouter.simulation.legal.vocabulary import DIFFICULTIES, SUBJECTS, TASKS
-from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
 from fedrouter.simulation.topics import compute_zipf_shares
 from fedrouter.simulation.world import TEST_STREAM, World, create_world
 
@@ -49,6 +48,8 @@ class LegalWorld:
     pasted_share: float = 0.03
     # Texts from a few templates, whose task, subject and difficulty a linear function of the embedding determines.
     is_formulaic: bool = False
+    # The size of a pool in families, as for `create_world`.
+    model_count: int | None = None
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_row_count <= self.max_row_count:
@@ -57,7 +58,7 @@ class LegalWorld:
     @cached_property
     def base_world(self) -> World:
         """The source of the models' prices and skills, and of each firm's tried models and grader."""
-        return create_world("default", self.seed, self.firm_count)
+        return create_world("default", self.seed, self.firm_count, model_count=self.model_count)
 
     @cached_property
     def outcomes(self) -> LegalOutcomes:
@@ -70,11 +71,11 @@ class LegalWorld:
 
     @property
     def model_specs(self) -> tuple[ModelSpec, ...]:
-        """The pool of 14 models with their list prices."""
+        """The pool with their list prices."""
         prices = zip(self.outcomes.input_prices.tolist(), self.outcomes.output_prices.tolist(), strict=True)
         return tuple(
             ModelSpec(name, input_price=input_price, output_price=output_price)
-            for name, (input_price, output_price) in zip(MODEL_NAMES[:POOL_SIZE], prices, strict=False)
+            for name, (input_price, output_price) in zip(self.base_world.models, prices, strict=False)
         )
 
     def get_firm(self, firm_index: int) -> "LegalFirm":
@@ -155,7 +156,7 @@ class LegalFirm:
             {
                 "query_id": [f"q{round_index}-{row}" for row in range(len(rows))],
                 "query": queries.texts,
-                "model": pa.array(MODEL_NAMES).take(models),
+                "model": pa.array(self.world.base_world.all_models).take(models),
                 "quality": quality,
                 "cost": self.world.outcomes.compute_costs(queries.input_tokens, output_tokens, models),
                 "input_tokens": queries.input_tokens,
