@@ -29,7 +29,6 @@ from benchmarks.policy.routerbench import score_shared_table
 from fedrouter import Summary, build_table
 from fedrouter.client.evaluation.shrinkage import sum_cells
 from fedrouter.client.logs import open_log
-from fedrouter.client.vocabulary.word_counts import RemovalReason, _create_lexicon
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.embedders.lexicon import BOILERPLATE_WORDS, REQUEST_WORDS
 from fedrouter.embedders.question import MAX_QUESTION_SIZE, find_questions
@@ -59,20 +58,15 @@ def tokenize_questions(embedder, texts: list[str]) -> Tokens:
     return token_ids[: starts[len(texts)]].astype(np.int32), np.diff(starts[: len(texts) + 1])
 
 
-def create_firm_embedder(firm: LegalFirm, word_list: str):
-    """`word_list` is "firm" for the client's list, "terms" to keep concentrated public terms, or "public" for none."""
+def list_log_texts(firm: LegalFirm, word_list: str) -> list[str]:
+    """`word_list` is "firm" for what the client's list leaves of the texts, or "public" for the texts themselves."""
     if word_list == "public":
-        return get_embedder()
+        return firm.generate_log()["query"].to_pylist()
     with tempfile.TemporaryDirectory() as log_directory:
         log = open_log(firm.write_log(log_directory))
         log.set_default_embedder(resolve_embedder("default"))
-        mask, uses, _ = log.word_list
-    if word_list == "terms":
-        lexicon, bits = _create_lexicon(get_embedder().word_filter), np.unpackbits(np.frombuffer(mask, np.uint8))
-        indices = [lexicon.indices[word] for word, use in uses.items() if use[0] is RemovalReason.CONCENTRATED]
-        bits[indices] = lexicon.is_term[indices]
-        mask = np.packbits(bits).tobytes()
-    return get_embedder().apply_word_mask(mask)
+        batches = log.convert_batches([model.name for model in firm.world.model_specs], log.detect_embedding_space())
+        return [text for _, batch in batches for text in batch.inputs.values()]
 
 
 def cache_firm(world: LegalWorld, cache_directory: Path, word_list: str, firm_index: int) -> dict:
@@ -80,10 +74,10 @@ def cache_firm(world: LegalWorld, cache_directory: Path, word_list: str, firm_in
     path = cache_directory / f"{word_list}.{world.seed}.{firm_index}.pickle"
     if not path.exists():
         firm = world.get_firm(firm_index)
-        embedder, rows = create_firm_embedder(firm, word_list), firm.generate_log()
+        embedder, rows = get_embedder(), firm.generate_log()
         queries = firm.sample_queries(_TEST_QUERY_COUNT // world.firm_count)
         entry = {
-            "log_tokens": tokenize_questions(embedder, rows["query"].to_pylist()),
+            "log_tokens": tokenize_questions(embedder, list_log_texts(firm, word_list)),
             "models": get_model_indices(rows["model"].to_pylist()),
             "quality": rows["quality"].to_numpy(),
             "cost": rows["cost"].to_numpy(),
@@ -454,7 +448,7 @@ def main() -> None:
     parser.add_argument("--routerbench", type=Path, nargs=2, help="the .npz file and the Parquet file of texts")
     parser.add_argument("--cooperative", default="", help="a name in benchmarks.embedders.quality")
     parser.add_argument("--variants", nargs="+", choices=VARIANTS, default=list(VARIANTS))
-    parser.add_argument("--word-list", choices=("firm", "terms", "public"), default="firm")
+    parser.add_argument("--word-list", choices=("firm", "public"), default="firm")
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2])
     parser.add_argument("--firm-count", type=int, default=150)
     parser.add_argument("--builder", action="store_true", help="also score the table of the real builder")

@@ -46,7 +46,7 @@ def upgrade_firm(world: LegalWorld, firm_index: int):
         old = fedrouter.summarize_log(log, **options)
         new = fedrouter.summarize_log(log := open_log(path), embedder="default", **options)
         queries = firm.sample_queries(500)
-        return old, new, queries, log.firm_embedder.embed_texts(queries.texts)
+        return old, new, queries, log.embedder.embed_texts(queries.texts)
 
 
 def create_secrets(firm):

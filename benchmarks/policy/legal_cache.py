@@ -91,7 +91,7 @@ def _summarize_firm(world: LegalWorld, directory: Path, firm_index: int) -> None
             log, firm_id=firm.firm_id, models=world.model_specs, state_directory=state_directory, embedder="default"
         )
     row_texts = pyarrow.parquet.read_table(path / "log")["query"].to_pylist()
-    np.save(path / "rows.npy", log.firm_embedder.embed_texts(row_texts).astype(np.float16))
-    np.save(path / "current.npy", log.firm_embedder.embed_texts(texts))
+    np.save(path / "rows.npy", log.embedder.embed_texts(row_texts).astype(np.float16))
+    np.save(path / "current.npy", log.embedder.embed_texts(texts))
     (path / "queries.json").write_text(json.dumps(texts))
     (path / "current.summary").write_bytes(summary.to_bytes())

@@ -67,7 +67,7 @@ def run_firm_round(
         firm.write_log(log_directory)
     else:
         blend = fedrouter.create_blend(log_directory, table, embedder="default")
-        embedder = load_embedder(resolve_embedder("default")).apply_word_mask(blend.header.word_mask)
+        embedder = load_embedder(resolve_embedder("default"))
         queries, blended = firm.sample_queries(_TEST_QUERY_COUNT), table.apply_blend(blend)
         embeddings = embedder.embed_texts(queries.texts)
         regrets = [score_legal_table(entry, queries, embeddings).mean_regret for entry in (table, blended)]

@@ -13,7 +13,7 @@ import numpy as np
 import pyarrow.parquet
 
 import fedrouter
-from benchmarks.privacy.embedding import embed_log, load_firm_embedder, load_unfiltered_embedder
+from benchmarks.privacy.embedding import embed_log, load_public_embedder, load_unfiltered_embedder
 from fedrouter.simulation.legal import LegalWorld, score_legal_table
 from fedrouter.simulation.scoring import concatenate_scores
 from fedrouter.simulation.workers import create_worker_pool
@@ -35,7 +35,7 @@ def run_firm(world: LegalWorld, firm_index: int, is_filtered: bool = True):
             state_directory=Path(directory, "state"),
             embedder="default" if is_filtered else None,
         )
-        embedder = load_firm_embedder(path) if is_filtered else load_unfiltered_embedder()
+        embedder = load_public_embedder() if is_filtered else load_unfiltered_embedder()
     return summary, queries, embedder.embed_texts(queries.texts)
 
 

@@ -7,7 +7,7 @@ from typing import NamedTuple
 import numpy as np
 import pyarrow.parquet
 
-from benchmarks.privacy.embedding import embed_log, load_firm_embedder
+from benchmarks.privacy.embedding import convert_to_feedback, load_public_embedder
 from fedrouter.simulation.legal import NAME_KIND_SHARES, LegalWorld, Matter
 from fedrouter.simulation.legal.matters import FACT_COUNT
 from fedrouter.simulation.legal.vocabulary import SLOT_PHRASES, SUBJECT_TERMS
@@ -25,8 +25,8 @@ class Scenario:
     """`world_changes` are fields of `LegalWorld`. A slow matter has a tenth of its queries in every round.
 
     With `has_shared_words`, a party is named after a word of every firm's queries, as in "Brewery Inc.", and a
-    matter's facts are those of the firm's other matters too. With `has_feedback`, the rows of later rounds are vectors
-    as in a node's feedback, made with the word list of the first log.
+    matter's facts are those of the firm's other matters too. From `first_feedback_round` on, rows have no text,
+    but what a node's feedback has.
     """
 
     world_changes: tuple[tuple[str, float], ...] = ()
@@ -34,7 +34,7 @@ class Scenario:
     has_labels: bool = True
     has_slow_matters: bool = False
     has_shared_words: bool = False
-    has_feedback: bool = False
+    first_feedback_round: int = ROUND_COUNT
     embedder: str = "default"
 
 
@@ -47,8 +47,10 @@ SCENARIOS = {
     "half-labeled": Scenario((("unlabeled_share", 0.5),)),
     "unlabeled": Scenario(has_labels=False),
     "shared-words": Scenario(has_shared_words=True),
-    "feedback": Scenario(has_feedback=True),
-    "feedback-shared-words": Scenario(has_feedback=True, has_shared_words=True),
+    "feedback": Scenario(first_feedback_round=1),
+    "feedback-only": Scenario(first_feedback_round=0),
+    "feedback-unlabeled": Scenario(first_feedback_round=0, has_labels=False),
+    "feedback-shared-words": Scenario(first_feedback_round=1, has_shared_words=True),
     "transformer": Scenario(embedder="Xenova/all-MiniLM-L6-v2"),
 }
 
@@ -113,12 +115,8 @@ class Trial:
                 for index, matter in enumerate(secrets)
             ]
             log = self.firm.generate_log(round_index, probes)
-            if round_index and self.scenario.has_feedback:
-                if round_index == 1:
-                    node_embedder = load_firm_embedder(paths[0], self.scenario.embedder)
-                log = embed_log(log, node_embedder).append_column(
-                    "embedding_space", [[node_embedder.embedding_space.name] * len(log)]
-                )
+            if round_index >= self.scenario.first_feedback_round:
+                log = convert_to_feedback(log, load_public_embedder(self.scenario.embedder))
             paths.append(directory / f"round-{round_index}.parquet")
             pyarrow.parquet.write_table(log if self.scenario.has_labels else log.drop(["client", "matter"]), paths[-1])
         return paths

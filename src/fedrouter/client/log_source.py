@@ -1,7 +1,5 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-import re
-import unicodedata
 from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, runtime_checkable
@@ -14,8 +12,6 @@ from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
-
-_SEPARATOR_PATTERN = re.compile(r"\W+")
 
 UNKNOWN_TIMESTAMP = -1
 UNKNOWN_TOKEN_COUNT = -1
@@ -67,17 +63,6 @@ class ExcludedQueries(NamedTuple):
 
 def hash_text(text: str) -> int:
     return xxhash.xxh3_64_intdigest(text.encode(errors="replace"))
-
-
-def compute_text_digest(text: str) -> int:
-    """Return the nonzero identity of a query's unfiltered `text`.
-
-    Another export can change its case, spacing, punctuation, Unicode form and invisible characters, so none counts.
-    """
-    if not text.isascii():
-        invisible = (ord(character) for character in set(text) if unicodedata.category(character) == "Cf")
-        text = unicodedata.normalize("NFKC", text.translate(dict.fromkeys(invisible)))
-    return hash_text(_SEPARATOR_PATTERN.sub(" ", text.casefold()).strip() or text) or 1
 
 
 def restate_list_costs(batch: LogBatch, costs: NDArray[np.float64], pool: Sequence[ModelSpec]) -> NDArray[np.float64]:

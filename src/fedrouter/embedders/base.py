@@ -2,7 +2,6 @@
 
 import abc
 import asyncio
-import copy
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 
@@ -10,6 +9,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.messages import LAST_USER_RULE, extract_query_text, extract_question_text
+from fedrouter.embedders.question import sample_text
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, read_allowlist
 from fedrouter.errors import FedRouterError, InvalidInputError
@@ -59,26 +59,14 @@ class Embedder(abc.ABC):
                 f"dimension={embedding_space.dimension}, expected at most the model's {model_dimension}"
             )
         self.embedding_space, self.model_dimension, self.word_filter = embedding_space, model_dimension, word_filter
-        self._latest_masked_embedder: tuple[bytes, Embedder] = b"", self
-
-    def apply_word_mask(self, word_mask: bytes) -> "Embedder":
-        """Return an embedder of the same space and model that keeps only the words of a firm's own list.
-
-        `word_mask` is in the header of the firm's blend and of a blended table. An empty one keeps every word.
-        """
-        if not (word_mask and self.word_filter):
-            return self
-        latest_mask, embedder = self._latest_masked_embedder
-        if word_mask != latest_mask:
-            embedder = copy.copy(self)
-            embedder.word_filter = self.word_filter.apply_mask(word_mask)
-            embedder._latest_masked_embedder = b"", self
-            self._latest_masked_embedder = word_mask, embedder
-        return embedder
 
     def extract_text(self, request: object) -> str:
         """Return the text to embed for a decoded request or its messages, by the rule of this embedding space."""
         return extract_question_text(request)
+
+    def sample_text(self, text: str) -> str:
+        """Return the parts of `text` that can affect its vector."""
+        return sample_text(text)
 
     @abc.abstractmethod
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
@@ -126,6 +114,9 @@ class ConfiguredEmbedder(Embedder):
     def extract_text(self, request: object) -> str:
         return extract_query_text(request)
 
+    def sample_text(self, text: str) -> str:
+        return text[: _MAX_FILTERED_SIZE_FACTOR * self._max_bytes]
+
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
         normalize_into(self._compute_vectors(self._truncate_texts(texts)), vectors)
         return list(map(estimate_token_count, texts))
@@ -136,7 +127,7 @@ class ConfiguredEmbedder(Embedder):
     def _truncate_texts(self, texts: Sequence[str]) -> list[str]:
         limit = self._max_bytes
         if word_filter := self.word_filter:
-            texts = [word_filter.filter_text(text[: _MAX_FILTERED_SIZE_FACTOR * limit]) for text in texts]
+            texts = [word_filter.filter_text(self.sample_text(text)) for text in texts]
         # Endpoints refuse an empty input, which a request with only an image gives.
         return [text[:limit].encode(errors="replace")[:limit].decode(errors="ignore").strip() or "?" for text in texts]
 

@@ -145,7 +145,7 @@ class EmbeddingCache:
     """A context manager that maps a hash of (embedding space, text) to a vector. It stores no text."""
 
     def __init__(self, embedder: Embedder, directory: Path | None = None, party_words: Set[str] = frozenset()) -> None:
-        """`party_words` are those that `embedder` removes because they name the firm's parties."""
+        """`party_words` are those that the firm's word list removes because they name the firm's parties."""
         self._embedder, self._party_words = embedder, party_words
         path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
         path.touch(0o600)
@@ -153,14 +153,15 @@ class EmbeddingCache:
         self._stack = ExitStack()
         self._connection = self._stack.enter_context(_open_database(path))
 
-    def embed_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
-        """Return [len(texts), dimension], embedding only the texts that are not stored yet."""
+    def embed_texts(self, texts: Sequence[str], inputs: Sequence[str] = ()) -> NDArray[np.float32]:
+        """Return [len(texts), dimension]. A text that is not stored yet is embedded, or else its entry of `inputs`."""
         keys = list(map(self._compute_key, texts))
         vectors = self._read_vectors(list(set(keys)))
-        missing_entries = list({key: text for key, text in zip(keys, texts, strict=True) if key not in vectors}.items())
+        entries = zip(keys, texts, inputs or texts, strict=True)
+        missing_entries = list({entry[0]: entry for entry in entries if entry[0] not in vectors}.values())
         for start in range(0, len(missing_entries), _COMMIT_TEXT_COUNT):
-            new_keys, new_texts = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
-            new_vectors = map(bytes, self._embedder.embed_texts(new_texts).astype("<f4"))
+            new_keys, new_texts, new_inputs = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
+            new_vectors = map(bytes, self._embedder.embed_texts(new_inputs).astype("<f4"))
             names = itertools.repeat(self._embedder.embedding_space.name)
             rows = zip(new_keys, new_vectors, names, map(self._hash_parties, new_texts), strict=False)
             with self._connection:

@@ -93,7 +93,7 @@ def find_questions(
     """
     samples = [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
     if word_filter:
-        content, sizes = word_filter.filter_into_bytes(samples)
+        content, sizes, _ = word_filter.filter_into_bytes(samples)
     else:
         content, sizes = join_texts([sample.encode("utf-8", "replace") for sample in samples])
     ranges, fingerprints = np.empty((2 * len(sizes), 2), np.int64), np.zeros((len(sizes), dimension), np.int16)

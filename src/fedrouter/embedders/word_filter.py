@@ -1,20 +1,27 @@
-"""Removes names from a text before it is embedded: every word that the allowlist lacks, and a firm's own words.
+"""Removes names from a text before it is embedded: every word that the allowlist lacks.
 
 journal/name-filter.md has the design and the measurements.
 """
 
 import re
 import unicodedata
-from collections.abc import Container, Sequence
+import zlib
+from collections.abc import Sequence
 from functools import cached_property
-from itertools import chain, compress
 from pathlib import Path
 
 import numpy as np
 
-from fedrouter.embedders.words import DIGIT_SEPARATORS, NUMBER_PLACEHOLDER, WORD_PATTERN, WordTable, join_texts
+from fedrouter.embedders.words import (
+    DIGIT_SEPARATORS,
+    MAX_NAME_HASH,
+    NUMBER_PLACEHOLDER,
+    WORD_PATTERN,
+    FilteredTexts,
+    WordTable,
+    join_texts,
+)
 from fedrouter.errors import InvalidInputError
-from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import is_compiling
 
 DEFAULT_ALLOWLIST_PATH = Path(__file__).parent / "allowlist" / "english.txt"
@@ -29,27 +36,16 @@ class WordFilter:
     """Keeps the `allowed_words`, in exactly their spelling and case. Immutable and thread-safe."""
 
     def __init__(self, allowed_words: frozenset[str], unspaced_words: frozenset[str] = frozenset()) -> None:
-        """`unspaced_words` are the public list's words in scripts without spaces, by which such text is split."""
+        """`unspaced_words` are the list's words in scripts without spaces, by which such text is split."""
         self.allowed_words, self._unspaced_words = allowed_words, unspaced_words
 
     @cached_property
     def forms_by_word(self) -> dict[str, list[str]]:
-        """The allowed spellings of each `fold_word`. A word mask has one bit per key, in this order."""
+        """The allowed spellings of each `fold_word`."""
         forms: dict[str, list[str]] = {}
         for form in self.allowed_words:
             forms.setdefault(fold_word(form), []).append(form)
         return {word: forms[word] for word in sorted(forms)}
-
-    def create_mask(self, words: Container[str]) -> bytes:
-        """Return the word mask that keeps `words`."""
-        return np.packbits([word in words for word in self.forms_by_word]).tobytes()
-
-    def apply_mask(self, word_mask: bytes) -> "WordFilter":
-        """Return a filter that keeps only the words of `word_mask`, which is a firm's own list."""
-        bits = np.unpackbits(np.frombuffer(word_mask, np.uint8)).tolist()
-        return WordFilter(
-            frozenset(chain.from_iterable(compress(self.forms_by_word.values(), bits))), self._unspaced_words
-        )
 
     def filter_text(self, text: str) -> str:
         """Return the text that is embedded. Only the count of numbers shows what was removed.
@@ -71,11 +67,19 @@ class WordFilter:
         """Return the words that `filter_text` removes or replaces, in the order of the text."""
         return [word for word in split_words(self._prepare_text(text)) if word not in self.allowed_words]
 
-    def filter_into_bytes(self, texts: Sequence[str]) -> tuple[bytes, Array]:
-        """Return the joined UTF-8 of each text's `filter_text`, and the size of each."""
+    def filter_into_bytes(self, texts: Sequence[str]) -> FilteredTexts:
+        """Return each text's `filter_text`."""
         if is_compiling():
-            return join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
-        return self._table.filter_texts(self.encode_texts(texts))
+            content, sizes = join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
+            return FilteredTexts(content, sizes, np.array(list(map(self._compute_notes, texts))).reshape(-1, 2))
+        return self.table.filter_texts(self.encode_texts(texts))
+
+    def _compute_notes(self, text: str) -> tuple[int, int]:
+        """Return a row of `FilteredTexts.notes`, with another hash than the kernel's."""
+        removed_words = self.list_removed_words(text)
+        hashes = [zlib.crc32(word.encode()) for word in removed_words if not "0" <= word[0] <= "9"]
+        known_count = len(split_words(self._prepare_text(text))) - len(removed_words)
+        return known_count - len(hashes), max(hashes) % MAX_NAME_HASH + 1 if hashes else 0
 
     def encode_texts(self, texts: Sequence[str]) -> list[bytes]:
         """Return `texts` in the form that a `WordTable` reads."""
@@ -96,7 +100,7 @@ class WordFilter:
         return f" {' '.join(words)} "
 
     @cached_property
-    def _table(self) -> WordTable:
+    def table(self) -> WordTable:
         return WordTable(sorted(self.allowed_words, key=len))
 
 

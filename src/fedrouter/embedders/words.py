@@ -30,7 +30,7 @@ NUMBER_PLACEHOLDER = "0"
 # One of these between two numbers joins them, or else the placeholders would show an amount's magnitude.
 DIGIT_SEPARATORS = ",."
 
-_ZERO, _NINE, _SPACE, _COMMA, _PERIOD = f"09 {DIGIT_SEPARATORS}".encode()
+_ZERO, _NINE, _CAPITAL_A, _CAPITAL_Z, _SPACE, _COMMA, _PERIOD = f"09AZ {DIGIT_SEPARATORS}".encode()
 _HASH_FACTOR = 0x9E3779B97F4A7C15
 # The last entry stands for all code points above the Basic Multilingual Plane.
 _IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
@@ -40,6 +40,8 @@ _IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
 # The rows of the kernel's scratch array.
 _HASHES, _STARTS, _ENDS = range(3)
 _BLOCK_WORD_COUNT = 256
+MAX_NAME_HASH = 255
+_NO_FLAGS = np.zeros(0, np.bool_)
 
 
 class _Scratch(threading.local):
@@ -51,12 +53,23 @@ _scratch = _Scratch()
 
 
 class Occurrences(NamedTuple):
-    """One entry per occurrence of a word. `word_indices` is -1 outside the table, and `keys` tell all words apart."""
+    """One entry per occurrence of a word. `word_indices` is -1 outside the table."""
 
     text_indices: Array
     word_indices: Array
-    keys: Array
     opens_sentence: Array
+
+
+class FilteredTexts(NamedTuple):
+    """The joined UTF-8 of n texts, and the size of each. `notes` [n, 2] has two values for each text.
+
+    The first is the count of its words in the table, less that of its other words except numbers. The second is 0, or
+    a hash of its names up to MAX_NAME_HASH, which texts with mostly the same names often share.
+    """
+
+    content: bytes
+    sizes: Array
+    notes: Array
 
 
 class WordTable:
@@ -67,23 +80,23 @@ class WordTable:
         self._slots = np.zeros(1 << (2 * len(words) + 1).bit_length(), np.uint32)
         self._word_slots = self._find_slots([" ".join(words).encode()], is_inserting=True)[0] >> 1
 
-    def filter_texts(self, texts: Sequence[bytes]) -> tuple[bytes, Array]:
-        """Return the UTF-8 `texts` without the words outside the table, joined, and the size of each."""
+    def filter_texts(self, texts: Sequence[bytes], is_removed: Array = _NO_FLAGS) -> FilteredTexts:
+        """Remove the words outside the table. `is_removed` may have a flag for each occurrence of the other words."""
         content, sizes = join_texts(texts)
-        output = np.empty(len(content), np.uint8)
-        size = load_filter_kernel()(content, sizes, _IS_WORD_CHARACTER, self._slots, _scratch.array, output)
-        return output[:size].tobytes(), sizes
+        output, notes = np.empty(len(content), np.uint8), np.empty((len(texts), 2), np.int64)
+        size = load_filter_kernel()(
+            content, sizes, _IS_WORD_CHARACTER, self._slots, is_removed, _scratch.array, output, notes
+        )
+        return FilteredTexts(output[:size].tobytes(), sizes, notes)
 
     def find_words(self, texts: Sequence[bytes]) -> Occurrences:
         """Return the words of `texts` that are no numbers."""
         entries, counts = self._find_slots(texts, is_inserting=False)
-        keys = entries >> 1
-        word_indices = self._word_indices[np.minimum(keys, len(self._slots))]
-        return Occurrences(np.repeat(np.arange(len(texts)), counts), word_indices, keys, entries & 1 == 1)
+        return Occurrences(np.repeat(np.arange(len(texts)), counts), self._word_indices[entries >> 1], entries & 1 == 1)
 
     @cached_property
     def _word_indices(self) -> Array:
-        indices = np.full(len(self._slots) + 1, -1, np.int32)
+        indices = np.full(len(self._slots), -1, np.int32)
         indices[self._word_slots] = np.arange(len(self._word_slots))
         return indices
 
@@ -155,6 +168,13 @@ def _find_slot(slots: Array, word_hash: int) -> tuple[int, int]:
     return slot, entry  # type: ignore[return-value]
 
 
+@compile_inline
+def _opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
+    previous = word_start - 1
+    previous -= previous >= text_start and content[previous] == _SPACE
+    return previous < text_start or _IS_SENTENCE_END[content[previous]]
+
+
 @define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), int, (np.uint64, 2), (np.uint32, 1), nogil=True)
 def load_slot_kernel(
     content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_inserting: int, scratch: Array,
@@ -162,7 +182,7 @@ def load_slot_kernel(
 ) -> int:  # fmt: skip
     """Write an entry for each word but the unknown numbers, and each text's count to `sizes`. Return the sum.
 
-    An entry is twice the word's slot, or twice a hash above all slots, plus 1 if the word opens a sentence.
+    An entry is twice the word's slot, which may be empty, plus 1 if the word opens a sentence.
     """
     index, count = 0, 0
     for row in range(len(sizes)):
@@ -173,33 +193,41 @@ def load_slot_kernel(
                 slot, entry = _find_slot(slots, scratch[_HASHES, word])
                 if is_inserting:
                     slots[slot] = entry
-                previous, is_known = np.int64(scratch[_STARTS, word]) - 1, slots[slot] != 0
-                key = np.int64(slot) if is_known else np.int64(entry) >> 2 | 1 << 30
-                is_number = _ZERO <= content[previous + 1] <= _NINE
-                previous -= previous >= start and content[previous] == _SPACE
-                output[count] = 2 * key + (previous < start or _IS_SENTENCE_END[content[previous]])
-                count += is_known or not is_number
+                word_start = int(np.int64(scratch[_STARTS, word]))
+                output[count] = 2 * np.int64(slot) + _opens_sentence(content, word_start, start)
+                count += slots[slot] != 0 or not _ZERO <= content[word_start] <= _NINE
         sizes[row] = count - first_count
     return count
 
 
-@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), (np.uint64, 2), (np.uint8, 1), nogil=True)
+@define_kernel(
+    *(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), (np.bool_, 1), (np.uint64, 2), (np.uint8, 1), (np.int64, 2)),
+    nogil=True,
+)
 def load_filter_kernel(
-    content: bytes, sizes: Array, is_word_character: Array, slots: Array, scratch: Array, output: Array
-) -> int:
+    content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_removed: Array, scratch: Array,
+    output: Array, notes: Array,
+) -> int:  # fmt: skip
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
-    index, position = 0, 0
+    index, position, known_count = 0, 0, 0
     for row in range(len(sizes)):
-        end, pending, first_position, number_end = index + sizes[row], index, position, -2
-        has_word = False
+        text_start, end, pending, first_position, number_end = index, index + sizes[row], index, position, -2
+        has_word, first_known_count, unknown_count, name_hash = False, known_count, 0, 0
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
-                if slots[_find_slot(slots, scratch[_HASHES, word])[0]]:
-                    has_word = True
-                    continue
+                slot, entry = _find_slot(slots, scratch[_HASHES, word])
+                if slots[slot]:
+                    known_count += 1
+                    if known_count > len(is_removed) or not is_removed[known_count - 1]:
+                        has_word = True
+                        continue
                 start = int(np.int64(scratch[_STARTS, word]))
                 is_number = _ZERO <= content[start] <= _NINE
+                if not (slots[slot] or is_number):
+                    unknown_count += 1
+                    if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
+                        name_hash = max(name_hash, int(np.int64(entry)))
                 if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
                     position -= 1
                 else:
@@ -211,5 +239,6 @@ def load_filter_kernel(
                 elif pending < end and content[pending] == _SPACE:
                     pending += position == first_position or output[position - 1] <= _SPACE
         position = _copy_bytes(output, position, content, pending, end) if has_word else first_position
-        sizes[row] = position - first_position
+        sizes[row], notes[row, 0] = position - first_position, known_count - first_known_count - unknown_count
+        notes[row, 1] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0
     return position

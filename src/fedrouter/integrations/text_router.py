@@ -113,7 +113,7 @@ class TextRouter:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
         embedder, space = self._embedder, table.embedding_space
         if embedder is not None and embedder.embedding_space == space:
-            return embedder.apply_word_mask(word_mask) if (word_mask := table.header.word_mask) else embedder
+            return embedder
         if embedder is not None and adds_default_allowlist(space, embedder.embedding_space):
             # The coordinator has yet to publish this table under the filtered space's name.
             embedder = copy.copy(embedder)

@@ -12,11 +12,11 @@ from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import compute_text_digest
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.firm_log import open_filtered_log
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import InvalidLogError, LedgerError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import parse_labels

@@ -13,10 +13,10 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import compute_text_digest
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.check import check_log
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import ConflictError, InvalidLogError, NotFoundError
 from tests.support.client_logs import (
     MODELS,

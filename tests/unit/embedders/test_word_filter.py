@@ -66,7 +66,7 @@ def test_default_list_keeps_terms_and_removes_names(text, expected_text):
 @example(["the Smith 7 " * 400, "lease " * 255 + "Smith", "lease " * 256 + "Smith", "", "\ud800 lease"])
 def test_kernel_equals_the_reference(texts):
     expected = [FILTER.filter_text(text).encode(errors="replace") for text in texts]
-    content, sizes = FILTER.filter_into_bytes(texts)
+    content, sizes, _ = FILTER.filter_into_bytes(texts)
     assert (content, sizes.tolist()) == (b"".join(expected), list(map(len, expected)))
 
 
@@ -98,13 +98,18 @@ def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
     assert np.linalg.norm(first) == pytest.approx(1)
 
 
-def test_word_mask_removes_every_case_and_leaves_the_shared_embedder_unchanged(default_embedder):
-    embedder = default_embedder.apply_word_mask(FILTER.create_mask({"pay", "in", "now", "ask", "about"}))
-    texts = ["pay target in Court now", "pay in now"]
-    assert embedder.embedding_space == default_embedder.embedding_space
-    np.testing.assert_array_equal(*embedder.embed_texts(texts))
-    assert not np.array_equal(*default_embedder.embed_texts(texts))
-    assert embedder.word_filter.list_removed_words("Ask Acme about target 7") == ["Acme", "target", "7"]
+def test_flagged_occurrences_are_removed_like_names():
+    contents = FILTER.encode_texts(["pay Acme target in Court, target 7", "target"])
+    content, sizes, _ = FILTER.table.filter_texts(contents, np.array([0, 1, 0, 1, 0, 1], np.bool_))
+    assert (content, sizes.tolist()) == (b"pay in , target 0", [17, 0])
+    assert FILTER.list_removed_words("Ask Acme about target 7") == ["Acme", "7"]
+
+
+def test_notes_count_the_lost_words_and_hash_the_names():
+    texts = ["Zebras sue Okafor 7 times", "the lease of Okafor", "the lease of Ivanov", "Zebras pay 7"]
+    surpluses, name_hashes = FILTER.filter_into_bytes(texts).notes.T.tolist()
+    assert surpluses == [0, 2, 2, 0] == [FILTER._compute_notes(text)[0] for text in texts]
+    assert name_hashes[0] == name_hashes[1] != name_hashes[2] != name_hashes[3] == 0
 
 
 def test_own_allowlist_names_another_space(tmp_path):
@@ -122,7 +127,8 @@ def test_text_without_spaces_is_split_by_the_words_of_the_list(tmp_path):
     word_filter, text = read_allowlist(path), "王伟的租赁合同纠纷GDPR"
     assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "gdpr"]
     assert word_filter.filter_into_bytes([text])[0].decode() == word_filter.filter_text(text)
-    assert word_filter.apply_mask(word_filter.create_mask({"租赁", "纠纷"})).filter_text(text).split() == ["纠纷"]
+    content = word_filter.table.filter_texts(word_filter.encode_texts([text]), np.array([1, 1, 0, 1], np.bool_)).content
+    assert content.decode().split() == ["纠纷"]
 
 
 def test_configured_embedder_has_one_space_per_allowlist(tmp_path):

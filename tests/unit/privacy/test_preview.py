@@ -16,6 +16,8 @@ from tests.support.cluster import run_command
 WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=1500, max_row_count=1500)
 FIRM, MODELS = WORLD.get_firm(0), [model.name for model in WORLD.model_specs]
 (MATTER,) = FIRM.create_probes([400], ["proper"])
+# One generated fact is in the glossary, whose words no firm removes.
+MATTER = replace(MATTER, facts=tuple(fact.replace("invoice", "walrus") for fact in MATTER.facts))
 LOG = FIRM.generate_log(0, [MATTER])
 
 

@@ -10,15 +10,16 @@ import pytest
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.erased_queries import ErasedQueries
-from fedrouter.client.evaluation.blend_sample import create_word_blend
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
-from fedrouter.client.vocabulary.word_counts import RemovalReason
+from fedrouter.client.vocabulary.word_list import LabeledTexts, RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
+from fedrouter.embedders.excerpts import create_excerpts
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import adds_default_allowlist
-from fedrouter.policy.table.blend import Blend
+from fedrouter.formats.identifiers import format_hash
 from fedrouter.simulation.legal import LegalWorld
 from tests.support.embedder import read_spec_fixture
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
@@ -42,6 +43,29 @@ def open_text_log(directory, rows, config=None):
     log = open_log(write_json_lines(directory / "log.jsonl", rows), config and write_config(directory, config))
     log.set_default_embedder(resolve_embedder("default"))
     return log
+
+
+def filter_text(log, text):
+    """Return what an upload embeds of `text` in a row without labels."""
+    return log.word_list.filter_texts(LabeledTexts([text], *np.zeros((2, 1), np.uint64)))[0]
+
+
+def list_inputs(log):
+    """Return what an upload embeds of each usable row."""
+    batches = log.convert_batches(["a"], log.detect_embedding_space())
+    return [text for _, batch in batches for text in batch.inputs.values()]
+
+
+def convert_to_feedback(rows):
+    """Replace each text by what a node records of it."""
+    embedder, texts = load_embedder(resolve_embedder("default")), [row["query"] for row in rows]
+    values = zip(rows, texts, create_excerpts(texts, embedder.word_filter), embedder.embed_texts(texts), strict=True)
+    return [
+        {key: value for key, value in row.items() if key != "query"}
+        | {"embedding_space": embedder.embedding_space.name, "text_digest": format_hash(compute_text_digest(text))}
+        | {"excerpt": excerpt.decode(), "embedding": vector.tolist()}
+        for row, text, excerpt, vector in values
+    ]
 
 
 def create_scattered_rows(suffix):
@@ -98,14 +122,13 @@ def test_reason_for_which_an_ordinary_word_is_removed(tmp_path, rows, expected_r
     assert uses["target"].removal_reason == expected_reason
     assert {uses[word].removal_reason for word in TOPICS.split()} == {None}
     expected_text = "Explain the lease of " + "target" * (expected_reason is None)
-    assert log.firm_embedder.word_filter.filter_text("Explain the lease of target") == expected_text
+    assert filter_text(log, "Explain the lease of target") == expected_text
 
 
 def test_unseen_word_is_removed_unless_it_is_a_term_or_the_log_is_tiny(tmp_path):
-    text = "does estoppel bar the lease of falcon"
-    word_filter = open_text_log(tmp_path, create_rows(400)).firm_embedder.word_filter
-    assert word_filter.filter_text(text) == "does estoppel the lease of "
-    assert open_text_log(tmp_path, create_rows(8, client=None)).word_list.mask == b""
+    text = "does estoppel void the lease of walrus"
+    assert filter_text(open_text_log(tmp_path, create_rows(400)), text) == "does estoppel void the lease of "
+    assert filter_text(open_text_log(tmp_path, create_rows(8, client=None)), text) == text
 
 
 def test_party_list_removes_its_words_except_those_that_many_other_matters_use(tmp_path):
@@ -168,24 +191,36 @@ def open_firm_log(directory, rows):
     return log
 
 
-def test_new_rows_have_the_vectors_that_the_nodes_gave_them(tmp_path):
-    rows, public_embedder = create_rows(400), load_embedder(resolve_embedder("default"))
-    summarize_text_log(tmp_path, rows)
-    blend = create_word_blend(open_firm_log(tmp_path, rows), ["a"], space := public_embedder.embedding_space)
-    node_embedder = public_embedder.apply_word_mask(Blend.from_bytes(blend.to_bytes()).header.word_mask)
-    new_rows = create_scattered_rows("target")
-    ((_, batch),) = (log := open_firm_log(tmp_path, rows + new_rows)).read_segments(["a"], space, None)
-    assert log.word_list.uses["target"].removal_reason is None
-    np.testing.assert_array_equal(batch.embeddings[400:], node_embedder.embed_texts([row["query"] for row in new_rows]))
+def test_request_in_both_the_log_and_the_feedback_is_one_query_whatever_the_list_removes(tmp_path):
+    rows, new_rows = create_rows(400), create_rows(60, 1, "walrus target", matter="7")
+    summarize_text_log(tmp_path, rows + convert_to_feedback(new_rows))
+    # These make both words ordinary.
+    summarize_text_log(tmp_path, rows + new_rows + create_rows(200, 2, "walrus target"))
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.count == 660
+
+
+def test_first_log_of_one_matter_keeps_only_general_words(tmp_path):
+    rows = create_rows(400, 1, "walrus", matter="7")
+    words = {word for text in list_inputs(open_text_log(tmp_path, rows)) for word in text.split()}
+    assert {"Explain", "the", "lease", "merger"} < words and not words & {"walrus", "hotel", "fraud"}
+    rows = [row | {"client": "7"} for row in create_rows(400)]
+    assert "hotel" in " ".join(list_inputs(open_text_log(tmp_path, rows)))
+
+
+def test_glossary_words_stay_however_few_matters_use_them(tmp_path):
+    log = open_text_log(tmp_path, create_rows(400) + create_rows(99, 1, "evicting subsidiaries arson", matter="7"))
+    assert filter_text(log, "evicting subsidiaries after arson or deportations") == (
+        "evicting subsidiaries after or deportations"
+    )
 
 
 def test_log_of_one_matter_admits_no_further_word(tmp_path):
     rows = create_rows(400, 1, "walrus", matter="7")
     summarize_text_log(tmp_path, create_rows(400) + rows)
-    assert open_firm_log(tmp_path, rows).firm_embedder.word_filter.filter_text("the walrus lease") == "the lease"
+    assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
 
 
-def test_list_outlives_the_texts_and_takes_parties_from_feedback(tmp_path):
+def test_list_takes_parties_from_feedback(tmp_path):
     summarize_text_log(tmp_path, create_rows(400))
     (feedback := tmp_path / "feedback").mkdir()
     row = {"query_id": "q", "model": "a", "quality": 1, "cost": 1, "timestamp": "2026-01-01T00:00:00Z"}
@@ -193,8 +228,7 @@ def test_list_outlives_the_texts_and_takes_parties_from_feedback(tmp_path):
     write_json_lines(feedback / "2026-01-01.jsonl", [row])
     log = open_source(feedback, None, LedgerStore(tmp_path / "state"))
     log.set_default_embedder(resolve_embedder("default"))
-    embedder = log.embedder.apply_word_mask(log.word_list.mask)
-    assert embedder.word_filter.filter_text("the walrus cargo lease") == "the lease"
+    assert filter_text(log, "the cargo lease") == "the lease"
 
 
 def test_cached_text_is_embedded_again_without_a_new_partys_word(tmp_path):
@@ -228,7 +262,7 @@ def test_log_in_another_language_keeps_its_ledger_until_the_allowlist_fits(tmp_p
     old_summary = fedrouter.summarize_log(log, **options)
     with pytest.raises(LedgerError, match=r"only 0 of .* another allowlist"):
         fedrouter.summarize_log(path, embedder="default", **options)
-    assert "allowlist keeps only 0%" in caplog.text
+    assert "100% of the log's texts lose most words" in caplog.text
     (allowlist := tmp_path / "words.txt").write_text(f"Explain the {TOPICS}".translate(cyrillic), "utf-8")
     spec = resolve_embedder("default", allowlist=allowlist)
     table = fedrouter.build_table([old_summary], ["a"]).data
@@ -280,19 +314,34 @@ def test_texts_that_differ_only_in_names_count_once_toward_a_centroid(tmp_path):
     assert (summary.centroids @ vector / np.linalg.norm(summary.centroids, axis=1)).max() < 0.99
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the list applies to all of a firm's texts")
-def test_matters_word_keeps_its_usual_rate_in_other_matters(tmp_path):
-    rows = create_rows(400) + create_rows(1000, 1, "hotel", matter="7")
-    assert "hotel" in open_text_log(tmp_path, rows).firm_embedder.word_filter.filter_text("Explain the hotel")
+@pytest.mark.parametrize("labels", [{"matter": "7"}, {"client": None}])
+def test_matters_word_keeps_its_usual_rate_in_other_matters(tmp_path, labels):
+    rows = create_rows(1000) + create_rows(200, 2, "hotel", matter="7") + create_rows(1000, 1, "hotel", **labels)
+    rows[1000:] = rows[1000:] + create_rows(400, 3, "hotel", matter="7")
+    has_word = np.array(["hotel" in text for text in list_inputs(open_text_log(tmp_path, rows))])
+    had_word = np.array(["hotel" in row["query"] for row in rows[:1000]])
+    # A few matters share the large one's bucket.
+    assert has_word[:1000].sum() > 0.85 * had_word.sum()
+    assert has_word.mean() == pytest.approx(had_word.mean(), rel=0.25)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: feedback holds no text to count")
-def test_firm_with_only_feedback_removes_a_matters_words(tmp_path):
-    embedder = load_embedder(resolve_embedder("default"))
-    rows = create_rows(400) + create_rows(99, 1, "arson", matter="7")
-    for row, vector in zip(rows, embedder.embed_texts([row.pop("query") for row in rows]), strict=True):
-        row |= {"embedding": vector.tolist(), "embedding_space": embedder.embedding_space.name}
-    assert "arson" not in open_text_log(tmp_path, rows).firm_embedder.word_filter.filter_text("Explain the arson")
+@pytest.mark.parametrize("labels", [{"matter": "7"}, {"client": None}])
+def test_firm_with_only_feedback_removes_a_matters_words(tmp_path, labels):
+    summaries = []
+    for suffix in "walrus arson", "falcon bribery":
+        (directory := tmp_path / suffix).mkdir()
+        rows = create_rows(400) + create_rows(99, 1, f"{suffix} for Okafor", **labels)
+        summaries.append(summarize_text_log(directory, convert_to_feedback(rows)))
+    np.testing.assert_array_equal(summaries[0].centroids, summaries[1].centroids)
+    assert summaries[0].sizes.sum() > 450
+
+
+def test_feedback_without_an_excerpt_is_blended_but_not_uploaded(tmp_path, caplog):
+    rows = convert_to_feedback(create_rows(400) + create_rows(99, 1, "arson", matter="7"))
+    summary = summarize_text_log(tmp_path, rows[:400] + [row | {"excerpt": None} for row in rows[400:]])
+    assert summary.sizes.sum() <= 400 and "pass the whole ID" in caplog.text
+    table = fedrouter.build_table([summary], ["a"])
+    assert len(fedrouter.create_blend(tmp_path / "log.jsonl", table, embedder="default").quality) == 499
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a node's record has no digest of its text")
@@ -338,7 +387,7 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     summarize_text_log(tmp_path, rows)
     log = open_firm_log(tmp_path, rows)
     queries = ErasedQueries(LedgerStore(tmp_path / "state").load_ledger(), log.erased_set)
-    assert queries.match_embeddings(log.firm_embedder.embed_texts([row["query"] for row in erased_rows])).all()
+    assert queries.match_embeddings(log.embedder.embed_texts([row["query"] for row in erased_rows])).all()
 
 
 def create_german_rows(separator):
@@ -349,16 +398,19 @@ def create_german_rows(separator):
     return [row | {"query": text} for row, text in zip(create_rows(39, client=None), texts, strict=True)]
 
 
-def test_log_whose_words_are_mostly_removed_is_refused(tmp_path):
-    with pytest.raises(InvalidLogError, match=r"keeps 3\d% of its words"):
-        summarize_text_log(tmp_path, create_german_rows(" Vermieter schriftlich "))
+@pytest.mark.parametrize("convert_rows", [list, convert_to_feedback])
+@pytest.mark.parametrize("separator", [" Vermieter ", " Vermieter schriftlich "])
+def test_texts_that_keep_few_words_do_not_fill_the_floor_for_one_query(tmp_path, convert_rows, separator, caplog):
+    with pytest.raises(InvalidLogError, match="nothing to release"):
+        summarize_text_log(tmp_path, convert_rows(create_german_rows(separator)))
+    assert "97% of the log's texts lose most words" in caplog.text
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a few kept words make a query")
-def test_texts_that_keep_few_words_do_not_fill_the_floor_for_one_query(tmp_path):
-    rows = create_german_rows(" Vermieter ")
-    summarize_text_log(tmp_path, rows)
-    assert LedgerStore(tmp_path / "state").load_ledger().queries.values["group"][-1] < 0
+def test_texts_that_keep_few_words_fill_no_floor_in_a_mostly_english_log(tmp_path):
+    summarize_text_log(tmp_path, create_rows(400) + create_german_rows(" Vermieter "))
+    groups = LedgerStore(tmp_path / "state").load_ledger().queries.values["group"]
+    english_counts = np.bincount(groups[[*range(400), -1]] + 2, minlength=groups.max() + 3)[2:]
+    assert len(english_counts) > 10 and english_counts.min() >= 19
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a decision sees only the vector")

@@ -11,7 +11,7 @@ from fedrouter.client.identity.row_identifier import find_text_queries
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.client.log_source import compute_text_digest
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit

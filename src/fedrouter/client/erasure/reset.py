@@ -33,7 +33,7 @@ from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
 from fedrouter.http.transport import CoordinatorConnection
 
-_FIELDS_KEPT_BY_RESET = ("releases", "erasures", "barred_text_hashes", "has_exclusions", "word_mask")
+_FIELDS_KEPT_BY_RESET = ("releases", "erasures", "barred_text_hashes", "has_exclusions")
 
 
 class ResetReport(msgspec.Struct, frozen=True):
@@ -117,7 +117,7 @@ def _withhold_excluded_rows(ledger: Ledger, source: FileLog) -> None:
     header = ledger.header
     assert header.embedding_space is not None
     text_hashes, index = set(header.barred_text_hashes), QueryIndex(ledger, 0, np.zeros(0, np.bool_))
-    for embeddings, texts in source.read_excluded_rows(header.embedding_space):
+    for embeddings, texts, _ in source.read_excluded_rows(header.embedding_space):
         text_hashes.update(map(hash_text, texts))
         if len(embeddings):
             index.identify_rows(compute_signatures(embeddings, ledger.origin.values), None)

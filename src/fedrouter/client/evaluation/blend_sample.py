@@ -43,7 +43,8 @@ def create_blend(
     set_default_embedder(source, table.header.embedder if embedder is None else resolve_embedder(embedder))
     set_model_pool(source, table.header.models)
     parsed_prices = _parse_prices(prices, table.header.models)
-    header = BlendHeader(table.models, table.embedding_space, parsed_prices, _get_word_mask(source))
+    header = BlendHeader(table.models, table.embedding_space, parsed_prices)
+    source = source.omit_word_list() if isinstance(source, FileLog) else source
     parts, label_sets = [_create_empty_columns(table.embedding_space)], [np.zeros((0, 2), np.uint64)]
     for batch in source.read_batches(table.models, table.embedding_space):
         parts.append(_convert_batch(replace(batch, cost=restate_list_costs(batch, batch.cost, table.header.models))))
@@ -62,19 +63,6 @@ def create_blend(
         label_sets=_select_label_sets(label_sets, columns),
     )
     return reverse_inverted_groups(table.data, omit_placeholders(blend))
-
-
-def create_word_blend(source: LogSource, models: Sequence[str], space: EmbeddingSpace) -> Blend | None:
-    """Return a blend without rows, which gives the firm's word list to its nodes before the first table."""
-    if not (word_mask := _get_word_mask(source)):
-        return None
-    _, queries, model_indices, quality, costs, *details = _create_empty_columns(space)
-    header = BlendHeader(tuple(models), space, word_mask=word_mask)
-    return Blend(header, queries, model_indices, quality, costs, RowDetails(*details))
-
-
-def _get_word_mask(source: LogSource) -> bytes:
-    return source.word_list.mask if isinstance(source, FileLog) else b""
 
 
 def _create_empty_columns(space: EmbeddingSpace) -> Columns:

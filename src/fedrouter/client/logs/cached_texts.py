@@ -77,7 +77,9 @@ class CachedTexts:
             cache.delete_outdated_vectors(set(texts.values()) - self._erased_texts)
             cache.record_identifiers(entries := _list_text_identifiers(batch))
             cache.record_earlier_identifiers(entries, self._spaces)
-            batch.rows.embeddings[list(texts)] = cache.embed_texts(list(texts.values()))
+            batch.rows.embeddings[list(texts)] = cache.embed_texts(
+                [*texts.values()], [batch.inputs[row] for row in texts]
+            )
         return rows
 
     def label_earlier_vectors(self, batch: ConvertedBatch) -> None:

@@ -126,7 +126,7 @@ def check_log(
         unknown_models=report.list_model_names(-Problem.MODEL_NOT_IN_POOL),
         problems=[report.problems[problem] for problem in sorted(report.problems)],
         warnings=[
-            *report.list_warnings() + log.word_list.list_warnings(),
+            *report.list_warnings() + (log.word_list.list_warnings() if log.word_list else []),
             *trial.list_warnings(),
             *filter(None, [describe_pending_holds(ledger.header)]),
         ],

@@ -10,7 +10,7 @@ from fedrouter.client.logs.json_reader import MAX_LINE_LENGTH
 _FILE_NAME_PATTERN = re.compile(r"\d{4}-\d\d-\d\d\.jsonl")
 # Every release writes these keys first, in this order, and `embedding` last.
 _LEADING_KEYS = ["query_id", "model", "quality", "cost", "timestamp", "embedding_space"]
-_OPTIONAL_KEYS = ("grader", "possible_labels", "text_digest")
+_OPTIONAL_KEYS = ("grader", "possible_labels", "text_digest", "excerpt")
 
 
 def is_feedback_file(path: Path) -> bool:

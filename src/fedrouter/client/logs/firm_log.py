@@ -32,6 +32,5 @@ def open_filtered_log(
         erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),
         earlier_models=header.models,
     )
-    source.earlier_word_mask = header.word_mask
     source.unfiltered_spec = space.embedder if (space := header.find_unfiltered_space()) else None
     return source

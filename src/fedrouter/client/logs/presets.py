@@ -58,9 +58,9 @@ _DECISION_COLUMNS = {
 }
 
 PRESETS = {
-    # `client calibrate` writes `possible_labels` and `text_digest`, and nodes write the other two.
+    # Feedback rows have these columns. Only `client calibrate` writes `possible_labels`.
     None: Preset(
-        _STANDARD_COLUMNS | {name: (name,) for name in ("cost_source", "price_factor", "text_digest")},
+        _STANDARD_COLUMNS | {name: (name,) for name in ("cost_source", "price_factor", "text_digest", "excerpt")},
         owner_columns=("possible_labels",),
     ),
     # The table LiteLLM_SpendLogs, then StandardLoggingPayload. `model_group` is an alias, so it is never used.

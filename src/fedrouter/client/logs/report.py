@@ -38,6 +38,7 @@ class Problem(enum.IntEnum):
     MISSING_EMBEDDING = enum.auto()
     OTHER_EMBEDDING_SPACE = enum.auto()
     MISSING_TEXT = enum.auto()
+    MISSING_EXCERPT = enum.auto()
     REDACTED_TEXT = enum.auto()
     TRUNCATED_TEXT = enum.auto()
     MALFORMED_ROW = enum.auto()
@@ -91,6 +92,9 @@ DESCRIPTIONS = {
     Problem.MISSING_TEXT: (
         "the row has no query text to embed, JSON that is no known kind of request, "
         "or chat messages that are cut short or not written as JSON"
+    ),
+    Problem.MISSING_EXCERPT: (
+        "the grade named a short decision ID, which holds no words for the firm's word list; pass the whole ID"
     ),
     Problem.REDACTED_TEXT: "the exporter redacted the query text",
     Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
@@ -186,10 +190,12 @@ class LogReport:
         return ", ".join(f"{summary.code}={summary.row_count}" for summary in self.problems.values())
 
     def list_warnings(self) -> list[str]:
-        """Return what may be wrong although it makes no row unusable."""
-        warnings, reasoning = [], self.unpriced_reasoning
-        if reasoning.row_count:
-            warnings.append(f"in {reasoning.row_count} rows, first {reasoning.first_rows[0]}, {reasoning.description}")
+        """Return what may be wrong although it makes no row invalid."""
+        warnings = [
+            f"in {problem.row_count} rows, first {problem.first_rows[0]}, {problem.description}"
+            for problem in (self.unpriced_reasoning, self.problems.get(Problem.MISSING_EXCERPT))
+            if problem and problem.row_count
+        ]
         if self.ignored_files:
             examples = ", ".join(map(str, self.ignored_files[:MAX_EXAMPLE_COUNT]))
             warnings.append(f"{len(self.ignored_files)} files are not read because of their names, such as {examples}")

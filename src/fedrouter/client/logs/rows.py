@@ -9,7 +9,7 @@ import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch, compute_text_digest, hash_text
+from fedrouter.client.log_source import LogBatch, hash_text
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -21,8 +21,16 @@ from fedrouter.client.logs.optional_columns import convert_optional_columns, fin
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.texts import embed_distinct_texts, extract_texts, find_python_cells
+from fedrouter.client.logs.texts import (
+    compute_digests,
+    embed_distinct_texts,
+    find_python_cells,
+    label_texts,
+    read_recorded_digests,
+    read_texts,
+)
 from fedrouter.client.logs.vectors import find_dimension, parse_embeddings
+from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder
 from fedrouter.errors import EmbeddingSpaceError
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, EmbeddingSpace
@@ -38,6 +46,7 @@ class ConvertedBatch:
     """Every row of a RawBatch, usable or not.
 
     `texts` holds, by row, the queries without a vector in the log. Only an inline embedder has filled in theirs.
+    `inputs` holds what the firm's word list leaves of each.
     `python_cells` holds the result of `find_python_cells`.
     `name_counts` counts the rows that passed the filters by their logged model name and its `resolve_name`.
     """
@@ -50,6 +59,7 @@ class ConvertedBatch:
     problems: NDArray[np.uint8]
     has_unpriced_reasoning: NDArray[np.bool_]
     texts: dict[int, str]
+    inputs: dict[int, str]
     name_counts: Counter[tuple[str, int]]
     found_dimension: int | None
     labels: dict[IdentifierKind, Labels]
@@ -72,7 +82,7 @@ class ConvertedBatch:
         if self.rows.text_digests is not None:
             digests[:] = self.rows.text_digests
         hashes[list(self.texts)] = list(map(hash_text, self.texts.values()))
-        digests[list(self.texts)] = list(map(compute_text_digest, self.texts.values()))
+        digests[list(self.texts)] = compute_digests(self.texts, digests)
         return replace(self, rows=replace(self.rows, text_hashes=hashes, text_digests=digests))
 
     def select_usable_rows(self) -> LogBatch:
@@ -167,6 +177,7 @@ class RowConverter:
     embedding_space: EmbeddingSpace
     release_filter: ReleaseFilter
     embedder: Embedder | None
+    word_list: WordList | None
     score_join: ScoreJoin | None
     embedding_join: EmbeddingJoin | None
     langfuse_index: LangfuseIndex | None
@@ -185,6 +196,11 @@ class RowConverter:
         fields = convert_optional_columns(batch, self.config.timestamp_format, problems)
         self.release_filter.mark_undecided_rows(labels, problems)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
+        inputs = texts
+        if texts and self.embedder and self.word_list:
+            labeled_texts = label_texts(texts, labels, self.embedder, len(problems))
+            inputs = dict(zip(texts, self.word_list.filter_texts(labeled_texts), strict=True))
+        self._embed_texts(inputs, embeddings)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
         found_kinds = [kind for kind in LABEL_KINDS if len(labels.by_kind[kind].rows)]
         fields |= {f"{kind}_hashes": labels.by_kind[kind].split_first(len(problems))[0] for kind in found_kinds}
@@ -197,6 +213,7 @@ class RowConverter:
             problems,
             find_unpriced_reasoning(batch) & (problems == Problem.NONE),
             texts,
+            inputs,
             name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
@@ -207,15 +224,21 @@ class RowConverter:
             self.release_filter.find_erased_rows(labels, fields.get("query_id_hashes"), len(problems)),
         )
 
-    def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str]]:
-        """Return the valid embeddings of the excluded rows, and their texts. Only an inline embedder gets those."""
+    def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str], NDArray[np.uint64]]:
+        """Return the excluded rows' valid embeddings, texts and text digests. Only an inline embedder gets a text."""
         rows = np.flatnonzero(np.isin(self.filter_rows(batch, self.read_labels(batch)), EXCLUSION_PROBLEMS))
         cells = {name: column.take(rows) for name, column in batch.cells.items()}
         excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
-        has_embedding = problems == Problem.NONE
+        self._embed_texts(texts, embeddings)
+        has_embedding, digests = problems == Problem.NONE, read_recorded_digests(excluded_batch)
+        digests[list(texts)] = compute_digests(texts, digests)
         has_embedding[list(texts)] = bool(self.embedder and self.embedder.is_inline)
-        return embeddings[has_embedding], list(texts.values())
+        return embeddings[has_embedding], list(texts.values()), digests[digests != 0]
+
+    def _embed_texts(self, texts: dict[int, str], embeddings: NDArray[np.float32]) -> None:
+        if texts and self.embedder and self.embedder.is_inline:
+            embeddings[list(texts)] = embed_distinct_texts(self.embedder, list(texts.values()))
 
     def read_labels(self, batch: RawBatch) -> RowLabels:
         labels = read_labels(batch, self.release_filter.erased_set.untyped_digests)
@@ -281,11 +304,13 @@ class RowConverter:
         vector_problems[~is_in_space] = Problem.MISSING_EMBEDDING
         texts = {}
         if self.embedder:
+            # A node's vector has passed only the allowlist.
+            is_unfiltered = (read_recorded_digests(batch) != 0) & is_in_space & (self.word_list is not None)
+            vector_problems[is_unfiltered] = Problem.MISSING_EMBEDDING
             rows = np.flatnonzero((vector_problems == Problem.MISSING_EMBEDDING) & (problems == Problem.NONE))
-            texts = extract_texts(batch.get_cells("query"), rows, self.embedder, vector_problems)
+            texts = read_texts(batch, rows, self.embedder, vector_problems)
+            vector_problems[is_unfiltered & (vector_problems == Problem.MISSING_TEXT)] = Problem.MISSING_EXCERPT
             embeddings = np.require(embeddings, requirements="W") if texts else embeddings
-            if texts and self.embedder.is_inline:
-                embeddings[list(texts)] = embed_distinct_texts(self.embedder, list(texts.values()))
         has_no_text = np.isin(vector_problems, (Problem.MISSING_EMBEDDING, Problem.MISSING_TEXT))
         is_foreign = ~is_in_space & has_no_text & (problems == Problem.NONE)
         if not self.embedding_join:

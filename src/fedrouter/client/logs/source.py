@@ -1,5 +1,6 @@
 """`FileLog`: the LogSource for files."""
 
+import copy
 import dataclasses
 import itertools
 import logging
@@ -20,7 +21,7 @@ from fedrouter.client.erasure.cache_locations import record_cache_directory, rec
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import ExcludedQueries, LogBatch, compute_text_digest, list_free_periods
+from fedrouter.client.log_source import ExcludedQueries, LogBatch, list_free_periods
 from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
@@ -37,14 +38,8 @@ from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.settings import RowIdentity
-from fedrouter.client.vocabulary.word_counts import WordList
-from fedrouter.client.vocabulary.word_list import (
-    LabeledTexts,
-    convert_labeled_texts,
-    create_word_list,
-    read_party_list,
-    select_release_mask,
-)
+from fedrouter.client.vocabulary.log_words import BatchWords, convert_words, create_word_list, read_party_list
+from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import read_cached_texts
@@ -54,11 +49,12 @@ from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.numerics.arrays import Array
 
 logger = logging.getLogger(__name__)
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 7
+_READER_VERSION = 8
 _MAX_MODEL_NAME_COUNT = 10_000
 
 
@@ -107,8 +103,6 @@ class FileLog:
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
         self.unfiltered_spec: EmbedderSpec | None = None
-        # The mask of the ledger's latest pass, and that of `word_list` once it has been read.
-        self.earlier_word_mask = self.word_mask = b""
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -118,7 +112,7 @@ class FileLog:
         """Embed text with the federation's embedder, unless the log config names its own or joins vectors."""
         if spec not in (None, self.embedder_spec) and not (self.config.embedder or self.config.embeddings):
             self.embedder_spec, self._fetch_file = spec, fetch_file
-            for name in ("embedder", "word_list", "firm_embedder", "cached_texts", "_earlier_cached_texts"):
+            for name in ("embedder", "word_list", "cached_texts", "_earlier_cached_texts"):
                 vars(self).pop(name, None)
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
@@ -132,27 +126,28 @@ class FileLog:
         return create_embedder(self.config.embedder) if self.config.embedder else None
 
     @cached_property
-    def word_list(self) -> WordList:
+    def word_list(self) -> WordList | None:
         """The firm's own words. This reads every text of the log."""
         if not (self.embedder and self.embedder.word_filter):
-            return WordList()
-        batches = (batch for part in self._listed_parts for batch in self._read_labeled_texts(part))
-        word_list = create_word_list(self.embedder.word_filter, self.config, batches, self.earlier_word_mask)
-        self.word_mask = word_list.mask
-        return word_list
+            return None
+        batches = (batch for part in self._listed_parts for batch in self._read_words(part))
+        return create_word_list(self.embedder.word_filter, self.config, batches)
 
-    def _read_labeled_texts(self, part: _Part) -> Iterator[LabeledTexts]:
+    def omit_word_list(self) -> "FileLog":
+        """Return this log with the vectors on which nodes route, for a result that stays in the firm.
+
+        The cache has one vector for each text, so a slower embedder keeps those of the uploads.
+        """
+        if not (self.embedder and self.embedder.is_inline):
+            return self
+        vars(log := copy.copy(self))["word_list"] = None
+        return log
+
+    def _read_words(self, part: _Part) -> Iterator[BatchWords]:
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({name: names for name, names in candidates.items() if name != "embedding"}, ["model"])
-        converter = self._create_converter(part, (), self.detect_embedding_space(), self.embedder)
-        convert = partial(convert_labeled_texts, converter)
-        return readers.map_batches(part.segments, request, part.config.encoding, convert)
-
-    @cached_property
-    def firm_embedder(self) -> Embedder | None:
-        """`embedder` with the firm's own word list. Every vector of a text comes from it."""
-        mask = select_release_mask(self.word_list.mask, self.earlier_word_mask)
-        return self.embedder and self.embedder.apply_word_mask(mask)
+        converter = self._create_converter(part, (), self.detect_embedding_space())
+        return readers.map_batches(part.segments, request, part.config.encoding, partial(convert_words, converter))
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
@@ -160,7 +155,7 @@ class FileLog:
             return None
         if self._cache_directory:
             record_cache_directory(self._cache_directory, self.config.cache_directory)
-        return self._create_cached_texts(self.firm_embedder or self.embedder)
+        return self._create_cached_texts(self.embedder, self.word_list)
 
     @cached_property
     def _earlier_cached_texts(self) -> CachedTexts | None:
@@ -170,11 +165,11 @@ class FileLog:
         has_cache = ((self.config.cache_directory or self._cache_directory) / CACHE_FILE_NAME).exists()
         return self._create_cached_texts(self.embedder) if has_cache else None
 
-    def _create_cached_texts(self, embedder: Embedder) -> CachedTexts:
+    def _create_cached_texts(self, embedder: Embedder, word_list: WordList | None = None) -> CachedTexts:
         directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
-        party_words = frozenset() if embedder is self.embedder else self.word_list.list_party_words()
+        party_words = word_list.list_party_words() if word_list else frozenset()
         directory = directory or self._cache_directory
         return CachedTexts(embedder, directory, self.erased_set.text_digests, space_names, party_words)
 
@@ -297,8 +292,6 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
-            if batch.texts and not self._accepts_any_model:
-                self.word_list.check_allowed_share()
             batch = batch.add_text_digests()
             if self.is_feedback_segment(index):
                 is_feedback = np.ones(len(batch.problems), np.bool_)
@@ -337,15 +330,15 @@ class FileLog:
 
     def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
         """Yield the queries of the excluded rows. Their text reaches only an inline embedder."""
-        for embeddings, texts in self.read_excluded_rows(embedding_space):
+        for embeddings, texts, digests in self.read_excluded_rows(embedding_space):
             if self.cached_texts and texts:
                 embeddings = np.concatenate([embeddings, self.cached_texts.look_up_texts(texts)])
-            yield ExcludedQueries(embeddings, np.fromiter(map(compute_text_digest, texts), np.uint64))
+            yield ExcludedQueries(embeddings, digests)
 
-    def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[NDArray[np.float32], list[str]]]:
-        """Yield the embeddings of the excluded rows, and their texts."""
+    def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[Array, list[str], Array]]:
+        """Yield the embeddings of the excluded rows, their texts and their text digests."""
         for part in self._listed_parts:
-            convert = self._create_converter(part, (), embedding_space, self.firm_embedder).convert_excluded_rows
+            convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
             yield from readers.map_batches(part.segments, request, part.config.encoding, convert)
 
@@ -364,7 +357,7 @@ class FileLog:
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({**candidates, **request_label_fields(part.config)}, ["query"])
         _check_label_fields(part, request)
-        convert = partial(convert_queries, self._create_converter(part, models, embedding_space, self.embedder))
+        convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
         # A row without an erased identifier can repeat an erased text.
         erased_texts = {text for *_, texts in (read_batches() if self.erased_set else ()) for text in texts}
@@ -432,10 +425,11 @@ class FileLog:
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
-                texts = dict(batch.texts)
+                digests = batch.add_text_digests().rows.text_digests
+                assert digests is not None
                 if omitted_rows := self.cached_texts.embed_rows(batch, self._earlier_erased_texts):
                     self._unembedded_digests += [
-                        compute_text_digest(texts[row])
+                        int(digests[row])
                         for row in omitted_rows
                         if batch.is_erased[row] and batch.row_numbers[row] != batch.unterminated_row
                     ]
@@ -482,7 +476,7 @@ class FileLog:
             if any(map(is_selected, part.segments)):
                 if part is self._listed_parts[0]:
                     _check_label_fields(part, request)
-                convert = self._create_converter(part, models, embedding_space, self.firm_embedder).convert_batch
+                convert = self._create_converter(part, models, embedding_space, self.word_list).convert_batch
                 for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
                     found_fields |= batch.found_fields
                     if omits_erased_rows:
@@ -501,7 +495,7 @@ class FileLog:
             )
 
     def _create_converter(
-        self, part: _Part, models: Sequence[str], space: EmbeddingSpace, embedder: Embedder | None
+        self, part: _Part, models: Sequence[str], space: EmbeddingSpace, word_list: WordList | None = None
     ) -> RowConverter:
         config, embedding_join = part.config, part.create_embedding_join()
         # The name of a retired model must not fall to another model's alias with `*`.
@@ -526,7 +520,8 @@ class FileLog:
             models=models,
             embedding_space=space,
             release_filter=ReleaseFilter(config.exclude, self.erased_set, self._accepts_any_model),
-            embedder=embedder,
+            embedder=self.embedder,
+            word_list=word_list,
             score_join=score_join,
             embedding_join=embedding_join,
             langfuse_index=index,

@@ -9,9 +9,14 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.columns import decode_json_cell, list_values
+from fedrouter.client.logs.columns import RawBatch, decode_json_cell, list_values
+from fedrouter.client.logs.labels import LABEL_KINDS, RowLabels
 from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.scalars import map_cells
+from fedrouter.client.vocabulary.word_list import LabeledTexts
 from fedrouter.embedders import Embedder
+from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.formats.identifiers import HASH_PREFIX
 
 # It starts with a dictionary or with an object such as `Message(role=`, alone or in a list or tuple.
 _MESSAGES_PATTERN = re.compile(
@@ -47,12 +52,45 @@ def extract_texts(
     return texts
 
 
+def read_texts(
+    batch: RawBatch, rows: NDArray[np.intp], embedder: Embedder, problems: NDArray[np.uint8]
+) -> dict[int, str]:
+    """Do what `extract_texts` does for the column of queries, or take the excerpt that a feedback row has."""
+    texts = extract_texts(batch.get_cells("query"), rows, embedder, problems)
+    if "excerpt" in batch.cells:
+        excerpts = zip(rows.tolist(), list_values(batch.cells["excerpt"].take(rows)), strict=True)
+        texts = {row: cell for row, cell in excerpts if cell and isinstance(cell, str)} | texts
+        problems[list(texts)] = Problem.NONE
+    return texts
+
+
+def read_recorded_digests(batch: RawBatch) -> NDArray[np.uint64]:
+    """Return the digest of the text that each feedback row was made from, or 0."""
+    return map_cells(batch.get_cells("text_digest"), _parse_text_digest, np.uint64)
+
+
+def _parse_text_digest(cell: str) -> int:
+    digits = cell.removeprefix(HASH_PREFIX)
+    return int(digits, 16) if digits != cell and re.fullmatch("[0-9a-f]{16}", digits) else 0
+
+
+def compute_digests(texts: dict[int, str], recorded_digests: NDArray[np.uint64]) -> NDArray[np.uint64]:
+    """Return a digest for each of `texts`. That of an excerpt is the recorded one of the whole text."""
+    pairs = zip(recorded_digests[list(texts)].tolist(), texts.values(), strict=True)
+    return np.array([digest or compute_text_digest(text) for digest, text in pairs], np.uint64)
+
+
+def label_texts(texts: dict[int, str], labels: RowLabels, embedder: Embedder, row_count: int) -> LabeledTexts:
+    clients, matters = (labels.by_kind[kind].split_first(row_count)[0][list(texts)] for kind in LABEL_KINDS)
+    return LabeledTexts(list(map(embedder.sample_text, texts.values())), clients, matters)
+
+
 def find_python_cells(cells: pa.Array, texts: dict[int, str]) -> dict[int, str]:
     """Return the cells from which `extract_texts` read `texts` as Python text. Release 0.3.2 embedded them whole."""
     if not texts or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
         return {}
     rows = np.fromiter(texts, np.intp)
-    text = cells.take(rows).cast(pa.string())
+    text = cells.take(rows).cast(pa.string()).fill_null("")
     is_candidate = pc.match_substring_regex(text, r"^\s*[\[(]?\s*\{\s*'")
     pairs = zip(rows[np.asarray(is_candidate)].tolist(), text.filter(is_candidate).to_pylist(), strict=True)
     return {row: cell.strip() for row, cell in pairs if cell.strip() != texts[row]}

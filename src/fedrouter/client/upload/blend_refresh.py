@@ -5,13 +5,13 @@ from dataclasses import dataclass
 from functools import partial
 from pathlib import Path
 
-from fedrouter.client.evaluation.blend_sample import create_blend, create_word_blend
+from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.summarize.summarizer import open_source
 from fedrouter.client.upload.session import fetch_status, fetch_table, open_session
-from fedrouter.errors import EmbeddingSpaceError, FedRouterError
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
 from fedrouter.http.transport import CoordinatorConnection
@@ -30,30 +30,20 @@ class BlendRefresher:
     prices: Sequence[ModelSpec]
 
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
-        """Return the digest of the new blend, or None if there is neither a table nor a word list yet."""
+        """Return the digest of the new blend, or None if there is no table yet."""
         status, store = fetch_status(connection), LedgerStore(self.state_directory)
-        table = fetch_table(connection, status, self.state_directory)
+        if (table := fetch_table(connection, status, self.state_directory)) is None:
+            return None
         # Otherwise, rows that were read before an erasure could be written after it.
         with open_session(connection, self.state_directory) as session:
             # A missing or old ledger lacks the erasures since.
             session.check_ledger(header := store.load_header())
             source = open_source(self.log, self.log_config, store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
-            models = [model.name for model in status.models]
-            if table is None:
-                blend = create_word_blend(source, models, status.embedding_space)
-            else:
-                # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
-                retired_names = set(header.models) - {model.name for model in table.header.models}
-                prices = [model for model in self.prices if model.name not in retired_names]
-                try:
-                    blend = create_blend(source, RoutingTable(table), prices=prices)
-                except EmbeddingSpaceError:
-                    # All rows are feedback from an earlier space. The next rows need the word list already.
-                    if not (blend := create_word_blend(source, models, table.header.embedding_space)):
-                        raise
-            if blend is None:
-                return None
+            # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
+            retired_names = set(header.models) - {model.name for model in table.header.models}
+            prices = [model for model in self.prices if model.name not in retired_names]
+            blend = create_blend(source, RoutingTable(table), prices=prices)
             self._distribute_blend(blend.to_bytes())
         return blend.digest
 

@@ -29,7 +29,7 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
 
     `decoded_words` begins with those that the fewest texts have. Each list of `removed_words` begins with the most
     frequent names, and holds at most 1,000 of its `removed_word_counts`. `decoded_removed_words` are in both, because
-    an earlier upload or a ready vector holds them. Only `feedback_row_count` counts feedback.
+    an earlier upload or a ready vector holds them. `feedback_row_count` counts the feedback without an excerpt.
     """
 
     decoded_words: list[str] | None
@@ -48,14 +48,14 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
     """Decode `summary`, and its difference from `previous_summary`. Return None if no embedder is known."""
     if source.embedder is None:
         return None
-    texts, row_counts = _sample_texts(source, summary)
+    texts, inputs, row_counts = _sample_texts(source, summary)
     text_counts = Counter(word for text in texts for word in set(split_words(sample_text(text))))
     removed_words = _list_removed_words(source, text_counts)
     folded_counts: Counter[str] = Counter()
     for word, count in text_counts.items():
         folded_counts[fold_word(word)] += 0 if word[0].isdigit() else count
     decoded_words, all_removed_words = None, set().union(*removed_words.values())
-    if source.embedder_spec and source.firm_embedder:
+    if source.embedder_spec:
         means = [Means(summary.centroids, summary.sizes)]
         if previous_summary and previous_summary.embedding_space == summary.embedding_space:
             means.append(subtract_uploads(means[0], Means(previous_summary.centroids, previous_summary.sizes)))
@@ -64,12 +64,12 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         has_other_vectors = summary.ledger_sequence > 1 or row_counts["vector"] + row_counts["feedback"] > 0
         if not has_other_vectors:
             dictionary = [word for word in dictionary if word not in all_removed_words]
-        decoded_words = _decode_words(source.firm_embedder, dictionary, all_removed_words, means, texts)
+        decoded_words = _decode_words(source.embedder, dictionary, all_removed_words, means, inputs)
         if has_other_vectors and isinstance(source.embedder, StaticEmbedder) and source.embedder.word_filter:
             # A second pass, because so large a dictionary would lose some of the texts' own words.
             other_words = sorted(source.embedder.word_filter.forms_by_word.keys() - dictionary)
             absent_words = all_removed_words.union(other_words)
-            words = _decode_words(source.firm_embedder, other_words + dictionary, absent_words, means, texts)
+            words = _decode_words(source.embedder, other_words + dictionary, absent_words, means, inputs)
             decoded_words = [
                 word for word in words if word in absent_words and word not in decoded_words
             ] + decoded_words
@@ -87,28 +87,29 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
     )
 
 
-def _sample_texts(source: FileLog, summary: Summary) -> tuple[list[str], Counter[str]]:
-    """Return about _MAX_TEXT_COUNT texts of usable rows, and the numbers of rows by kind."""
-    texts, row_counts = [], Counter[str]()
+def _sample_texts(source: FileLog, summary: Summary) -> tuple[list[str], list[str], Counter[str]]:
+    """Return about _MAX_TEXT_COUNT texts of usable rows, what is embedded of each, and the numbers of rows by kind."""
+    texts, inputs, row_counts = [], [], Counter[str]()
     step = int(summary.sizes.sum()) // _MAX_TEXT_COUNT + 1
     for index, batch in source.convert_batches(summary.models, summary.embedding_space):
         is_usable = batch.problems == Problem.NONE
-        if source.is_feedback_segment(index):
-            row_counts["feedback"] += int(is_usable.sum())
-            continue
         rows = [row for row in batch.texts if is_usable[row]]
+        vector_kind = "feedback" if source.is_feedback_segment(index) else "vector"
         labeled_rows = np.concatenate([labels.rows for labels in batch.labels.values()])
         unlabeled_count = int(np.count_nonzero(~np.isin(rows, labeled_rows)))
-        row_counts.update(text=len(rows), unlabeled=unlabeled_count, vector=int(is_usable.sum()) - len(rows))
+        row_counts.update(
+            {"text": len(rows), "unlabeled": unlabeled_count, vector_kind: is_usable.sum().item() - len(rows)}
+        )
         texts += [batch.texts[row] for row in rows[::step]]
-    return texts, row_counts
+        inputs += [batch.inputs[row] for row in rows[::step]]
+    return texts, inputs, row_counts
 
 
 def _list_removed_words(source: FileLog, text_counts: Counter[str]) -> dict[str, list[str]]:
     """Return the words by reason. One that passes in another case, as "bank" does beside "Bank", is not listed."""
-    if not (source.embedder and (word_filter := source.embedder.word_filter)):
+    if not source.word_list:
         return {}
-    uses = source.word_list.uses
+    word_filter, uses = source.word_list.word_filter, source.word_list.uses
     unlisted_words = dict.fromkeys(
         fold_word(word)
         for word in sorted(text_counts, key=lambda word: (not word.istitle(), -text_counts[word], word))

@@ -1,83 +1,120 @@
-"""Derives the firm's word list from its log, and selects the list under which new rows are released."""
+"""The firm's word list, and its application to the texts of an upload. Routing does not use it."""
 
-import logging
-from collections.abc import Iterable, Iterator
+from collections.abc import Mapping, Sequence
+from enum import Enum
+from functools import lru_cache
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.logs.columns import RawBatch
-from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.labels import LABEL_KINDS, list_label_texts
-from fedrouter.client.logs.report import Problem
-from fedrouter.client.logs.rows import RowConverter
-from fedrouter.client.logs.texts import extract_texts
-from fedrouter.client.vocabulary.word_counts import WordCounts, WordList
-from fedrouter.embedders.word_filter import WordFilter, split_words
-from fedrouter.errors import InvalidInputError
+from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
+from fedrouter.embedders.words import WordTable
 from fedrouter.numerics.arrays import Array
 
-logger = logging.getLogger(__name__)
+# Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
+# A further bucket is for the texts without a label.
+BUCKET_COUNT = 64
+# The kinds of label: the client, the matter, and the matter or else a name in the text.
+KIND_COUNT = 3
+_MAX_SPARSE_SHARE = 0.2
+_HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
+
+
+class RemovalReason(Enum):
+    PARTY = "party"  # In a label or in the firm's list of parties.
+    CAPITALIZED = "capitalized"  # The log capitalizes it inside a sentence at least as often as in lower case.
+    CONCENTRATED = "concentrated"
+    RARE = "rare"
+
+
+class WordUse(NamedTuple):
+    """`text_count` counts the distinct texts in which the allowlist lets the word pass."""
+
+    removal_reason: RemovalReason | None
+    text_count: int
 
 
 class LabeledTexts(NamedTuple):
-    """The hashes are those of each text's first client and matter, or 0. `labels` are those of all rows."""
+    """`texts` are samples, as `Embedder.sample_text` gives. A hash is that of a text's first such label, or 0."""
 
-    texts: list[str]
+    texts: Sequence[str]
     client_hashes: Array
     matter_hashes: Array
-    labels: list[str]
+
+    def find_buckets(self, name_hashes: Array) -> Array:
+        """Return [KIND_COUNT, len(texts)]."""
+        clients = np.where(self.client_hashes, self.client_hashes, self.matter_hashes)
+        matters = np.where(self.matter_hashes, self.matter_hashes, clients)
+        labels = np.stack([clients, matters, np.where(matters, matters, name_hashes.astype(np.uint64))])
+        return np.where(labels != 0, labels % BUCKET_COUNT, BUCKET_COUNT).astype(np.intp)
 
 
-def convert_labeled_texts(converter: RowConverter, batch: RawBatch) -> LabeledTexts:
-    """Return the texts that are neither excluded nor erased. A row needs no score."""
-    assert converter.embedder is not None
-    labels = converter.read_labels(batch)
-    problems = converter.filter_rows(batch, labels)
-    problems[converter.release_filter.find_erased_rows(labels, None, len(problems))] = Problem.ERASED
-    cells = batch.get_cells("query")
-    rows = np.flatnonzero((problems == Problem.NONE) & cells.is_valid().to_numpy(zero_copy_only=False))
-    texts = extract_texts(cells, rows, converter.embedder, problems)
-    clients, matters = (labels.by_kind[kind].split_first(len(problems))[0][list(texts)] for kind in LABEL_KINDS)
-    return LabeledTexts(list(texts.values()), clients, matters, list_label_texts(batch))
+class Lexicon:
+    """A table of the allowlist's forms, and of the capitalized ones that it removes as names."""
+
+    def __init__(self, word_filter: WordFilter) -> None:
+        forms, allowed_words = sorted(word_filter.allowed_words, key=len), word_filter.allowed_words
+        self.indices = {word: index for index, word in enumerate(word_filter.forms_by_word)}
+        name_forms = {form.capitalize(): form for form in forms if form.capitalize() not in allowed_words}
+        self.table = WordTable([*forms, *name_forms])
+        self.form_words = np.array([self.indices[fold_word(form)] for form in (*forms, *name_forms.values())])
+        self.is_name_form = np.arange(len(self.form_words)) >= len(forms)
+        # The allowlist states that these are no names: function words, requests and legal terms.
+        self.is_term = np.array([not all(map(str.islower, entry)) for entry in word_filter.forms_by_word.values()])
+        self.is_term &= np.array([word.upper() != word for word in self.indices])
+        self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, self.indices), np.bool_)
 
 
-def create_word_list(
-    word_filter: WordFilter, config: LogConfig, batches: Iterable[LabeledTexts], earlier_mask: bytes
-) -> WordList:
-    counts = WordCounts(word_filter)
-    counts.add_parties(parties := list(_read_parties(config)))
-    counts.add_parties((name for name in parties if len(split_words(name)) == 1), is_forced=True)
-    for texts, client_hashes, matter_hashes, labels in batches:
-        counts.add_parties(labels)
-        counts.add_texts(texts, client_hashes, matter_hashes)
-    for warning in (word_list := counts.create_word_list(earlier_mask)).list_warnings():
-        logger.warning("%s", warning)
-    return word_list
+create_lexicon = lru_cache(2)(Lexicon)
 
 
-def read_party_list(config: LogConfig) -> str:
-    try:
-        return config.party_list.read_text(config.encoding) if config.party_list else ""
-    except (OSError, UnicodeError) as error:
-        cause = error.strerror if isinstance(error, OSError) else f"it is no text with encoding={config.encoding!r}"
-        raise InvalidInputError(f"cannot read party_list={str(config.party_list)!r}: {cause}") from None
+def _read_glossary() -> set[str]:
+    lines = Path(__file__).with_name("glossary.txt").read_text("utf-8").splitlines()
+    words = [word for line in lines for word in split_words(line.partition("#")[0])]
+    stems = [word.removesuffix("e") for word in words] + [word[:-1] + "i" for word in words if word.endswith("y")]
+    return {*words, *(word + "s" for word in words), *(stem + end for stem in stems for end in ("es", "ed", "ing"))}
 
 
-def _read_parties(config: LogConfig) -> Iterator[str]:
-    yield from read_party_list(config).lstrip("\ufeff").splitlines()
-    for labels in config.exclude.get_labels().values():
-        yield from labels
+class WordList(NamedTuple):
+    """`uses` has every word that the log or its parties have.
 
-
-def select_release_mask(word_mask: bytes, earlier_mask: bytes) -> bytes:
-    """Return `word_mask` without the words that the nodes, which have `earlier_mask`, still remove.
-
-    A logged request then has the vector of its feedback and its audit record, by which the ledger links them.
+    `keep_rates` [row, KIND_COUNT, BUCKET_COUNT + 1] is the share of a bucket's texts that keep a word, and `word_rows`
+    has the row of each word of the lexicon. Row 0 keeps a word everywhere, and row 1 nowhere.
     """
-    if len(earlier_mask) != len(word_mask):
-        return word_mask
-    bits = int.from_bytes(word_mask)
-    common_bits = bits & int.from_bytes(earlier_mask)
-    # Otherwise an archive that follows a small first log would be released with that log's vocabulary.
-    return common_bits.to_bytes(len(word_mask)) if 2 * common_bits.bit_count() > bits.bit_count() else word_mask
+
+    word_filter: WordFilter
+    word_rows: Array
+    keep_rates: Array
+    uses: Mapping[str, WordUse]
+    sparse_share: float  # Of the texts, those that lose most words to the allowlist.
+
+    def list_warnings(self) -> list[str]:
+        warning = (
+            f"{self.sparse_share:.0%} of the log's texts lose most words to the federation's allowlist, and count as "
+            "one query toward a centroid; a federation in another language needs its own allowlist"
+        )
+        return [warning] * (self.sparse_share > _MAX_SPARSE_SHARE)
+
+    def list_party_words(self) -> frozenset[str]:
+        return frozenset(word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
+
+    def filter_texts(self, batch: LabeledTexts) -> list[str]:
+        """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""
+        word_filter, lexicon = self.word_filter, create_lexicon(self.word_filter)
+        contents = word_filter.encode_texts(batch.texts)
+        word_surpluses, name_hashes = word_filter.table.filter_texts(contents).notes.T
+        text_indices, forms, _ = lexicon.table.find_words(contents)
+        is_allowed = (forms >= 0) & ~lexicon.is_name_form[forms]
+        text_indices, words = text_indices[is_allowed], lexicon.form_words[forms[is_allowed]]
+        rows, word_hashes = self.word_rows[words], (words + 1).astype(np.uint64) * _HASH_FACTOR
+        # A draw depends only on the words that always stay, so every pass repeats it, and no name affects it.
+        seeds, drawn = np.zeros(len(contents), np.uint64), np.flatnonzero(rows)
+        np.add.at(seeds, text_indices, word_hashes * (rows == 0))
+        draws = ((seeds[text_indices[drawn]] >> 32 ^ word_hashes[drawn]) * _HASH_FACTOR >> 40) / 2**24
+        buckets = batch.find_buckets(name_hashes)[:, text_indices[drawn]]
+        is_removed = word_surpluses[text_indices] < 0
+        is_removed[drawn] |= draws >= self.keep_rates[rows[drawn], np.arange(KIND_COUNT)[:, None], buckets].min(axis=0)
+        content, sizes, _ = word_filter.table.filter_texts(contents, is_removed)
+        ends = np.cumsum(sizes).tolist()
+        return [content[start:end].decode() for start, end in zip([0, *ends], ends, strict=False)]

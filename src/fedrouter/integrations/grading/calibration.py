@@ -16,11 +16,13 @@ import msgspec
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import compute_text_digest, hash_text
+from fedrouter.client.log_source import hash_text
 from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.embedders.excerpts import create_excerpts
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
@@ -81,6 +83,7 @@ class _CalibrationRow(FeedbackRow):
 
     possible_labels: str = ""
     text_digest: str = ""
+    excerpt: str | None = None
 
 
 class _FinishedRow(Evaluation):
@@ -101,9 +104,9 @@ class Calibration:
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
-        if source.firm_embedder is None:
+        if source.embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
-        self._embedder = source.firm_embedder
+        self._embedder = source.embedder
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
         self._erasure_log, self._block_list = open_erasure_log(node.data_directory), BlockList(node)
@@ -247,6 +250,7 @@ class Calibration:
             grade = grades.rescale_grade(grade, sums.judge_sum / sums.count, sums.firm_sum / sums.count)
         client, matter = map(_format_labels, (query.client_hashes, query.matter_hashes))
         possible_hashes = query.possible_hashes - query.client_hashes - query.matter_hashes
+        word_filter = self._embedder.word_filter
         row = _CalibrationRow(
             query_id=format_hash(query.query_id_hash), model=model, quality=grade, cost=usage.cost,
             timestamp=datetime.now(UTC), embedding_space=self._status.embedding_space.name, client=client,
@@ -256,6 +260,7 @@ class Calibration:
             price_factor=usage.price_factor, embedding=base64.b64encode(embedding.data).decode(),
             possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
             text_digest=format_hash(compute_text_digest(query.text)),
+            excerpt=create_excerpts([query.text], word_filter)[0].decode() if word_filter else None,
         )  # fmt: skip
         day = str(row.timestamp.date())
         if self._is_plan_current() and not await asyncio.to_thread(self._files.append_rows, day, [row]):

@@ -19,9 +19,7 @@ class EmbedderStore:
         self.fetch_files = functools.lru_cache(1)(self._fetch_files)
 
     def get_embedder(self, header: TableHeader) -> Embedder | None:
-        """Return the table's embedder with the word list of its blend."""
-        embedder = self._get_public_embedder(header.embedder)
-        return embedder and embedder.apply_word_mask(header.word_mask)
+        return self._get_public_embedder(header.embedder)
 
     def _fetch_files(self, spec: EmbedderSpec | None) -> None:
         try:

@@ -1,0 +1,66 @@
+"""Reads the texts, labels and parties of a log for its word list."""
+
+import logging
+from collections.abc import Iterable, Iterator
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.client.logs.columns import RawBatch
+from fedrouter.client.logs.config import LogConfig
+from fedrouter.client.logs.labels import list_label_texts
+from fedrouter.client.logs.report import Problem
+from fedrouter.client.logs.rows import RowConverter
+from fedrouter.client.logs.texts import compute_digests, label_texts, read_recorded_digests, read_texts
+from fedrouter.client.vocabulary.word_counts import WordCounts
+from fedrouter.client.vocabulary.word_list import LabeledTexts, WordList
+from fedrouter.embedders.word_filter import WordFilter, split_words
+from fedrouter.errors import InvalidInputError
+from fedrouter.numerics.arrays import Array
+
+logger = logging.getLogger(__name__)
+
+
+class BatchWords(NamedTuple):
+    """`labels` are those of all rows."""
+
+    texts: LabeledTexts
+    digests: Array
+    labels: list[str]
+
+
+def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
+    """Return the texts that are neither excluded nor erased. A row needs no score."""
+    assert converter.embedder is not None
+    labels = converter.read_labels(batch)
+    problems = converter.filter_rows(batch, labels)
+    problems[converter.release_filter.find_erased_rows(labels, None, len(problems))] = Problem.ERASED
+    texts = read_texts(batch, np.flatnonzero(problems == Problem.NONE), converter.embedder, problems)
+    digests = compute_digests(texts, read_recorded_digests(batch))
+    return BatchWords(label_texts(texts, labels, converter.embedder, len(problems)), digests, list_label_texts(batch))
+
+
+def create_word_list(word_filter: WordFilter, config: LogConfig, batches: Iterable[BatchWords]) -> WordList:
+    counts = WordCounts(word_filter)
+    counts.add_parties(parties := list(_read_parties(config)))
+    counts.add_parties((name for name in parties if len(split_words(name)) == 1), is_forced=True)
+    for texts, digests, labels in batches:
+        counts.add_parties(labels)
+        counts.add_texts(texts, digests)
+    for warning in (word_list := counts.create_word_list()).list_warnings():
+        logger.warning("%s", warning)
+    return word_list
+
+
+def read_party_list(config: LogConfig) -> str:
+    try:
+        return config.party_list.read_text(config.encoding) if config.party_list else ""
+    except (OSError, UnicodeError) as error:
+        cause = error.strerror if isinstance(error, OSError) else f"it is no text with encoding={config.encoding!r}"
+        raise InvalidInputError(f"cannot read party_list={str(config.party_list)!r}: {cause}") from None
+
+
+def _read_parties(config: LogConfig) -> Iterator[str]:
+    yield from read_party_list(config).lstrip("\ufeff").splitlines()
+    for labels in config.exclude.get_labels().values():
+        yield from labels

@@ -1,0 +1,44 @@
+"""A query's *excerpt*: a short text without names that stands for the query in a node's feedback.
+
+The client counts its words, and embeds it again under the firm's word list. See journal/feedback-excerpts.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from fedrouter.embedders.question import find_questions, sample_text
+from fedrouter.embedders.word_filter import WordFilter
+from fedrouter.embedders.words import MAX_NAME_HASH
+
+MAX_EXCERPT_SIZE = 1024
+# For a text of which the allowlist keeps too little. It has no word, so it is embedded as an empty text.
+_EMPTY_EXCERPT = b"?"
+# No allowlist has these words. Texts with the same names get the same one, which links a matter's unlabeled queries.
+_PSEUDONYMS = [b"", *(b" party%02x" % value for value in range(1, MAX_NAME_HASH + 1))]
+# Arrows and mathematical operators pass the filter. One stands for the fingerprint of the text around a question.
+_REMAINDER_SYMBOLS = [f" {chr(0x2200 + index)}".encode() for index in range(256)]
+_MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - len(_PSEUDONYMS[1] + _REMAINDER_SYMBOLS[0])
+
+
+def create_excerpts(texts: Sequence[str], word_filter: WordFilter) -> list[bytes]:
+    """Return the UTF-8 of each text's allowed words, or of its question's if the text is long."""
+    content, sizes, notes = word_filter.filter_into_bytes(list(map(sample_text, texts)))
+    excerpts, end = [], 0
+    for size, (word_surplus, name_hash) in zip(sizes.tolist(), notes.tolist(), strict=True):
+        words = content[end : (end := end + size)]
+        if word_surplus < 0 or not size:
+            excerpts.append(_EMPTY_EXCERPT)
+        else:
+            excerpts.append((_select_question(words) if size > _MAX_QUESTION_SIZE else words) + _PSEUDONYMS[name_hash])
+    return excerpts
+
+
+def _select_question(words: bytes) -> bytes:
+    content, ranges, (fingerprint,) = find_questions([words.decode()], len(_REMAINDER_SYMBOLS))
+    question = content[ranges[0, 0] : ranges[0, 1]]
+    if len(question) > _MAX_QUESTION_SIZE:
+        # A part of a word could be another word.
+        question = question[:_MAX_QUESTION_SIZE].decode(errors="ignore").rsplit(maxsplit=1)[0].encode()
+    # Near copies of a document mostly agree in their greatest count, so they remain near copies.
+    return question + (_REMAINDER_SYMBOLS[np.abs(fingerprint).argmax()] if fingerprint.any() else b"")
