@@ -48,6 +48,7 @@ class StaticEmbedder(Embedder):
         super().__init__(spec.embedding_space, model_vectors.shape[1], word_filter)
         self._token_vectors = _quantize_token_vectors(model_vectors[:, : spec.dimension])
         self.is_inline = self._tokenizer.has_kernel
+        self._empty_norm = _TOKEN_NORM**2 if word_filter and spec.dimension > 2 else 0
 
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
         dimension = self.embedding_space.dimension
@@ -63,7 +64,9 @@ class StaticEmbedder(Embedder):
             content, ranges, fingerprints = find_questions(texts[row:], dimension, self.word_filter)
             token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
             sums, ids = np.empty((3, dimension), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
-            _load_pooling_kernel()(token_ids, starts, self._token_vectors, fingerprints, sums, ids, vectors[row:])
+            _load_pooling_kernel()(
+                token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, ids, vectors[row:]
+            )
         return list(map(estimate_token_count, texts))
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
@@ -72,7 +75,7 @@ class StaticEmbedder(Embedder):
         token_ids = [self._tokenizer.tokenize_text(content[start:end].decode()) for start, end in ranges]
         sums = np.array([*(self._token_vectors[ids].sum(axis=0) for ids in token_ids), fingerprint], np.int32)
         vectors = np.empty((1, self.embedding_space.dimension), np.float32)
-        _combine_sums(sums, len(token_ids[0]), vectors, 0)
+        _combine_sums(sums, len(token_ids[0]), self._empty_norm, vectors, 0)
         return vectors.ravel()
 
 
@@ -113,7 +116,7 @@ def _compute_norm(sums: Array, part: int, min_square: int) -> float:
 
 
 @compile_inline
-def _combine_sums(sums: Array, token_count: int, vectors: Array, row: int) -> None:
+def _combine_sums(sums: Array, token_count: int, empty_norm: int, vectors: Array, row: int) -> None:
     """Set `vectors[row]` from the int32 `sums` [3, dimension] and the question's `token_count`."""
     # The length is an angle in the last two columns, which have the least variance. Its sine and cosine come from the
     # tangent of the half angle, because trigonometric functions differ between platforms.
@@ -121,6 +124,9 @@ def _combine_sums(sums: Array, token_count: int, vectors: Array, row: int) -> No
     radius = _LENGTH_WEIGHT * _compute_norm(sums, _QUESTION, _TOKEN_NORM) / (1 + tangent * tangent)
     sums[_QUESTION, -2] += np.int32(radius * (1 - tangent * tangent))
     sums[_QUESTION, -1] += np.int32(radius * 2 * tangent)
+    if empty_norm and not token_count:
+        # Regions differ least in the last column of the words, so a text that has lost every word is unfamiliar.
+        sums[_QUESTION, -3] = empty_norm
     scale = _FIXED_POINT_SCALE / _compute_norm(sums, _QUESTION, _TOKEN_NORM)
     context_scale = scale * _CONTEXT_NORM / _compute_norm(sums, _CONTEXT, _CONTEXT_NORM * _CONTEXT_NORM)
     fingerprint_scale = (
@@ -141,6 +147,7 @@ def _combine_sums(sums: Array, token_count: int, vectors: Array, row: int) -> No
     (np.uint32, 1),
     (np.int64, 1),
     (np.int8, 2),
+    int,
     (np.int16, 2),
     (np.int32, 2),
     (np.uint32, 1),
@@ -148,8 +155,9 @@ def _combine_sums(sums: Array, token_count: int, vectors: Array, row: int) -> No
     nogil=True,
 )
 def _load_pooling_kernel(
-    token_ids: Array, starts: Array, token_vectors: Array, fingerprints: Array, sums: Array, ids: Array, vectors: Array
-) -> None:
+    token_ids: Array, starts: Array, token_vectors: Array, empty_norm: int, fingerprints: Array, sums: Array,
+    ids: Array, vectors: Array,
+) -> None:  # fmt: skip
     """Fill a row of `vectors` from each pair of ranges of `token_ids`: a question and its context."""
     dimension = token_vectors.shape[1]
     for row in range(len(fingerprints)):
@@ -169,7 +177,7 @@ def _load_pooling_kernel(
                         + token_vectors[d, column] + token_vectors[e, column] + token_vectors[f, column]
                         + token_vectors[g, column] + token_vectors[h, column]
                     )  # fmt: skip
-        _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], vectors, row)
+        _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], empty_norm, vectors, row)
 
 
 KERNEL_LOADERS = (load_slot_kernel, load_filter_kernel, load_question_kernel, load_token_kernel, _load_pooling_kernel)

@@ -69,7 +69,7 @@ def test_batch_equals_the_reference_bit_for_bit(default_embedder, entries):
     ("format_version", "expected_identity"),
     [
         (1, ("minishlab/potion-base-8M@9a8627f69c28", "010c0e7ee6bab7e9")),
-        (2, ("minishlab/potion-base-8M@57fcbe4c1cee", "83a7fb8152976471")),
+        (2, ("minishlab/potion-base-8M@57fcbe4c1cee", "39f70285cbf394ef")),
     ],
 )
 def test_default_space_keeps_its_name_and_vectors(format_version, expected_identity):

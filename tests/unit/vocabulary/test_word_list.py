@@ -13,6 +13,7 @@ from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import LabeledTexts, RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.embedders.excerpts import create_excerpts
@@ -220,6 +221,32 @@ def test_log_of_one_matter_admits_no_further_word(tmp_path):
     assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
 
 
+def test_cached_counts_give_the_same_list_and_spare_the_unchanged_files(tmp_path, monkeypatch):
+    (directory := tmp_path / "log").mkdir()
+    store, counted_texts, add_texts = LedgerStore(tmp_path / "state"), [], WordCounts.add_texts
+    monkeypatch.setattr(WordCounts, "add_texts", lambda *args: (counted_texts.extend(args[1].texts), add_texts(*args)))
+
+    def count_read_texts(name, rows):
+        write_json_lines(directory / name, rows)
+        counted_texts.clear()
+        log = open_source(directory, None, store)
+        fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=store.directory, embedder="default")
+        text_count, fresh_log = len(counted_texts), open_log(directory, erased_set=log.erased_set)
+        fresh_log.set_default_embedder(resolve_embedder("default"))
+        np.testing.assert_equal(log.word_list[1:], fresh_log.word_list[1:])
+        return text_count
+
+    assert count_read_texts("0.jsonl", create_rows(400) + create_rows(30, 9, "walrus", matter="7")) == 430
+    assert [count_read_texts(f"{index}.jsonl", create_rows(20, index, "walrus")) for index in (1, 2, 3)] == [20, 40, 40]
+    assert count_read_texts("3.jsonl", create_rows(30, 3, "walrus")) == 30
+    (cache_path,) = store.directory.glob("word-counts*")
+    cache_path.write_bytes(cache_path.read_bytes()[:-8] + bytes(8 * [255]))
+    assert count_read_texts("3.jsonl", create_rows(32, 3, "walrus")) == 502
+    erase_rows(store.directory, {"matter": ["7"]})
+    assert not cache_path.exists()
+    assert count_read_texts("3.jsonl", create_rows(34, 3, "walrus")) == 474
+
+
 def test_list_takes_parties_from_feedback(tmp_path):
     summarize_text_log(tmp_path, create_rows(400))
     (feedback := tmp_path / "feedback").mkdir()
@@ -413,7 +440,6 @@ def test_texts_that_keep_few_words_fill_no_floor_in_a_mostly_english_log(tmp_pat
     assert len(english_counts) > 10 and english_counts.min() >= 19
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a decision sees only the vector")
 def test_text_that_keeps_no_word_is_unfamiliar(tmp_path):
     world = LegalWorld(0, 3, max_row_count=2000)
     summaries = [

@@ -12,6 +12,7 @@ from fedrouter.embedders.cache import get_default_cache_directory
 from fedrouter.errors import LedgerError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 
+WORD_COUNTS_FILE_NAME = "word-counts.v1"
 _FILE_NAME = "cache-directories.json"
 
 

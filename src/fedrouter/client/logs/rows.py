@@ -4,6 +4,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
+from typing import Any, cast
 
 import numpy as np
 import pyarrow as pa
@@ -16,6 +17,7 @@ from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
 from fedrouter.client.logs.joins import KEY_COLUMNS, EmbeddingJoin, ScoreJoin, parse_quality, request_key_fields
 from fedrouter.client.logs.labels import LABEL_KINDS, Labels, RowLabels, join_labels, read_labels, request_label_fields
 from fedrouter.client.logs.langfuse import LangfuseIndex, add_token_counts
+from fedrouter.client.logs.migration import find_python_cells
 from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.optional_columns import convert_optional_columns, find_estimates, find_unpriced_reasoning
 from fedrouter.client.logs.presets import PRESETS
@@ -24,7 +26,6 @@ from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.texts import (
     compute_digests,
     embed_distinct_texts,
-    find_python_cells,
     label_texts,
     read_recorded_digests,
     read_texts,
@@ -83,7 +84,11 @@ class ConvertedBatch:
             digests[:] = self.rows.text_digests
         hashes[list(self.texts)] = list(map(hash_text, self.texts.values()))
         digests[list(self.texts)] = compute_digests(self.texts, digests)
-        return replace(self, rows=replace(self.rows, text_hashes=hashes, text_digests=digests))
+        return self.add_fields(text_hashes=hashes, text_digests=digests)
+
+    def add_fields(self, **fields: NDArray[Any]) -> "ConvertedBatch":
+        """Return this batch with further `fields` of its LogBatch."""
+        return replace(self, rows=replace(self.rows, **cast(Any, fields)))
 
     def select_usable_rows(self) -> LogBatch:
         is_usable = self.problems == Problem.NONE

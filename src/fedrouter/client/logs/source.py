@@ -17,7 +17,11 @@ import xxhash
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from fedrouter.client.erasure.cache_locations import record_cache_directory, record_embedding_space
+from fedrouter.client.erasure.cache_locations import (
+    WORD_COUNTS_FILE_NAME,
+    record_cache_directory,
+    record_embedding_space,
+)
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.ledger.store import LedgerStore
@@ -30,19 +34,18 @@ from fedrouter.client.logs.feedback_files import is_feedback_file
 from fedrouter.client.logs.file_versions import FileVersions
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
+from fedrouter.client.logs.migration import compute_earlier_vectors
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
 from fedrouter.client.logs.scalars import encode_categories
-from fedrouter.client.logs.texts import embed_distinct_texts
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.settings import RowIdentity
 from fedrouter.client.vocabulary.log_words import BatchWords, convert_words, create_word_list, read_party_list
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
-from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasedSet
@@ -103,6 +106,7 @@ class FileLog:
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
         self.unfiltered_spec: EmbedderSpec | None = None
+        self._word_counts_path: Path | None = None
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -127,11 +131,16 @@ class FileLog:
 
     @cached_property
     def word_list(self) -> WordList | None:
-        """The firm's own words. This reads every text of the log."""
+        """The firm's own words."""
         if not (self.embedder and self.embedder.word_filter):
             return None
-        batches = (batch for part in self._listed_parts for batch in self._read_words(part))
-        return create_word_list(self.embedder.word_filter, self.config, batches)
+        cache_path, erased_digests = self._word_counts_path, msgspec.json.encode(sorted(self.erased_set.all_digests))
+        fingerprints = [b""] * sum(len(part.segments) for part in self._listed_parts)
+        if cache_path:
+            fingerprints = [
+                entry + erased_digests for entry in self._compute_fingerprints((), self.embedder.embedding_space, False)
+            ]
+        return create_word_list(self.embedder.word_filter, self.config, self._read_words, fingerprints, cache_path)
 
     def omit_word_list(self) -> "FileLog":
         """Return this log with the vectors on which nodes route, for a result that stays in the firm.
@@ -143,11 +152,18 @@ class FileLog:
         vars(log := copy.copy(self))["word_list"] = None
         return log
 
-    def _read_words(self, part: _Part) -> Iterator[BatchWords]:
-        candidates = create_field_request(part.config, has_embedder=True).candidates
-        request = FieldRequest({name: names for name, names in candidates.items() if name != "embedding"}, ["model"])
-        converter = self._create_converter(part, (), self.detect_embedding_space())
-        return readers.map_batches(part.segments, request, part.config.encoding, partial(convert_words, converter))
+    def _read_words(self, segment_indices: range) -> Iterator[BatchWords]:
+        segments = [segment for part in self._listed_parts for segment in part.segments]
+        keys = {segments[index][:2] for index in segment_indices}
+        for part in self._listed_parts:
+            if any(segment[:2] in keys for segment in part.segments):
+                candidates = create_field_request(part.config, has_embedder=True).candidates
+                request = FieldRequest(
+                    {key: names for key, names in candidates.items() if key != "embedding"}, ["model"]
+                )
+                convert = partial(convert_words, self._create_converter(part, (), self.detect_embedding_space()))
+                encoding = part.config.encoding
+                yield from readers.map_batches(part.segments, request, encoding, convert, lambda item: item[:2] in keys)
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
@@ -289,20 +305,18 @@ class FileLog:
         self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int] | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
+        if self._cache_directory and self._cache_directory.is_dir():
+            self._word_counts_path = self._cache_directory / WORD_COUNTS_FILE_NAME
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
             batch = batch.add_text_digests()
             if self.is_feedback_segment(index):
-                is_feedback = np.ones(len(batch.problems), np.bool_)
-                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, is_feedback=is_feedback))
-            if batch.texts and (embedder := self._unfiltered_embedder):
-                texts, vectors = batch.texts, np.zeros_like(batch.rows.embeddings)
-                vectors[list(texts)] = embed_distinct_texts(embedder, list(texts.values()))
-                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
+                batch = batch.add_fields(is_feedback=np.ones(len(batch.problems), np.bool_))
+            if batch.texts and self._unfiltered_embedder:
+                batch = self._add_earlier_vectors(batch, batch.texts, embedding_space, self._unfiltered_embedder)
             elif batch.python_cells:
-                vectors = self._embed_python_cells(batch, embedding_space)
-                batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
+                batch = self._add_earlier_vectors(batch, batch.python_cells, embedding_space, self.embedder)
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
@@ -319,14 +333,12 @@ class FileLog:
         embedder = load_embedder(spec, fetch_file=self._fetch_file)
         return embedder if embedder.is_inline else None
 
-    def _embed_python_cells(self, batch: ConvertedBatch, space: EmbeddingSpace) -> NDArray[np.float32]:
-        """Return the vectors that releases up to 0.3.2 gave the rows. Only an inline embedder gets the cells."""
-        vectors, cells = np.zeros_like(batch.rows.embeddings), list(batch.python_cells.values())
-        if self.embedder and self.embedder.is_inline:
-            vectors[list(batch.python_cells)] = embed_distinct_texts(self.embedder, cells)
-        elif directory := self.config.cache_directory or self._cache_directory:
-            vectors[list(batch.python_cells)] = read_cached_texts(directory, space, cells)
-        return vectors
+    def _add_earlier_vectors(
+        self, batch: ConvertedBatch, texts: dict[int, str], space: EmbeddingSpace, embedder: Embedder | None
+    ) -> ConvertedBatch:
+        directory = self.config.cache_directory or self._cache_directory
+        vectors = compute_earlier_vectors(texts, len(batch.problems), space, embedder, directory)
+        return batch.add_fields(previous_embeddings=vectors)
 
     def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
         """Yield the queries of the excluded rows. Their text reaches only an inline embedder."""
@@ -378,15 +390,10 @@ class FileLog:
     ) -> Iterator[LogBatch]:
         """Yield the rows of `read_segments` but no label copies, with the `previous_embeddings` of their texts."""
         embedder = load_embedder(previous_spec, fetch_file=self._fetch_file) if previous_spec else None
-        directory, self._listed_parts = self.config.cache_directory or self._cache_directory, self._list_parts()
+        self._listed_parts = self._list_parts()
 
         def select_rows(batch: ConvertedBatch, texts: dict[int, str]) -> LogBatch:
-            vectors = np.zeros((len(batch.problems), previous_space.dimension), np.float32)
-            if embedder and embedder.is_inline:
-                vectors[list(texts)] = embed_distinct_texts(embedder, list(texts.values()))
-            elif texts and directory:
-                vectors[list(texts)] = read_cached_texts(directory, previous_space, list(texts.values()))
-            batch = dataclasses.replace(batch, rows=dataclasses.replace(batch.rows, previous_embeddings=vectors))
+            batch = self._add_earlier_vectors(batch, texts, previous_space, embedder)
             return batch.add_text_digests().select_usable_rows()
 
         has_python_cells = False

@@ -6,7 +6,6 @@ import re
 import msgspec
 import numpy as np
 import pyarrow as pa
-import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.columns import RawBatch, decode_json_cell, list_values
@@ -83,17 +82,6 @@ def compute_digests(texts: dict[int, str], recorded_digests: NDArray[np.uint64])
 def label_texts(texts: dict[int, str], labels: RowLabels, embedder: Embedder, row_count: int) -> LabeledTexts:
     clients, matters = (labels.by_kind[kind].split_first(row_count)[0][list(texts)] for kind in LABEL_KINDS)
     return LabeledTexts(list(map(embedder.sample_text, texts.values())), clients, matters)
-
-
-def find_python_cells(cells: pa.Array, texts: dict[int, str]) -> dict[int, str]:
-    """Return the cells from which `extract_texts` read `texts` as Python text. Release 0.3.2 embedded them whole."""
-    if not texts or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
-        return {}
-    rows = np.fromiter(texts, np.intp)
-    text = cells.take(rows).cast(pa.string()).fill_null("")
-    is_candidate = pc.match_substring_regex(text, r"^\s*[\[(]?\s*\{\s*'")
-    pairs = zip(rows[np.asarray(is_candidate)].tolist(), text.filter(is_candidate).to_pylist(), strict=True)
-    return {row: cell.strip() for row, cell in pairs if cell.strip() != texts[row]}
 
 
 def _decode_python_text(cell: str) -> object:

@@ -3,7 +3,7 @@
 journal/firm-word-list.md has the options and the measurements.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 
 import numpy as np
 
@@ -42,7 +42,7 @@ class WordCounts:
         self._use_counts = np.zeros((KIND_COUNT, word_count, BUCKET_COUNT + 1), np.uint32)
         self._text_counts = np.zeros((KIND_COUNT, BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros(word_count, np.int64)
-        self._sparse_text_count = 0
+        self._sparse_text_count = np.zeros(1, np.int64)
         self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
@@ -63,7 +63,7 @@ class WordCounts:
         batch = LabeledTexts([batch.texts[row] for row in rows.tolist()], *(hashes[rows] for hashes in batch[1:]))
         contents = self._word_filter.encode_texts(batch.texts)
         _, sizes, notes = self._word_filter.table.filter_texts(contents)
-        self._sparse_text_count += int(np.count_nonzero((notes[:, 0] < 0) | (sizes == 0)))
+        self._sparse_text_count += np.count_nonzero((notes[:, 0] < 0) | (sizes == 0))
         text_indices, forms, opens_sentence = lexicon.table.find_words(contents)
         is_counted = (forms >= 0) & ~(lexicon.is_name_form[forms] & opens_sentence)
         text_indices, forms = text_indices[is_counted], forms[is_counted]
@@ -76,6 +76,20 @@ class WordCounts:
             self._text_counts[kind] += np.bincount(buckets, minlength=BUCKET_COUNT + 1)
             cells = words * (BUCKET_COUNT + 1) + buckets[text_indices]
             np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
+
+    def export_arrays(self) -> dict[str, Array]:
+        """Return the nonzero entries of each array, and their indices."""
+        indices = {name: np.flatnonzero(array) for name, array in self._get_arrays().items()}
+        values = {name: array[indices[name]] for name, array in self._get_arrays().items()}
+        return values | {f"{name}.indices": array for name, array in indices.items()}
+
+    def import_arrays(self, arrays: Mapping[str, Array]) -> None:
+        """Continue from a result of `export_arrays`. Call this first."""
+        for name, array in self._get_arrays().items():
+            array[arrays[f"{name}.indices"]] = arrays[name]
+
+    def _get_arrays(self) -> dict[str, Array]:
+        return {name: value.reshape(-1) for name, value in vars(self).items() if isinstance(value, np.ndarray)}
 
     def create_word_list(self) -> WordList:
         lexicon, text_count = self._lexicon, int(self._text_counts[0].sum())
@@ -108,7 +122,9 @@ class WordCounts:
         word_rows[used[is_thinned]] = 2 + np.arange(np.count_nonzero(is_thinned))
         constant_rates = np.ones((2, *keep_rates.shape[1:])) * [[[1]], [[0]]]
         keep_rates = np.concatenate([constant_rates, keep_rates[is_thinned]])
-        return WordList(self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count / max(text_count, 1))
+        return WordList(
+            self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1)
+        )
 
 
 def _compare_labels(use_counts: Array, text_counts: Array, is_matter: bool) -> tuple[Array, Array]:
