@@ -68,21 +68,32 @@ def run_federation(directory, models, embedder, firm_count=4):
 
 
 def format_toml(settings):
-    """Format scalars and nested tables of scalars."""
+    """Format scalars, lists and nested tables."""
+
+    def format_value(value):
+        if isinstance(value, dict):
+            return "{" + ", ".join(f"{json.dumps(key)}={format_value(entry)}" for key, entry in value.items()) + "}"
+        return f"[{', '.join(map(format_value, value))}]" if isinstance(value, list | tuple) else json.dumps(value)
 
     def format_lines(prefix, table):
         for key, value in table.items():
             name = prefix + json.dumps(key)
-            yield from format_lines(f"{name}.", value) if isinstance(value, dict) else [f"{name}={json.dumps(value)}\n"]
+            yield from (
+                format_lines(f"{name}.", value) if isinstance(value, dict) else [f"{name}={format_value(value)}\n"]
+            )
 
     return "".join(format_lines("", settings))
+
+
+def write_gateway_config(directory, config_text):
+    directory.mkdir(exist_ok=True)
+    (directory / "gateway.toml").write_text(f'node.floor_directory = "floor"\n{config_text}')
 
 
 @contextlib.contextmanager
 def run_gateway(directory, federation, config_text, *arguments, environment=None, is_ready=True):
     """Yield a gateway with `client`, the official one without retries, and `http` for raw requests."""
-    directory.mkdir(exist_ok=True)
-    (directory / "gateway.toml").write_text(f'node.floor_directory = "floor"\n{config_text}')
+    write_gateway_config(directory, config_text)
     arguments = (f"--config={directory / 'gateway.toml'}", f"--credentials={federation.credentials_path}", *arguments)
     arguments += (f"--data-directory={directory / 'data'}",)
     with run_server_command(

@@ -1,7 +1,6 @@
 """`fedrouter gateway`: run the gateway, report its spend, or run simulated models to try it with."""
 
 import contextlib
-import logging
 import os
 import signal
 import time
@@ -11,14 +10,15 @@ from typing import Annotated
 import typer
 from msgspec.structs import replace
 
+from fedrouter.cli import gateway_keys
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, format_value, print_result, print_start
 from fedrouter.cli.router import HostOption, PortOption, TlsCertificateOption, TlsKeyOption, TokenFileOption
 from fedrouter.errors import ConflictError
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.logging_setup import configure_logging
 
-_logger = logging.getLogger(__name__)
 app = typer.Typer(help="Run the gateway for OpenAI and Anthropic clients, and report its spend.", no_args_is_help=True)
+app.add_typer(gateway_keys.app, name="key")
 
 
 @app.command("serve")
@@ -37,15 +37,14 @@ def serve_gateway(
     tls_key: TlsKeyOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Answer each request with the model that the table chooses, until SIGTERM."""
+    """Answer each request with the model that the table chooses, until SIGTERM. A changed config is reloaded."""
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
     from fedrouter.http.server.listeners import create_tls_context
     from fedrouter.integrations.gateway.server import GatewayServer
     from fedrouter.integrations.gateway.settings import load_gateway_config
 
     configure_logging(has_write_timeout=True)
-    # By default, the signal that reloads other servers would end this one.
-    signal.signal(signal.SIGHUP, lambda *_: _logger.warning("SIGHUP is ignored; restart to apply a new config"))
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)  # Until the server handles it, it would end the process.
     tls_context = create_tls_context(host, tls_certificate, tls_key)
     settings = load_gateway_config(config)
     if store_url:
@@ -55,7 +54,7 @@ def serve_gateway(
     if floor_directory is not None:
         settings = replace(settings, node=replace(settings.node, floor_directory=floor_directory))
     server = GatewayServer(
-        settings, credentials, data_directory,
+        settings, config, credentials, data_directory,
         host=host, port=port, worker_count=workers, token_path=token_file, tls_context=tls_context,
     )  # fmt: skip
     space = {} if server.embedder is None else {"embedding_space": server.embedder.embedding_space.name}

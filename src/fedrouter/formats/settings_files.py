@@ -14,8 +14,13 @@ from fedrouter.formats.files import PathLike, parse_path
 SettingsT = TypeVar("SettingsT")
 
 
-def load_settings_file(path: PathLike, settings_type: type[SettingsT], subject: str, empty_hint: str) -> SettingsT:
-    """Relative paths in the file are relative to its directory. `empty_hint` ends the error for an empty file."""
+def load_settings_file(
+    path: PathLike, settings_type: type[SettingsT], subject: str, empty_hint: str, content: bytes | None = None
+) -> SettingsT:
+    """Relative paths in the file are relative to its directory. `empty_hint` ends the error for an empty file.
+
+    `content` is that of the file, if the caller has read it.
+    """
     directory = parse_path(subject, path).absolute().parent
 
     def resolve_path(_: type, value: Any) -> Path:
@@ -25,7 +30,7 @@ def load_settings_file(path: PathLike, settings_type: type[SettingsT], subject: 
         return msgspec.convert(settings, settings_type, strict=False, dec_hook=resolve_path)
 
     try:
-        settings = tomllib.loads(Path(path).read_text(encoding="utf-8-sig"))
+        settings = tomllib.loads((Path(path).read_bytes() if content is None else content).decode("utf-8-sig"))
         if not settings:
             # An emptied file would otherwise silently lift every restriction in it.
             raise InvalidInputError(f"{subject} {str(path)!r} has no setting; {empty_hint}")

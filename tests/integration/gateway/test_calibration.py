@@ -44,7 +44,7 @@ def servers(tmp_path_factory):
 def calibrate(servers, tmp_path):
     """A function that writes a log of 150 queries with the fields `logged`, runs the command and returns its report."""
 
-    def run(*options, base_url=servers.base_url, logged=(), log_config="", expected_status=0):
+    def run(*options, base_url=servers.base_url, logged=(), log_config="", expected_status=0, **settings):
         rows = [
             {"query": f"What does clause {index} mean for {client}?", "client": client, **dict(logged)}
             for index, client in enumerate(CLIENTS * 50)
@@ -54,7 +54,7 @@ def calibrate(servers, tmp_path):
         upstreams = {name: {"base_url": base_url, "input_price": 1, "output_price": 50} for name in (*MODELS, "judge")}
         config = {"upstreams": upstreams, "judge": {"model": "judge", "log_config": "log.toml"}}
         config["node"] = {"floor_directory": "floor"}
-        (tmp_path / "gateway.toml").write_text(format_toml(config))
+        (tmp_path / "gateway.toml").write_text(format_toml(config | settings))
         result = run_command(
             "client", "calibrate", tmp_path / "log.jsonl", "--config", tmp_path / "gateway.toml", "--credentials",
             servers.credentials, "--state-directory", tmp_path / "state", "--data-directory", tmp_path / "data",
@@ -89,6 +89,13 @@ def test_ungraded_log_leads_to_a_table_within_the_limit(calibrate, servers, tmp_
         "--data-directory", tmp_path / "data",
     )  # fmt: skip
     assert len(read_feedback_rows(tmp_path / "data")) == kept_count
+
+
+def test_client_with_allowed_providers_is_left_out(calibrate):
+    with run_mock_upstream() as upstream:
+        upstream.handlers["judge"] = reply_with_json({"choices": [{"message": {"content": '{"score": 1}'}}]})
+        calibrate("--queries=20", "--max-spend=50", base_url=upstream.url, clients={"ACME": {"allowed_providers": []}})
+    assert {client for client in CLIENTS for _, body in upstream.requests if client.encode() in body} == {"Beta"}
 
 
 def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale(calibrate, tmp_path):

@@ -2,7 +2,6 @@
 
 import fcntl
 import re
-import signal
 import socket
 import ssl
 import sys
@@ -308,13 +307,6 @@ def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, up
             list(late_call.result())
         circuits = Circuits(open_shared_map(gateway.data_directory, "circuits"), (model, "embedder"))
         assert not circuits.get_open_circuits(PROVIDER_SCOPE)
-
-
-def test_sighup_is_logged_and_stops_nothing(gateway, upstream):
-    for process in (parent := psutil.Process(gateway.process.pid), *(workers := parent.children())):
-        process.send_signal(signal.SIGHUP)
-    wait_until(lambda: gateway.log_path.read_text().count("SIGHUP is ignored") == 1 + len(workers))
-    assert create_completion(gateway).choices and parent.children() == workers
 
 
 @pytest.mark.parametrize("identifier", ["chatcmpl-9xAbC", "resp_1", "c"])

@@ -10,9 +10,10 @@ import pytest
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.integrations.gateway.admission import Admission
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.requests import decode_request
 from fedrouter.integrations.gateway.settings import UpstreamSettings
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
+from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.loop_clock import LoopClock
 from fedrouter.integrations.rules.provider_errors import ErrorKind

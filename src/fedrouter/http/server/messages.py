@@ -13,7 +13,10 @@ import msgspec
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.messages import ErrorDetail, ErrorReply
 
-_SINGLETON_HEADERS = (b"authorization", b"content-length", b"content-type", b"host", b"transfer-encoding")
+_SINGLETON_HEADERS = (
+    b"authorization", b"content-length", b"content-type", b"host", b"transfer-encoding", b"x-fedrouter-client",
+    b"x-fedrouter-matter",
+)  # fmt: skip
 # A client may spread the values of these over several lines.
 _LIST_HEADERS = (b"anthropic-beta", b"openai-beta")
 

@@ -68,12 +68,13 @@ def supervise_workers(
     stop_timeout_seconds: float = 8.0,
     heartbeat_timeout_seconds: int = 15,
     background_names: Collection[str] = (),
+    on_tick: Callable[[], None] = lambda: None,
 ) -> None:
     """Keep one process per named function running until SIGTERM or SIGINT; then call `on_stop` and end them.
 
     A worker receives SIGTERM when the supervisor stops or dies, and SIGKILL `stop_timeout_seconds` later. It must
     start its heartbeat, and is killed and replaced after `heartbeat_timeout_seconds` (at most 63) without one.
-    The workers in `background_names` yield the CPU to the others.
+    The workers in `background_names` yield the CPU to the others. `on_tick` is called four times a second.
     """
     signals = {*_STOP_SIGNALS, signal.SIGCHLD, signal.SIGALRM}
     # An ignored signal, as a parent may pass on, would never become pending.
@@ -103,6 +104,7 @@ def supervise_workers(
         if (received_signal := signal.Signals(signal.sigwait(signals))) in _STOP_SIGNALS:
             break
         if received_signal == signal.SIGALRM:
+            on_tick()
             for pid, name in names_by_pid.items():
                 if name in schedulers:
                     schedulers[name].count_tick()

@@ -29,11 +29,14 @@ class Ticket(msgspec.Struct, eq=False):
 
 class Admission:
     def __init__(self, max_request_count: int, max_size: int) -> None:
-        self._max_request_count, self._max_size = max_request_count, max_size
+        self.set_limits(max_request_count, max_size)
         self._request_count = self._size = self._start_count = self._queued_count = 0
         self._queue: deque[Ticket] = deque()
         self._overload_end_time = -math.inf
         self._loop = asyncio.get_running_loop()
+
+    def set_limits(self, max_request_count: int, max_size: int) -> None:
+        self._max_request_count, self._max_size = max_request_count, max_size
 
     def admit_request(self, size: int) -> Ticket:
         """Raise RetryLaterError, or return a ticket that needs `end_request`. Await its `turn`, if it has one."""

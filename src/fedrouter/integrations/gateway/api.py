@@ -5,16 +5,16 @@ from typing import Any
 from urllib.parse import unquote
 
 from fedrouter.errors import NotFoundError
-from fedrouter.http.server.application import Endpoint, find_endpoint
+from fedrouter.http.server.application import Endpoint, Handler, find_endpoint
 from fedrouter.http.server.connection import HttpConnection
-from fedrouter.http.server.listeners import check_authorization
 from fedrouter.http.server.messages import RequestHead, encode_json_reply
+from fedrouter.integrations.gateway.access import AccessControl, Permission, compute_credential_digest
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.openapi import Model, ModelList, create_openapi_document
-from fedrouter.integrations.gateway.requests import select_header_lines
+from fedrouter.integrations.gateway.requests import HeadFields, read_head_fields
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
-from fedrouter.integrations.rules.apis import APIS
+from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.serving.api import MAX_FEEDBACK_BODY_SIZE, create_blend_endpoint, create_erasure_endpoint
@@ -23,16 +23,17 @@ from fedrouter.router.serving.request_decoding import decode_json
 
 MAX_BODY_SIZE = 64 << 20
 _MODEL_PATH_PREFIX = b"/v1/models/"
-_APIS_BY_PATH = {f"/v1{api.path}".encode(): api for api in APIS}
+_APIS_BY_PATH = {f"/v1{api.path}".encode(): api for api in APIS} | {f"/v1{TOKEN_COUNT_PATH}".encode(): MESSAGES_API}
+_OWNER_PATHS = (b"/v1/blend", b"/v1/erasures")
 
 
 class GatewayApi:
     """Implements `http.application.Application`."""
 
     def __init__(
-        self, router: TextRouter, completions: CompletionService, metrics: GatewayMetrics, token: bytes
+        self, router: TextRouter, completions: CompletionService, metrics: GatewayMetrics, access: AccessControl
     ) -> None:
-        self._router, self._completions, self._metrics, self._token = router, completions, metrics, token
+        self._router, self._completions, self._metrics, self._access = router, completions, metrics, access
         render_metrics = functools.partial(metrics.render_text, router)
         probes = ProbeEndpoints(self._get_table, self._get_readiness, render_metrics, create_openapi_document())
         self._endpoints = probes.endpoints | {
@@ -41,20 +42,24 @@ class GatewayApi:
             b"/v1/erasures": (b"POST", create_erasure_endpoint(router.node.settings)),
             b"/v1/models": (b"GET", Endpoint(self._list_models)),
             _MODEL_PATH_PREFIX: (b"GET", Endpoint(self._describe_model)),
+            # `resolve_endpoint` supplies the handler of these.
+            **dict.fromkeys(_APIS_BY_PATH, (b"POST", Endpoint(self._list_models, MAX_BODY_SIZE))),
         }
 
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
-        if head.path.startswith(b"/v1/"):
-            # Anthropic's clients send their key in `x-api-key`.
-            authorization = head.headers.get(b"authorization") or b"Bearer " + head.headers.get(b"x-api-key", b"")
-            check_authorization(authorization, self._token)
-        start_completion = functools.partial(self._completions.start_completion, select_header_lines(head))
-        endpoints = {
-            path: (b"POST", Endpoint(functools.partial(start_completion, api), MAX_BODY_SIZE))
-            for path, api in _APIS_BY_PATH.items()
-        }
         path = _MODEL_PATH_PREFIX if head.path.startswith(_MODEL_PATH_PREFIX) else head.path
-        return find_endpoint(endpoints | self._endpoints, head.method, path)
+        if not path.startswith(b"/v1/"):
+            return find_endpoint(self._endpoints, head.method, path)
+        permission: Permission = "owner" if path in _OWNER_PATHS else "caller"
+        self._access.get_grant(digest := compute_credential_digest(head), permission)
+        fields, endpoint = read_head_fields(head), find_endpoint(self._endpoints, head.method, path)
+        if path in _APIS_BY_PATH:
+            return Endpoint(
+                functools.partial(self._start_completion, _APIS_BY_PATH[path], fields, digest), MAX_BODY_SIZE
+            )
+        if permission == "owner":  # The token never changes.
+            return endpoint
+        return endpoint._replace(handle=functools.partial(self._handle_with_key, endpoint.handle, digest))
 
     def flush_replies(self) -> None:
         """The gateway defers no reply."""
@@ -65,6 +70,18 @@ class GatewayApi:
     def count_error(self, http_status: int) -> None:
         self._metrics.request_counters.count_error(http_status)
 
+    def _start_completion(
+        self, api: Api, fields: HeadFields, digest: str, connection: HttpConnection, head: RequestHead, body: bytes
+    ) -> None:
+        grant = self._access.get_grant(digest, "caller")
+        self._completions.start_completion(api, fields, grant, connection, head, body)
+
+    def _handle_with_key(
+        self, handle: Handler, digest: str, connection: HttpConnection, head: RequestHead, body: bytes
+    ) -> None:
+        self._access.get_grant(digest, "caller")
+        handle(connection, head, body)
+
     def _start_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         connection.reply_from_task(self._record_feedback(decode_json(body, dict[str, Any])))
 
@@ -74,10 +91,10 @@ class GatewayApi:
         return encode_json_reply(receipt)
 
     def _list_models(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.write(encode_json_reply(ModelList(list(self._get_models().values()))))
+        connection.write(encode_json_reply(ModelList(list(self._get_models(head).values()))))
 
     def _describe_model(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        model = self._get_models().get(unquote(head.path.removeprefix(_MODEL_PATH_PREFIX)))
+        model = self._get_models(head).get(unquote(head.path.removeprefix(_MODEL_PATH_PREFIX)))
         if model is None:
             raise NotFoundError("model is unknown; GET /v1/models lists the models", "model_not_found")
         connection.write(encode_json_reply(model))
@@ -94,8 +111,14 @@ class GatewayApi:
             "sync_state": self._router.node.get_sync_state(),
             "failing_models": list(self._router.get_failing_models()),
             "is_embedder_failing": self._router.is_embedder_failing(),
+            "is_config_current": self._metrics.is_config_current(),
         }
 
-    def _get_models(self) -> dict[str, Model]:
-        table = self._get_table()
-        return {name: Model(name, table.version // 1000) for name in (AUTO_MODEL, *self._router.get_models(table))}
+    def _get_models(self, head: RequestHead) -> dict[str, Model]:
+        table, grant = self._get_table(), self._access.get_grant(compute_credential_digest(head), "caller")
+        names = [
+            name
+            for name in self._router.get_models(table)
+            if grant.allowed_models is None or name in grant.allowed_models
+        ]
+        return {name: Model(name, table.version // 1000) for name in (AUTO_MODEL, *names)}

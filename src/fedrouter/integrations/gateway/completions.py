@@ -1,33 +1,38 @@
 """Answers a request in any of the three APIs: route, call an upstream, fall back, and forward the reply."""
 
 import asyncio
+import functools
 import logging
 import time
-from collections.abc import Mapping
-from typing import Protocol
+from typing import Protocol, cast
 
 import msgspec
 
-from fedrouter.errors import FedRouterError, NotFoundError
+from fedrouter.errors import FedRouterError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, convert_exception, encode_reply
+from fedrouter.integrations.gateway.access import Grant
 from fedrouter.integrations.gateway.admission import Admission, Ticket
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error, encode_error_event
 from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_data
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
-from fedrouter.integrations.gateway.requests import ModelRequest, decode_request
-from fedrouter.integrations.gateway.settings import AUTO_MODEL, GatewayConfig
+from fedrouter.integrations.gateway.permissions import restrict_request
+from fedrouter.integrations.gateway.rate_limits import RateLimiter
+from fedrouter.integrations.gateway.reloading import ActiveConfig
+from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, decode_request
+from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.gateway.stream_writer import StreamWriter
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
+from fedrouter.integrations.gateway.token_counts import count_tokens
+from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import Api
+from fedrouter.integrations.rules.apis import TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
-    RETRY_COUNT_HEADER,
     ErrorKind,
     classify_error,
     find_error_status,
@@ -40,6 +45,7 @@ from fedrouter.integrations.usage.spool import UsageRecord
 _WATCH_INTERVAL_SECONDS = 0.1
 # Per interval, so that a backlog leaves time for new requests.
 _MAX_NEW_HEDGE_COUNT = 100
+_TOKEN_COUNT_SUFFIX = TOKEN_COUNT_PATH.encode()
 _DECISION_PREFIX = f',"{FIELD_NAME}":'.encode()
 
 _logger = logging.getLogger(__name__)
@@ -66,6 +72,7 @@ class _Exchange(msgspec.Struct, frozen=True):
     """A request in progress, and the failures of its calls."""
 
     request: ModelRequest
+    grant: Grant
     routing: RoutedRequest
     stream: StreamWriter
     failures: list[tuple[UpstreamError, DecisionReport]]
@@ -88,27 +95,40 @@ class CompletionService:
     grader: Grader | None = None
 
     def __init__(
-        self, router: TextRouter, upstreams: Mapping[str, Upstream], metrics: GatewayMetrics, config: GatewayConfig
+        self, router: TextRouter, config: ActiveConfig, metrics: GatewayMetrics, rate_limiter: RateLimiter
     ) -> None:
-        self._router, self._upstreams, self._metrics = router, upstreams, metrics
-        self._max_attempts = config.max_attempts
-        self._admission = Admission(config.max_open_requests, config.max_request_mib << 20)
+        self._router, self._metrics, self._rate_limiter = router, metrics, rate_limiter
+        self._admission = Admission(0, 0)
+        self.apply_config(config)
         self._calls: dict[_Call, None] = {}
         self._loop = asyncio.get_running_loop()
         self._is_interrupting = self._was_late = False
         self._watch_calls()
 
+    def apply_config(self, config: ActiveConfig) -> None:
+        """A request in progress keeps its calls, and makes any further attempt under `config`."""
+        self.config = config
+        self._admission.set_limits(config.settings.max_open_requests, config.settings.max_request_mib << 20)
+
     def start_completion(
-        self, header_lines: bytes, api: Api, connection: HttpConnection, head: RequestHead, body: bytes
+        self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
         async def serve_request() -> bytes:
             nonlocal body
             try:
                 if ticket.turn is not None:
                     await ticket.turn
-                is_retry = head.headers.get(RETRY_COUNT_HEADER.encode(), b"0") != b"0"
-                request, body = decode_request(api, header_lines, body, is_retry), b""
-                return await self._answer_request(connection, head, request, ticket)
+                request, body = decode_request(api, fields.header_lines, body), b""
+                request = restrict_request(request, fields, grant, self.config)
+                if head.path.endswith(_TOKEN_COUNT_SUFFIX):
+                    self._rate_limiter.admit_request(grant.rate_limits, 0)
+                    return await count_tokens(request, functools.partial(self._start_routing, request, grant))
+                routing = self._start_routing(request, grant)
+                routing.is_retry = fields.is_retry
+                if grant.rate_limits:
+                    self._rate_limiter.admit_request(grant.rate_limits, routing.profile.input_tokens)
+                stream = StreamWriter(connection, head.is_keep_alive, ticket.arrival_time)
+                return await self._answer_request(_Exchange(request, grant, routing, stream, []), ticket)
             finally:
                 self._admission.end_request(ticket)
 
@@ -121,29 +141,25 @@ class CompletionService:
         for call in self._calls:
             call.upstream.interrupt_stream()
 
-    async def _answer_request(
-        self, connection: HttpConnection, head: RequestHead, request: ModelRequest, ticket: Ticket
-    ) -> bytes:
-        """Write the reply, or return it."""
-        options, start_time = request.options, ticket.arrival_time
-        if request.model != AUTO_MODEL:
-            if request.model not in self._upstreams:
-                names = [AUTO_MODEL, *self._upstreams]
-                raise NotFoundError(f"model is unknown, expected one of {names}", "model_not_found")
-            options = narrow_models(options, (request.model,))
+    def _start_routing(self, request: ModelRequest, grant: Grant) -> RoutedRequest:
+        options = request.options if request.model == AUTO_MODEL else narrow_models(request.options, (request.model,))
         routing = RoutedRequest(self._router, request.api, request.fields, options, request.header_lines)
-        routing.is_retry = request.is_retry
-        exchange = _Exchange(request, routing, StreamWriter(connection, head.is_keep_alive, start_time), [])
+        routing.allowed_providers = self.config.client_rules.find_providers(options.client)
+        return routing
+
+    async def _answer_request(self, exchange: _Exchange, ticket: Ticket) -> bytes:
+        """Write the reply, or return it."""
+        request, routing, start_time = exchange.request, exchange.routing, ticket.arrival_time
         attempt = await routing.start_attempt(request.messages)
         request.release_decoded_prompt()
         self._metrics.request_counters.count_duration(time.monotonic() - start_time, 1)
-        if not attempt.decision.is_embedded:
+        if not attempt.decision.is_embedded and routing.may_embed():
             self._metrics.count_embedder_failure()
         try:
             call = await self._find_answer(exchange, attempt)
         except Exception:
             if exchange.stream.has_started:
-                connection.abort()
+                exchange.stream.connection.abort()
             raise
         if call is None:
             return _send_failure(exchange)
@@ -164,7 +180,7 @@ class CompletionService:
         """Return the first call that has content, starting with `attempt`."""
         while attempt is not None:
             try:
-                upstream = self._upstreams[attempt.decision.model]
+                upstream = cast(Upstream, attempt.endpoint)
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
                 call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time))
             except BaseException:
@@ -200,10 +216,13 @@ class CompletionService:
         return None
 
     async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
-        if exchange.routing.count_attempts() >= self._max_attempts:
+        routing = exchange.routing
+        may_add_model = routing.count_attempts() < self.config.settings.max_attempts
+        if not may_add_model and not routing.has_spare_endpoint():
             return None
+        routing.allowed_providers = self.config.client_rules.find_providers(exchange.request.options.client)
         try:
-            return await exchange.routing.start_attempt(exchange.request.messages)
+            return await routing.start_attempt(exchange.request.messages, may_add_model)
         except FedRouterError:
             return None
 
@@ -220,8 +239,7 @@ class CompletionService:
         failing_names, stalled_calls = self._router.get_failing_endpoints(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
-            timeout_seconds = self._upstreams[call.attempt.decision.model].settings.timeout_seconds
-            if call.is_waiting and call.attempt.call.needs_hedge(failing_names, timeout_seconds, now):
+            if call.is_waiting and call.attempt.call.needs_hedge(failing_names, call.upstream.timeout_seconds, now):
                 stalled_calls.append(call)
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
@@ -285,6 +303,7 @@ class CompletionService:
         routing, answer = call.exchange.routing, call.upstream.answer
         routing.record_turn(call.attempt, answer.identifiers, answer)
         usage = routing.record_usage(call.attempt, answer)
+        self._rate_limiter.count_output_tokens(call.exchange.grant.rate_limits, usage.output_tokens)
         self._end_call(call, outcome)
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)
@@ -333,4 +352,7 @@ def _send_failure(exchange: _Exchange) -> bytes:
 
 def _log_failure(event: str, decision: DecisionReport, cause: str) -> None:
     decision_id = get_short_decision_id(decision.decision_id)
-    _logger.warning(event, extra={"model": decision.model, "decision_id": decision_id, "cause": cause})
+    _logger.warning(
+        event,
+        extra={"model": decision.model, "provider": decision.provider, "decision_id": decision_id, "cause": cause},
+    )

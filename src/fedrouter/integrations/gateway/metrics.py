@@ -2,13 +2,14 @@
 
 import enum
 import mmap
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from prometheus_client import generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
+from fedrouter.integrations.gateway.reloading import MAX_MODEL_NAME_COUNT
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -47,11 +48,14 @@ class GatewayMetrics(Collector):
 
     request_counters: RequestCounters
 
-    def __init__(self, worker_count: int, models: Sequence[str]) -> None:
-        self._offsets = {model: index * _UPSTREAM_COUNTER_COUNT for index, model in enumerate(models)}
-        self._node_rows = create_counters(worker_count)
-        size = 8 * worker_count * (len(models) * _UPSTREAM_COUNTER_COUNT + len(GradeOutcome) + 1)
+    def __init__(self, worker_count: int, is_config_current: Callable[[], bool]) -> None:
+        self._node_rows, self.is_config_current = create_counters(worker_count), is_config_current
+        size = 8 * worker_count * (MAX_MODEL_NAME_COUNT * _UPSTREAM_COUNTER_COUNT + len(GradeOutcome) + 1)
         self._rows = np.frombuffer(mmap.mmap(-1, size), np.int64).reshape(worker_count, -1)
+
+    def set_models(self, model_names: Sequence[str]) -> None:
+        """A name has the same index in every worker, and keeps it."""
+        self._offsets = {model: index * _UPSTREAM_COUNTER_COUNT for index, model in enumerate(model_names)}
 
     def check_audit_logs(self) -> None:
         check_audit_logs(self._node_rows)
@@ -90,10 +94,18 @@ class GatewayMetrics(Collector):
             for outcome in Outcome:
                 calls.add_metric([model, outcome.name.lower()], totals[offset + outcome])
             circuits.add_metric([model], model in failing_models)
+        endpoints = GaugeMetricFamily(
+            _PREFIX + "endpoint_failing", "1 while its circuit is open.", labels=["endpoint", "provider"]
+        )
+        failing_names = self._router.get_failing_endpoints()
+        for entries in self._router.endpoints_by_model.values():
+            for entry in entries if len(entries) > 1 else ():
+                endpoints.add_metric([entry.name, entry.provider], entry.name in failing_names)
+        yield GaugeMetricFamily(_PREFIX + "config_is_current", "0 while the file is refused.", self.is_config_current())
         grades = CounterMetricFamily(_PREFIX + "judged_answers", "Answers sampled for the judge.", labels=["outcome"])
         for grade_outcome in GradeOutcome:
             grades.add_metric([grade_outcome.name.lower()], totals[grade_outcome])
-        yield from (calls, seconds, circuits, grades)
+        yield from (calls, seconds, circuits, endpoints, grades)
         yield GaugeMetricFamily(
             _PREFIX + "budget_cost_weight", "The lowest cost_weight that keeps the budget.",
             self._router.usage.budget_cost_weight,

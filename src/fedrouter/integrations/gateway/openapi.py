@@ -6,8 +6,9 @@ from typing import Literal
 import msgspec
 
 from fedrouter.integrations.gateway.errors import OpenAiErrorReply
+from fedrouter.integrations.gateway.token_counts import TokenCount
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.rules.apis import APIS
+from fedrouter.integrations.rules.apis import APIS, TOKEN_COUNT_PATH
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.serving import openapi
@@ -46,19 +47,22 @@ class Completion(msgspec.Struct):
 @cache
 def create_openapi_document() -> Schema:
     node_document = openapi.create_openapi_document()
-    message_types = (CompletionRequest, Completion, ModelList, Feedback, FeedbackReceipt, OpenAiErrorReply)
+    message_types = (CompletionRequest, Completion, TokenCount, ModelList, Feedback, FeedbackReceipt, OpenAiErrorReply)
     _, schemas = msgspec.json.schema_components(message_types, ref_template=_REFERENCE_TEMPLATE)
     schemas["ErrorReply"] = schemas.pop(OpenAiErrorReply.__name__)
     schemas["Feedback"]["required"].remove("cost")
     completion = _describe_operation("", "Choose a model and forward the request.", Completion)
     completion["requestBody"] = {"required": True, "content": _describe_content(CompletionRequest.__name__)}
     completion["responses"]["200"]["content"]["text/event-stream"] = {}
+    token_count = _describe_operation("count_tokens", "Count the tokens of a Messages request.", TokenCount)
+    token_count["requestBody"] = completion["requestBody"]
     model = _describe_operation("get_model", "Describe one model.", Model)
     model["parameters"] = [{"name": "model", "in": "path", "required": True, "schema": {"type": "string"}}]
     return node_document | {
         "info": {"title": "fedrouter gateway", "version": "1"},
         "paths": {
             **{f"/v1{api.path}": {"post": completion | {"operationId": f"call_{api.name}"}} for api in APIS},
+            f"/v1{TOKEN_COUNT_PATH}": {"post": token_count},
             "/v1/models": {"get": _describe_operation("list_models", "List the values of `model`.", ModelList)},
             "/v1/models/{model}": {"get": model},
             **{path: node_document["paths"][path] for path in _SHARED_PATHS},

@@ -1,15 +1,17 @@
 """Decodes only those fields of a request that routing needs."""
 
-from typing import Annotated, Any
-from urllib.parse import parse_qs
+from typing import Annotated, Any, NamedTuple
+from urllib.parse import parse_qs, unquote_to_bytes
 
 import msgspec
+from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS, SYSTEM_FIELDS
 from fedrouter.integrations.rules.restrictions import (
     CONTAINER_FIELDS,
@@ -20,7 +22,7 @@ from fedrouter.integrations.rules.restrictions import (
     refuse_upstream_fallbacks,
     remove_options,
 )
-from fedrouter.router.options import RouteOptions
+from fedrouter.router.options import RouteOptions, convert_options
 from fedrouter.router.serving.request_decoding import decode_json
 
 _JsonObject = dict[str, msgspec.Raw]
@@ -36,15 +38,13 @@ _UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
 _FORWARDED_HEADERS = (
     b"anthropic-version", b"anthropic-beta", b"anthropic-workspace-id", b"anthropic-user-profile-id", b"openai-beta",
 )  # fmt: skip
+_LABEL_HEADERS = {b"x-fedrouter-client": "client", b"x-fedrouter-matter": "matter"}
 _QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
 _repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
 
 
 class ModelRequest(msgspec.Struct, frozen=True):
-    """`document` is what an upstream gets: the caller's bytes of each field. In `fields`, some values are decoded.
-
-    `is_retry` means that the caller's client repeats a request that has failed.
-    """
+    """`document` is what an upstream gets: the caller's bytes of each field. In `fields`, some values are decoded."""
 
     api: Api
     document: dict[str, Any]
@@ -53,7 +53,6 @@ class ModelRequest(msgspec.Struct, frozen=True):
     model: str
     is_stream: bool
     options: RouteOptions
-    is_retry: bool = False
 
     @property
     def messages(self) -> object:
@@ -74,18 +73,60 @@ class ModelRequest(msgspec.Struct, frozen=True):
         return f"ModelRequest(api={self.api.name})"
 
 
-def select_header_lines(head: RequestHead) -> bytes:
-    """Return the caller's headers that are parameters of the API. Routing parameters in the head are refused."""
-    names = (*head.headers, *parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
-    refuse_misplaced_parameters(name.decode("latin-1") if isinstance(name, bytes) else name for name in names)
-    return format_header_lines(head.headers, _FORWARDED_HEADERS)
+class HeadFields(NamedTuple):
+    """`header_lines` are the caller's headers that are parameters of the API.
+
+    `is_retry` means that the caller's client repeats a request that has failed.
+    """
+
+    header_lines: bytes
+    is_retry: bool
+    client: str | None = None
+    matter: str | None = None
+
+
+def read_head_fields(head: RequestHead) -> HeadFields:
+    """The labels are the only routing parameters that a head may have."""
+    headers = head.headers
+    refuse_misplaced_parameters([name.decode("latin-1") for name in headers if name not in _LABEL_HEADERS])
+    if head.query:
+        refuse_misplaced_parameters(parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
+    try:
+        labels = {
+            kind: unquote_to_bytes(headers[name]).decode() for name, kind in _LABEL_HEADERS.items() if headers.get(name)
+        }
+    except UnicodeError:
+        raise InvalidInputError("x-fedrouter-client and x-fedrouter-matter must be percent-encoded UTF-8") from None
+    if labels:
+        convert_options(labels)
+    is_retry = headers.get(RETRY_COUNT_HEADER.encode(), b"0") != b"0"
+    return HeadFields(format_header_lines(headers, _FORWARDED_HEADERS), is_retry, **labels)
+
+
+def apply_labels(
+    options: RouteOptions, head: HeadFields, default_client: str | None, default_matter: str | None
+) -> RouteOptions:
+    """A request for another client than `default_client` does not get `default_matter`."""
+    for kind, body_label, head_label in (
+        ("client", options.client, head.client),
+        ("matter", options.matter, head.matter),
+    ):
+        if body_label and head_label and body_label != head_label:
+            raise InvalidInputError(f'the header x-fedrouter-{kind} differs from {kind} in "{FIELD_NAME}"')
+    client = options.client or head.client or default_client
+    matter = options.matter or head.matter or (default_matter if default_client in (None, client) else None)
+    return (
+        options
+        if (client, matter) == (options.client, options.matter)
+        else replace(options, client=client, matter=matter)
+    )
 
 
 def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> bytes:
     return b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in names if name in headers])
 
 
-def decode_request(api: Api, header_lines: bytes, body: bytes, is_retry: bool = False) -> ModelRequest:
+def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
     if _QUOTED_FIELD_NAME in body:
         _repeated_key_check.check_body(body)
@@ -109,7 +150,7 @@ def decode_request(api: Api, header_lines: bytes, body: bytes, is_retry: bool = 
     if fields["model"] != AUTO_MODEL or has_restriction(options):
         refuse_upstream_fallbacks(fields)
     is_stream = bool(fields.get("stream"))
-    return ModelRequest(api, document, fields, header_lines, fields["model"], is_stream, options, is_retry)
+    return ModelRequest(api, document, fields, header_lines, fields["model"], is_stream, options)
 
 
 def _decode_field(name: str, content: msgspec.Raw) -> Any:

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import functools
 import gc
+import logging
+import signal
 import ssl
 import time
 from pathlib import Path
@@ -21,12 +23,13 @@ from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.http.server.listeners import Listener, bind_listeners, load_token
 from fedrouter.http.server.supervisor import Heartbeat, supervise_workers
 from fedrouter.http.server.worker import serve_http
+from fedrouter.integrations.gateway.access import AccessControl
 from fedrouter.integrations.gateway.api import GatewayApi
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
+from fedrouter.integrations.gateway.reloading import ActiveConfig, ConfigReloader
 from fedrouter.integrations.gateway.settings import GatewayConfig
-from fedrouter.integrations.gateway.upstream import Upstream
 from fedrouter.integrations.grading.judge import Judge, load_exclusions
 from fedrouter.integrations.shared_memory import get_circuit_memory
 from fedrouter.integrations.text_router import TextRouter
@@ -48,19 +51,22 @@ _HEARTBEAT_TIMEOUT_SECONDS = 60
 # With the default of 700, thousands of waiting requests cause collections that take a sixth of the core.
 _GC_THRESHOLD = 100_000
 
+_logger = logging.getLogger(__name__)
+
 
 class GatewayServer:
-    """The constructor checks the settings and listens. Connections wait in the backlog until `run` is called."""
+    """The constructor checks the settings and listens. Connections wait in the backlog until `run` is called.
+
+    `config` supplies only the settings that need a restart. The others follow the file at `config_path`.
+    """
 
     def __init__(
-        self, config: GatewayConfig, credentials_path: Path, data_directory: Path, *, host: str, port: int,
-        worker_count: int, token_path: Path | None, tls_context: ssl.SSLContext | None,
+        self, config: GatewayConfig, config_path: Path, credentials_path: Path, data_directory: Path, *,
+        host: str, port: int, worker_count: int, token_path: Path | None, tls_context: ssl.SSLContext | None,
     ) -> None:  # fmt: skip
-        self._config, self._credentials_path, self._tls_context = config, credentials_path, tls_context
-        self._upstreams = {name: Upstream(name, settings) for name, settings in config.upstreams.items()}
+        self._credentials_path, self._tls_context = credentials_path, tls_context
         self._data_directory = create_private_directory(data_directory)
         self._node_keywords: dict[str, Any] = msgspec.structs.asdict(config.node)
-        self._node_keywords["allowed_models"] = tuple(config.upstreams)
         self._node_keywords["store_url"] = config.store_url
         # A Router has threads, so each worker creates its own after the fork. This checks its settings beforehand.
         self._settings = NodeSettings(
@@ -70,17 +76,15 @@ class GatewayServer:
             **self._node_keywords,
         )
         TableLoader(self._settings)
-        if config.judge is not None:
-            load_exclusions(config.judge)
-            with contextlib.suppress(OSError):
-                save_changed_file(get_judge_model_path(self._data_directory), config.judge.model.encode())
+        self._reloader = ConfigReloader(config_path, self._prepare_judge)
+        signal.signal(signal.SIGHUP, lambda *_: self._reloader.request_reload())
         # This keeps the active version while no worker lives, so that a replacement serves at once.
         self._state = SharedState(self._settings)
         get_circuit_memory(self._data_directory)
         self.embedder = None if config.embedder is None else create_embedder(config.embedder)
         self.token_path = token_path or self._data_directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
-        self._metrics = GatewayMetrics(worker_count, list(config.upstreams))
+        self._metrics = GatewayMetrics(worker_count, self._reloader.is_current)
         warm_up_kernels()
         self._listeners = bind_listeners(host, port, worker_count)
         port = self._listeners[0].getsockname()[1]
@@ -89,7 +93,16 @@ class GatewayServer:
     def run(self) -> None:
         """Serve until SIGTERM or SIGINT."""
         workers = {f"http-{index}": functools.partial(self._run_worker, index) for index in range(len(self._listeners))}
-        supervise_workers(workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 4, _HEARTBEAT_TIMEOUT_SECONDS)
+        supervise_workers(
+            workers, self._close_listeners, STOP_TIMEOUT_SECONDS + 4, _HEARTBEAT_TIMEOUT_SECONDS,
+            on_tick=self._reloader.check_files,
+        )  # fmt: skip
+
+    def _prepare_judge(self, config: GatewayConfig) -> None:
+        if config.judge is not None:
+            load_exclusions(config.judge)
+            with contextlib.suppress(OSError):
+                save_changed_file(get_judge_model_path(self._data_directory), config.judge.model.encode())
 
     def _run_worker(self, index: int, heartbeat: Heartbeat) -> None:
         listener = self._listeners.pop(index)
@@ -102,18 +115,32 @@ class GatewayServer:
             uvloop.run(self._serve_requests(router, listener, heartbeat))
 
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
+        def apply_config(config: ActiveConfig) -> None:
+            settings = config.settings
+            text_router.apply_settings(settings.upstreams, settings, config.upstreams)
+            text_router.provider_names = {name: entries[0].upstream_model for name, entries in config.upstreams.items()}
+            text_router.embedder_provider = config.embedder_provider
+            self._metrics.set_models(config.model_names)
+            access.set_teams(settings.teams)
+            completions.apply_config(config)
+            judge.apply_config(config)
+            _warn_of_unknown_models(router, settings)
+
         heartbeat.start_in_event_loop()
         await _wait_for_table(router)
-        text_router = TextRouter(router, self.embedder, self._config.upstreams, self._config)
-        text_router.provider_names = {name: upstream.provider_name for name, upstream in self._upstreams.items()}
+        config = self._reloader.active
+        text_router = TextRouter(router, self.embedder, config.settings.upstreams, config.settings)
         text_router.usage.start_syncing()
-        completions = CompletionService(text_router, self._upstreams, self._metrics, self._config)
-        if (settings := self._config.judge) is not None and settings.sample_rate > 0:
-            upstream, has_budget = self._upstreams[settings.model], self._config.monthly_budget is not None
-            completions.grader = Judge(settings, upstream, text_router, self._settings, self._metrics, has_budget)
-        api = GatewayApi(text_router, completions, self._metrics, self._token)
+        access = AccessControl(router.store, self._data_directory, self._token, lambda budgets: None)
+        completions = CompletionService(text_router, config, self._metrics, access.rate_limiter)
+        completions.grader = judge = Judge(text_router, self._settings, self._metrics)
+        apply_config(config)
+        await access.fetch_keys()
+        followers = asyncio.gather(access.follow_store(), self._reloader.follow_changes(apply_config))
+        api = GatewayApi(text_router, completions, self._metrics, access)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS, completions.interrupt_streams)
+        followers.cancel()
         text_router.usage.close()
         if self.embedder is not None:
             await self.embedder.close_async()
@@ -121,6 +148,12 @@ class GatewayServer:
     def _close_listeners(self) -> None:
         for listener in self._listeners:
             listener.close()
+
+
+def _warn_of_unknown_models(router: Router, config: GatewayConfig) -> None:
+    with contextlib.suppress(FedRouterError):
+        if names := sorted(config.upstreams.keys() - set(router.table.models)):
+            _logger.warning("upstreams are not in the table's pool", extra={"models": names})
 
 
 async def _wait_for_table(router: Router) -> None:

@@ -1,24 +1,18 @@
-"""One model's provider, and one call to it."""
+"""One call to an endpoint of a model."""
 
-import functools
 import math
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import msgspec
-from yarl import URL
 
-from fedrouter.embedders.service import create_request_headers, create_service_url, parse_http_url
-from fedrouter.errors import InvalidInputError
-from fedrouter.http.client import ConnectError, HttpClient, HttpReply, LocalResourceError, TransferError, encode_headers
-from fedrouter.http.transport import create_client_tls_context
+from fedrouter.http.client import ConnectError, LocalResourceError, TransferError
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error
 from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
-from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
-from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API
+from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API
 from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS
 from fedrouter.integrations.rules.provider_errors import (
     ErrorKind,
@@ -57,33 +51,6 @@ class UpstreamError(Exception):
         self.kind = ErrorKind.CONTENT_FILTER if status == 200 else classify_error(status, body)
 
 
-class Upstream:
-    def __init__(self, name: str, settings: UpstreamSettings) -> None:
-        self.name, self.settings = name, settings
-        # `stream_options` makes a chat stream report its usage. It is sent from this time on.
-        self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
-        try:
-            proxy = None if settings.proxy is None else parse_http_url(settings.proxy, "proxy")
-            headers, self._endpoints = create_request_headers(settings.api_key_variable), {}
-            for api in APIS:
-                url = create_service_url(settings.base_url, api.path, settings.allow_plain_http, bool(proxy))
-                lines = encode_headers(headers)
-                if api is MESSAGES_API and "authorization" in headers:
-                    lines += encode_headers({"x-api-key": headers["authorization"].removeprefix("Bearer ")})
-                self._endpoints[api.name] = _create_client(url, settings.ca_certificate, proxy), lines
-        except InvalidInputError as error:
-            raise InvalidInputError(f"[upstreams.{name}]: {error}") from error
-        self.provider_name = settings.model or name
-
-    def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:
-        document = {**request.document, "model": self.provider_name}
-        if asks_for_usage:
-            document["stream_options"] = {**(request.fields.get("stream_options") or {}), "include_usage": True}
-        client, lines = self._endpoints[request.api.name]
-        body = msgspec.json.encode(document)
-        return client.post(lines + request.header_lines, body, self.settings.timeout_seconds, may_reuse)
-
-
 class UpstreamCall:
     """The constructor sends the request. The owner calls `enforce_deadline` periodically, and `close` at the end.
 
@@ -99,7 +66,7 @@ class UpstreamCall:
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
         get_time: Callable[[], float] = time.monotonic,
     ) -> None:  # fmt: skip
-        self._get_time = get_time
+        self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
         self._choice_count = count if isinstance(count := request.fields.get("n"), int) and count > 1 else 1
         # The Messages API states a substitution in its usage.
@@ -113,7 +80,7 @@ class UpstreamCall:
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
         self._reply = upstream.send_request(request, self._hides_usage)
-        self._deadline = self._get_time() + upstream.settings.timeout_seconds
+        self._deadline = self._get_time() + self.timeout_seconds
 
     async def read_start(self) -> None:
         """Wait for the first content, or raise UpstreamError."""
@@ -144,7 +111,7 @@ class UpstreamCall:
     async def read_events(self) -> None:
         """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError."""
         if self._deadline == math.inf:
-            self._deadline = self._get_time() + self._upstream.settings.timeout_seconds
+            self._deadline = self._get_time() + self.timeout_seconds
         chunk = await self._reply.read_chunk()
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
         if not chunk and not events and len(self.answer.finished_choices) >= self._choice_count:
@@ -195,7 +162,7 @@ class UpstreamCall:
         self._has_content, self._deadline = True, math.inf
 
     def _check_model(self) -> None:
-        if self._may_substitute and self.answer.model != self._upstream.provider_name:
+        if self._may_substitute and self.answer.model != self._upstream.upstream_model:
             self.answer.usage.model = str(self.answer.model)
 
     async def _read_head(self) -> None:
@@ -272,11 +239,4 @@ class UpstreamCall:
         )
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:
-        return encode_error(status, code, f"upstream of model={self._upstream.name} failed: {cause}")
-
-
-@functools.cache
-def _create_client(url: URL, ca_certificate: Path | None, proxy: URL | None) -> HttpClient:
-    """The models of one provider share their connections."""
-    is_tls = url.scheme == "https" or (proxy is not None and proxy.scheme == "https")
-    return HttpClient(url, create_client_tls_context(is_tls, ca_certificate), proxy)
+        return encode_error(status, code, f"upstream of model={self._upstream.model} failed: {cause}")

@@ -30,13 +30,15 @@ from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.settings import GatewayConfig
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
+from fedrouter.integrations.gateway.upstream import UpstreamError
 from fedrouter.integrations.grading.calibration_plan import MIN_GRADED_COUNT, plan_calibration
 from fedrouter.integrations.grading.calibration_state import AnchorSums, CalibrationState, SpendLimitError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
+from fedrouter.integrations.rules.providers import ClientRules
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
 from fedrouter.router.erasure.log import ErasureCopies, open_erasure_log
 from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow, list_feedback_files
@@ -130,6 +132,7 @@ class Calibration:
             source.read_queries(pool, space), query_count, names, erased_set, used_ids, feedback_models
         )
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
+        plan = plan.omit_queries(_find_restricted_queries(config, [*plan.queries, *plan.anchors]))
         # A dry run sends no text to a hosted embedder.
         if source.erased_set and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
             plan = plan.omit_queries(self._find_erased_queries(source, [*plan.queries, *plan.anchors]))
@@ -162,7 +165,9 @@ class Calibration:
                 f"models={names}; unblock a graded model or add its upstream, or calibrate with a log without grades"
             )
         called_models = {model for _, model in self._anchor_jobs + self._jobs}
-        upstreams = {name: Upstream(name, config.upstreams[name]) for name in (*called_models, self._judge)}
+        upstreams = {
+            name: Upstream(name, config.upstreams[name].list_endpoints()[0]) for name in (*called_models, self._judge)
+        }
         self._tariffs = {name: self._find_tariff(name) for name in upstreams}
         self._callers = {name: ModelCaller(upstreams[name], max_output_tokens) for name in called_models}
         self._judge_caller = ModelCaller(upstreams[self._judge], grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
@@ -307,6 +312,16 @@ class Calibration:
         self._consecutive_failures[caller] += 1
         self._failures[f"{caller.upstream.name}: {cause}"] += 1
         return _JobError()
+
+
+def _find_restricted_queries(config: GatewayConfig, queries: Sequence[LoggedQuery]) -> set[int]:
+    """Return the ID hashes of the `queries` whose client allows only some providers."""
+    find_providers = ClientRules(config.clients).find_providers_by_digests
+    return {
+        query.query_id_hash
+        for query in queries
+        if find_providers(query.client_hashes | query.possible_hashes) is not None
+    }
 
 
 def _format_labels(hashes: set[int]) -> str | None:

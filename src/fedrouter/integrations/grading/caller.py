@@ -4,8 +4,9 @@ import asyncio
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.requests import ModelRequest
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamCall, UpstreamError
+from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.provider_errors import ErrorKind
@@ -43,9 +44,9 @@ class ModelCaller:
         raise refusal
 
     async def _call_upstream(self, fields: dict[str, Any]) -> Answer:
-        request = ModelRequest(CHAT_API, fields, fields, b"", self.upstream.name, False, RouteOptions())
+        request = ModelRequest(CHAT_API, fields, fields, b"", self.upstream.model, False, RouteOptions())
         call = UpstreamCall(self.upstream, request)
-        timer = asyncio.get_running_loop().call_later(self.upstream.settings.timeout_seconds, call.close)
+        timer = asyncio.get_running_loop().call_later(self.upstream.timeout_seconds, call.close)
         try:
             await call.read_start()
             return call.answer

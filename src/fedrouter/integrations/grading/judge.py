@@ -7,6 +7,7 @@ import logging
 import math
 import random
 import time
+from typing import Any
 
 import msgspec
 from msgspec.structs import replace
@@ -26,14 +27,18 @@ from fedrouter.formats.identifiers import (
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.integrations.gateway.completions import FinishedExchange
+from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, GradeOutcome
+from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
-from fedrouter.integrations.gateway.upstream import Upstream, UpstreamError
+from fedrouter.integrations.gateway.upstream import UpstreamError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.provider_errors import ErrorKind
+from fedrouter.integrations.rules.providers import select_endpoints
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage
@@ -67,12 +72,12 @@ def _load_hashed_exclusions(settings: JudgeSettings, content: bytes) -> tuple[Ex
 
 
 class Judge:
-    def __init__(
-        self, settings: JudgeSettings, upstream: Upstream, router: TextRouter, node_settings: NodeSettings,
-        metrics: GatewayMetrics, has_budget: bool,
-    ) -> None:  # fmt: skip
-        self._settings, self._router, self._metrics, self._has_budget = settings, router, metrics, has_budget
-        self._caller = ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
+    """It samples nothing until `apply_config` gives it a `sample_rate`."""
+
+    _settings: JudgeSettings | None = None
+
+    def __init__(self, router: TextRouter, node_settings: NodeSettings, metrics: GatewayMetrics) -> None:
+        self._router, self._metrics = router, metrics
         self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
         self._reload_credentials = node_settings.reload_credentials
         self._erasures, self._has_warned = ErasureCopies(node_settings), False
@@ -81,9 +86,21 @@ class Judge:
         self._has_reply = False
         self._last_stated_cost: float | None = None
 
+    def apply_config(self, config: ActiveConfig) -> None:
+        old_settings, settings = self._settings, config.settings.judge
+        self._settings, self._client_rules = (
+            settings if settings and settings.sample_rate else None,
+            config.client_rules,
+        )
+        upstreams = config.upstreams[settings.model] if settings else []
+        self._callers = [ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT) for upstream in upstreams]
+        if old_settings is None or settings is None or old_settings.model != settings.model:
+            self._has_reply, self._last_stated_cost = False, None
+
     def is_sampled(self, decision: DecisionReport) -> bool:
         """Every exploration is graded, because one without a grade teaches nothing."""
-        return decision.is_exploration or random.random() < self._settings.sample_rate
+        settings = self._settings
+        return settings is not None and (decision.is_exploration or random.random() < settings.sample_rate)
 
     def start_grading(self, exchange: FinishedExchange) -> None:
         if len(self._tasks) < _MAX_TASK_COUNT:
@@ -95,8 +112,8 @@ class Judge:
     async def _run_grading(self, exchange: FinishedExchange) -> None:
         outcome = GradeOutcome.SKIPPED
         try:
-            if self._can_grade(exchange) and await asyncio.to_thread(self._may_send_text, exchange):
-                await self._grade_exchange(exchange)
+            if self._can_grade(exchange) and (callers := await asyncio.to_thread(self._select_callers, exchange)):
+                await self._grade_exchange(exchange, callers)
                 outcome = GradeOutcome.GRADED
         except TextWithheldError:
             pass
@@ -118,11 +135,22 @@ class Judge:
             and self._router.usage.budget_cost_weight < MAX_COST_WEIGHT
         )
 
+    def _select_callers(self, exchange: FinishedExchange) -> list[ModelCaller]:
+        return [caller for caller in self._callers if self._may_call(exchange, caller.upstream)]
+
+    def _may_call(self, exchange: FinishedExchange, upstream: Upstream) -> bool:
+        """A reload can replace the judge, or restrict the client, while the exchange waits."""
+        settings, providers = self._settings, self._client_rules.find_providers(exchange.request.options.client)
+        is_judge = settings is not None and settings.model == upstream.model
+        return is_judge and bool(select_endpoints([upstream], providers)) and self._may_send_text(exchange)
+
     def _may_send_text(self, exchange: FinishedExchange) -> bool:
         """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
-        model, options, path = self._settings.model, exchange.request.options, self._settings.log_config
+        if (settings := self._settings) is None:
+            return False
+        model, options, path = settings.model, exchange.request.options, settings.log_config
         try:
-            exclusions, excluded_set = _load_hashed_exclusions(self._settings, path.read_bytes() if path else b"")
+            exclusions, excluded_set = _load_hashed_exclusions(settings, path.read_bytes() if path else b"")
         except OSError as error:
             raise InvalidInputError(f"cannot read log config: {error}") from error
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
@@ -151,20 +179,38 @@ class Judge:
         is_id_erased = compute_decision_digest(usage.decision_id) in erased_set.get_digests("query_id")
         return is_id_erased or erased_set.has_labels(parse_labels(usage.client, usage.matter))
 
-    async def _grade_exchange(self, exchange: FinishedExchange) -> None:
-        request, usage, model = exchange.request, exchange.usage, self._settings.model
+    async def _grade_exchange(self, exchange: FinishedExchange, callers: list[ModelCaller]) -> None:
+        request, usage, model = exchange.request, exchange.usage, callers[0].upstream.model
         names = (*SYSTEM_FIELDS, request.api.messages_field)
         prompt = {name: msgspec.json.decode(request.document[name]) for name in names if name in request.document}
         messages = grades.create_grade_messages(await self._get_rubric(), prompt, "".join(exchange.answer.text_parts))
+        for index, caller in enumerate(callers):
+            try:
+                reply = await self._call_judge(exchange, caller, messages, f"{usage.decision_id}-judge{index or ''}")
+                break
+            except UpstreamError as error:
+                if caller is callers[-1] or error.kind is ErrorKind.CONTENT_FILTER:
+                    raise
+        if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
+            raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
+        feedback = Feedback(exchange.decision.decision_id, quality, usage.cost, grader=grades.format_grader(model))
+        await self._router.node.record_feedback_async(self._router.add_usage(feedback, usage))
+
+    async def _call_judge(
+        self, exchange: FinishedExchange, caller: ModelCaller, messages: list[dict[str, Any]], record_id: str
+    ) -> Answer:
+        model, has_budget = caller.upstream.model, self._router.settings.monthly_budget is not None
         tariff = self._router.tariffs.get(model)
-        if tariff is None and self._has_budget and self._has_reply and self._last_stated_cost is None:
+        if tariff is None and has_budget and self._has_reply and self._last_stated_cost is None:
             raise InvalidInputError(
                 f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
             )
         input_tokens = create_profile(CHAT_API, {"messages": messages}).input_tokens
 
         def create_record(answer: Answer) -> UsageRecord:
-            record = replace(usage, decision_id=f"{usage.decision_id}-judge", model=model + OVERHEAD_SUFFIX)
+            record = replace(
+                exchange.usage, decision_id=record_id, model=model + OVERHEAD_SUFFIX, provider=caller.upstream.provider
+            )
             fields = compute_usage(answer, tariff, input_tokens, self._last_stated_cost or 0.0)._asdict()
             return replace(record, time=int(time.time()), **fields)
 
@@ -172,7 +218,7 @@ class Judge:
             raise TextWithheldError
         self._router.usage.start_call(estimate := create_record(Answer(CHAT_API)))
         try:
-            reply = await self._caller.fetch_answer(messages, functools.partial(self._may_send_text, exchange))
+            reply = await caller.fetch_answer(messages, functools.partial(self._may_call, exchange, caller.upstream))
         except BaseException as error:
             may_be_billed = (
                 error.may_be_billed if isinstance(error, UpstreamError) else isinstance(error, asyncio.CancelledError)
@@ -181,10 +227,7 @@ class Judge:
             raise
         self._router.usage.append_record(create_record(reply))
         self._has_reply, self._last_stated_cost = True, reply.usage.cost or self._last_stated_cost
-        if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
-            raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
-        feedback = Feedback(exchange.decision.decision_id, quality, usage.cost, grader=grades.format_grader(model))
-        await self._router.node.record_feedback_async(self._router.add_usage(feedback, usage))
+        return reply
 
     async def _get_rubric(self) -> str:
         """While the coordinator is down, the last rubric stays in use."""

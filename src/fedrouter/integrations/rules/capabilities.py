@@ -50,6 +50,10 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
         )  # fmt: skip
 
 
+def estimate_context_tokens(profile: RequestProfile) -> int:
+    return int(_CONTEXT_SAFETY_FACTOR * profile.get_required_tokens())
+
+
 def select_capable_models(
     models: Collection[tuple[str, ModelSettings]], allowed_models: Collection[str] | None, profile: RequestProfile
 ) -> list[str]:
@@ -62,7 +66,7 @@ def select_capable_models(
     if not capable:
         causes = {name: sorted(features & settings.unsupported) for name, settings in allowed}
         raise NoEligibleModelError(f"every allowed model declares a feature of the request as unsupported: {causes}")
-    token_count = int(_CONTEXT_SAFETY_FACTOR * profile.get_required_tokens()) + profile.max_output_tokens
+    token_count = estimate_context_tokens(profile) + profile.max_output_tokens
     if fitting := [name for name, settings in capable if token_count <= (settings.context_tokens or token_count)]:
         return fitting
     max_limit = max(settings.context_tokens or 0 for _, settings in capable)

@@ -29,7 +29,7 @@ _MAX_NAME_LENGTH = 64
 # LiteLLM's own data can be cyclic.
 _MAX_SEARCH_DEPTH = 4
 # With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
-_UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
+UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
 
 
 def read_options(fields: Mapping[str, Any]) -> RouteOptions:
@@ -82,7 +82,7 @@ def refuse_misplaced_parameters(names: Iterable[object]) -> None:
 
 
 def list_upstream_fallbacks(fields: Mapping[str, Any]) -> list[str]:
-    return [name for name in _UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]
+    return [name for name in UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]
 
 
 def refuse_upstream_fallbacks(fields: Mapping[str, Any]) -> None:

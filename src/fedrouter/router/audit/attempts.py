@@ -21,7 +21,7 @@ class _Attempt(NamedTuple):
     decision_id: str
     key: object  # The client, the matter and the query.
     model_index: int
-    is_fallback: bool
+    reasons: int
 
 
 def find_other_attempts(data_directory: Path, query_ids: Iterable[str], has_answer: Callable[[str], bool]) -> list[str]:
@@ -29,30 +29,31 @@ def find_other_attempts(data_directory: Path, query_ids: Iterable[str], has_answ
     short_ids, found_ids = {get_short_decision_id(value.strip()) for value in query_ids}, set[str]()
     stream_ids = {segment.stream_id for segment in list_segments(data_directory)}
     for stream_id in stream_ids & {value.partition("-")[0] for value in short_ids}:
-        requests_by_key: dict[object, list[dict[int, str]]] = {
+        requests_by_key: dict[object, list[dict[str, int]]] = {
             attempt.key: [] for attempt in _read_attempts(data_directory, stream_id) if attempt.decision_id in short_ids
         }
         for attempt in _read_attempts(data_directory, stream_id):
             if attempt.key in requests_by_key:
                 _add_attempt(requests_by_key[attempt.key], attempt, has_answer)
         for request in itertools.chain(*requests_by_key.values()):
-            if not short_ids.isdisjoint(request.values()):
-                found_ids.update(request.values())
+            if not short_ids.isdisjoint(request):
+                found_ids.update(request)
     return sorted(found_ids - short_ids)
 
 
-def _add_attempt(requests: list[dict[int, str]], attempt: _Attempt, has_answer: Callable[[str], bool]) -> None:
-    """Equal requests can overlap. Each has at most one attempt for a model, and one answer."""
-    recent_requests = reversed(requests[-_MAX_OVERLAP_COUNT:]) if attempt.is_fallback else ()
-    candidates = [request for request in recent_requests if attempt.model_index not in request]
-    request = next((request for request in candidates if not any(map(has_answer, request.values()))), None)
+def _add_attempt(requests: list[dict[str, int]], attempt: _Attempt, has_answer: Callable[[str], bool]) -> None:
+    """Equal requests can overlap. Each has one answer, and tries a model again only at another endpoint."""
+    recent_requests = reversed(requests[-_MAX_OVERLAP_COUNT:]) if attempt.reasons & DecisionReason.FALLBACK else ()
+    is_repeated = bool(attempt.reasons & DecisionReason.OTHER_ENDPOINT) and attempt.model_index != NO_MODEL
+    candidates = [request for request in recent_requests if (attempt.model_index in request.values()) == is_repeated]
+    request = next((request for request in candidates if not any(map(has_answer, request))), None)
     if request is None and candidates and not has_answer(attempt.decision_id):
         request = candidates[0]  # A hedge that lost.
-    if request is None and requests and requests[-1].keys() == {NO_MODEL} and attempt.model_index != NO_MODEL:
+    if request is None and requests and set(requests[-1].values()) == {NO_MODEL} and attempt.model_index != NO_MODEL:
         request = requests[-1]  # None of its preferred models was eligible.
     if request is None:
         requests.append(request := {})
-    request[attempt.model_index] = attempt.decision_id
+    request[attempt.decision_id] = attempt.model_index
 
 
 def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[_Attempt]:
@@ -67,6 +68,6 @@ def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[_Attempt]:
                 models = (get_decisions(records)["ranking"] & NO_MODEL).tolist()
                 for query, (client, matter, reasons), model in zip(queries, contexts, models, strict=True):
                     if client or matter or query.any():
-                        key, is_fallback = (client, matter, query.tobytes()), bool(reasons & DecisionReason.FALLBACK)
-                        yield _Attempt(f"{stream_id}-{header.first_sequence + index}", key, model, is_fallback)
+                        key = client, matter, query.tobytes()
+                        yield _Attempt(f"{stream_id}-{header.first_sequence + index}", key, model, reasons)
                     index += 1

@@ -1,0 +1,189 @@
+"""`fedrouter gateway key`: the keys with which users and teams call the firm's gateways."""
+
+import enum
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated, Any
+
+import typer
+
+from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
+from fedrouter.errors import InvalidInputError
+
+if TYPE_CHECKING:
+    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.firm_store.keys import GatewayKey
+
+app = typer.Typer(help="Manage the keys of users and teams. A change needs no restart.", no_args_is_help=True)
+
+
+class _Role(enum.StrEnum):
+    CALLER = "caller"
+    REPORTER = "reporter"
+
+
+class _Setting(enum.StrEnum):
+    TEAM = "team"
+    MONTHLY_BUDGET = "monthly-budget"
+    REQUESTS_PER_MINUTE = "requests-per-minute"
+    TOKENS_PER_MINUTE = "tokens-per-minute"
+    ALLOWED_MODELS = "allowed-models"
+    CLIENT = "client"
+    MATTER = "matter"
+
+
+_DirectoryOption = Annotated[Path | None, typer.Option(help="The gateway's. It is not needed with --store-url.")]
+_TeamOption = Annotated[str | None, typer.Option(help="The key counts toward this team's limits and spend.")]
+_BudgetOption = Annotated[float | None, typer.Option(help="In USD per calendar month (UTC).")]
+_RequestsOption = Annotated[int | None, typer.Option(help="A rate limit over all gateways.")]
+_TokensOption = Annotated[int | None, typer.Option(help="A rate limit on input and output tokens together.")]
+_ModelsOption = Annotated[list[str] | None, typer.Option(help="Comma-separated names of upstreams.")]
+_ClientOption = Annotated[str | None, typer.Option(help="The client of a request that names none.")]
+_MatterOption = Annotated[str | None, typer.Option(help="The matter of a request that names none.")]
+_KeyIdsArgument = Annotated[
+    list[str] | None, typer.Argument(help="IDs, as `key list` shows them.", metavar="KEY_ID...")
+]
+_UsersOption = Annotated[list[str] | None, typer.Option("--user", help="Select all keys of this user. Repeatable.")]
+
+
+@app.command("add")
+def add_keys(
+    users: Annotated[list[str] | None, typer.Option("--user", help="Repeatable, for one key each.")] = None,
+    users_file: Annotated[Path | None, typer.Option(help="A UTF-8 file with one user on each line.")] = None,
+    team: _TeamOption = None,
+    role: Annotated[_Role, typer.Option(help="A reporter opens /report, and calls no model.")] = _Role.CALLER,
+    monthly_budget: _BudgetOption = None,
+    requests_per_minute: _RequestsOption = None,
+    tokens_per_minute: _TokensOption = None,
+    allowed_models: _ModelsOption = None,
+    client: _ClientOption = None,
+    matter: _MatterOption = None,
+    data_directory: _DirectoryOption = None,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Create a key for each user, or one for a team. Its secret is printed only now."""
+    from fedrouter.firm_store.keys import generate_key, save_keys
+
+    names: list[str | None] = [*(users or ()), *(() if users_file is None else _read_users(users_file))]
+    fields = _collect_fields(
+        team, monthly_budget, requests_per_minute, tokens_per_minute, allowed_models, client, matter
+    )
+    entries = [generate_key(fields | {"user": name, "role": role.value}) for name in dict.fromkeys(names or [None])]
+    with _open_store(store_url, data_directory) as store:
+        store.run(save_keys, [key for key, _ in entries])
+    rows = [{"key_id": key.key_id, "user": key.user, "team": key.team, "key": secret} for key, secret in entries]
+    print_result(rows if users_file or len(rows) > 1 else rows[0], as_json)
+
+
+@app.command("list")
+def list_keys(
+    users: _UsersOption = None,
+    team: Annotated[str | None, typer.Option(help="Select the keys of this team.")] = None,
+    with_revoked: Annotated[bool, typer.Option("--all", help="Include revoked keys.")] = False,
+    data_directory: _DirectoryOption = None,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """List the keys, with their limits and this month's spend."""
+    from fedrouter.firm_store.keys import load_keys
+
+    with _open_store(store_url, data_directory) as store:
+        keys = [
+            key
+            for key in store.run(load_keys)[1] or ()
+            if (with_revoked or not key.is_revoked) and team in (None, key.team) and (not users or key.user in users)
+        ]
+        _print_keys(keys, as_json)
+
+
+@app.command("set")
+def change_key_settings(
+    key_ids: _KeyIdsArgument = None,
+    users: _UsersOption = None,
+    team: _TeamOption = None,
+    monthly_budget: _BudgetOption = None,
+    requests_per_minute: _RequestsOption = None,
+    tokens_per_minute: _TokensOption = None,
+    allowed_models: _ModelsOption = None,
+    client: _ClientOption = None,
+    matter: _MatterOption = None,
+    unset: Annotated[list[_Setting] | None, typer.Option(help="Remove this setting. Repeatable.")] = None,
+    data_directory: _DirectoryOption = None,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Change the settings of keys. Their secrets and their spend stay."""
+    changes = _collect_fields(
+        team, monthly_budget, requests_per_minute, tokens_per_minute, allowed_models, client, matter
+    )
+    changes = {setting.name.lower(): None for setting in unset or ()} | changes
+    if not changes:
+        raise InvalidInputError("no setting is given, expected one such as --monthly-budget")
+    _change_keys(_open_store(store_url, data_directory), key_ids, users, changes, as_json)
+
+
+@app.command("revoke")
+def revoke_keys(
+    key_ids: _KeyIdsArgument = None,
+    users: _UsersOption = None,
+    data_directory: _DirectoryOption = None,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Revoke keys for good. Their requests in progress finish."""
+    _change_keys(_open_store(store_url, data_directory), key_ids, users, {"is_revoked": True}, as_json)
+
+
+def _open_store(store_url: str | None, data_directory: Path | None) -> "FirmStore":
+    """A key in a store that no gateway reads would never work, and a revocation there would have no effect."""
+    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.integrations.gateway.key_copy import has_shared_keys
+
+    if not store_url and data_directory is not None:
+        if not data_directory.is_dir():
+            raise InvalidInputError(f"data_directory={str(data_directory)!r} does not exist; start the gateway first")
+        if has_shared_keys(data_directory):
+            raise InvalidInputError("the gateway of this data directory uses a shared store, so --store-url is needed")
+    return FirmStore(store_url, data_directory)
+
+
+def _change_keys(
+    store: "FirmStore", key_ids: list[str] | None, users: list[str] | None, changes: dict[str, Any], as_json: bool
+) -> None:
+    from fedrouter.firm_store.keys import change_keys
+
+    if not key_ids and not users:
+        raise InvalidInputError("no key is selected, expected a key ID or --user")
+    with store:
+        _print_keys(store.run(change_keys, set(key_ids or ()), set(users or ()), changes), as_json)
+
+
+def _collect_fields(*values: Any) -> dict[str, Any]:
+    """`values` are in the order of _Setting."""
+    fields = {setting.name.lower(): value for setting, value in zip(_Setting, values, strict=True) if value is not None}
+    if "allowed_models" in fields:
+        fields["allowed_models"] = [name.strip() for names in fields["allowed_models"] for name in names.split(",")]
+    return fields
+
+
+def _read_users(path: Path) -> list[str]:
+    try:
+        users = [line.strip() for line in path.read_text(encoding="utf-8-sig").splitlines() if line.strip()]
+    except UnicodeError:
+        raise InvalidInputError(f"{path} is not UTF-8 text") from None
+    if not users:
+        raise InvalidInputError(f"{path} names no user, expected one on each line")
+    return users
+
+
+def _print_keys(keys: list["GatewayKey"], as_json: bool) -> None:
+    names = ("key_id", "user", "role", *(setting.name.lower() for setting in _Setting), "is_revoked")
+    rows = [
+        {name: getattr(key, name) for name in names}
+        | {"created": str(datetime.fromtimestamp(key.creation_time, UTC).date())}
+        for key in sorted(keys, key=lambda key: (key.team or "", key.user or "", key.creation_time))
+    ]
+    used_names = {name for row in rows for name, value in row.items() if value not in (None, False)}
+    cells = [{name: value for name, value in row.items() if name in used_names} for row in rows]
+    print_result(rows, as_json, format_value(cells) if rows else "no keys")

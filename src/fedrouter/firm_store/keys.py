@@ -1,0 +1,136 @@
+"""The keys with which users and teams call the firm's gateways. Only a digest of each secret is stored."""
+
+import hashlib
+import secrets
+import time
+from collections.abc import Collection, Iterable, Mapping
+from typing import Annotated, Any, Literal
+
+import msgspec
+from msgspec.structs import asdict
+from sqlalchemy import Column, Connection, Table, Text, delete, insert, select
+
+from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.formats.federation import ModelName, Name, get_time_ms
+
+Role = Literal["caller", "reporter"]
+_Rate = Annotated[int, msgspec.Meta(ge=1, le=10**12)]
+
+TOPIC = Topic("keys")
+_keys = Table(
+    "gateway_keys", TOPIC.metadata, Column("key_id", Text, primary_key=True), Column("content", Text, nullable=False)
+)
+# Its one row is random and changes with any key, so it also differs after a restore.
+_state = Table("gateway_key_state", TOPIC.metadata, Column("state_id", Text, primary_key=True))
+
+
+class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
+    """What a key, or all keys of a team together, may use. `monthly_budget` is in USD."""
+
+    monthly_budget: Annotated[float, msgspec.Meta(gt=0, le=1e12)] | None = None
+    requests_per_minute: _Rate | None = None
+    tokens_per_minute: _Rate | None = None
+    allowed_models: Annotated[tuple[ModelName, ...], msgspec.Meta(min_length=1)] | None = None
+
+
+class KeySettings(Limits, frozen=True, kw_only=True):
+    """`client` and `matter` are the default labels. A `reporter` key opens the report, and calls no model."""
+
+    user: Name | None = None
+    team: Name | None = None
+    role: Role = "caller"
+    client: Name | None = None
+    matter: Name | None = None
+
+    def __post_init__(self) -> None:
+        if self.user is None and self.team is None:
+            raise ValueError("a key needs a user, a team or both")
+
+
+class GatewayKey(KeySettings, frozen=True, kw_only=True):
+    """`revision` grows with each change. A revoked key is kept, so that no old copy brings it back."""
+
+    key_id: str
+    digest: str
+    creation_time: int
+    revision: int = 0
+    is_revoked: bool = False
+
+    def supersedes(self, other: "GatewayKey | None") -> bool:
+        return other is None or (self.is_revoked, self.revision) > (other.is_revoked, other.revision)
+
+
+_decode_key = msgspec.json.Decoder(GatewayKey).decode
+
+
+def compute_key_digest(secret: bytes) -> str:
+    """A secret has 256 random bits, so a fast hash cannot be searched."""
+    return hashlib.sha256(secret).hexdigest()
+
+
+def generate_key(fields: Mapping[str, Any]) -> tuple[GatewayKey, str]:
+    """Return a key with the KeySettings `fields`, and its secret, which starts with its ID."""
+    key_id = f"fr-{secrets.token_hex(6)}"
+    secret = f"{key_id}-{secrets.token_urlsafe(32)}"
+    identity = {"key_id": key_id, "digest": compute_key_digest(secret.encode()), "creation_time": int(time.time())}
+    return _convert_key({**fields, **identity}), secret
+
+
+@TOPIC.procedure("read")
+def load_keys(connection: Connection, known_state_id: str | None = None) -> tuple[str, list[GatewayKey] | None]:
+    """Return the ID of the keys' state, and all keys unless that is `known_state_id`."""
+    state_id = connection.scalar(select(_state.c.state_id)) or ""
+    return state_id, None if state_id == known_state_id else _select_keys(connection)
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def save_keys(connection: Connection, keys: Iterable[GatewayKey]) -> None:
+    """Store those of `keys` that are new, or that supersede the stored ones."""
+    stored_keys = {key.key_id: key for key in _select_keys(connection)}
+    _write_keys(connection, [key for key in keys if key.supersedes(stored_keys.get(key.key_id))])
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def change_keys(
+    connection: Connection, key_ids: Collection[str], users: Collection[str], changes: Mapping[str, Any]
+) -> list[GatewayKey]:
+    """Apply `changes` to the keys with `key_ids` and to those of `users`, and return them."""
+    stored_keys = _select_keys(connection)
+    # An ID can be a mistyped secret, so it is not quoted.
+    if not {key.key_id for key in stored_keys}.issuperset(key_ids):
+        raise NotFoundError("a key ID is unknown; `fedrouter gateway key list` shows the IDs")
+    if unknown_users := sorted(set(users) - {key.user for key in stored_keys}):
+        raise NotFoundError(f"users={unknown_users} have no key")
+    keys = [
+        # The time keeps a change on a restored store above the lost ones.
+        _convert_key({**asdict(key), **changes, "revision": max(key.revision + 1, get_time_ms())})
+        for key in stored_keys
+        if key.key_id in key_ids or key.user in users
+    ]
+    _write_keys(connection, keys)
+    return keys
+
+
+def _convert_key(fields: Mapping[str, Any]) -> GatewayKey:
+    try:
+        return msgspec.convert(fields, GatewayKey, strict=False)
+    except msgspec.ValidationError as error:
+        raise InvalidInputError(f"invalid key setting: {error}") from error
+
+
+def _select_keys(connection: Connection) -> list[GatewayKey]:
+    return list(map(_decode_key, connection.scalars(select(_keys.c.content))))
+
+
+def _write_keys(connection: Connection, keys: Collection[GatewayKey]) -> None:
+    if keys:
+        statement = create_insert(connection, _keys)
+        statement = statement.on_conflict_do_update(
+            index_elements=["key_id"], set_={"content": statement.excluded.content}
+        )
+        connection.execute(
+            statement, [{"key_id": key.key_id, "content": msgspec.json.encode(key).decode()} for key in keys]
+        )
+        connection.execute(delete(_state))
+        connection.execute(insert(_state).values(state_id=secrets.token_hex(16)))

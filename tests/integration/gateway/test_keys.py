@@ -1,0 +1,248 @@
+"""Keys of users and teams, labels from headers, and the providers that a client allows."""
+
+import contextlib
+import json
+from types import SimpleNamespace
+
+import anthropic
+import openai
+import pytest
+
+from tests.integration.gateway.conftest import SETTINGS
+from tests.support.cluster import run_command, wait_until
+from tests.support.gateway import clear_shared_memory, create_completion, format_toml, read_feedback_rows, run_gateway
+from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_json
+
+BODY = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
+
+
+def run_key_command(gateway, *arguments):
+    return json.loads(run_command("gateway", "key", *arguments, gateway.store_option, "--json").stdout)
+
+
+def send_request(gateway, key, headers=None, **fields):
+    """Each request has its own connection, so any worker may get it."""
+    headers = {"authorization": f"Bearer {key['key']}", "connection": "close", **(headers or {})}
+    return gateway.http.post("/v1/chat/completions", json=BODY | fields, headers=headers)
+
+
+def get_key_status(gateway, key):
+    return gateway.http.get("/v1/models", headers={"authorization": f"Bearer {key['key']}"}).status_code
+
+
+def add_key(gateway, *arguments):
+    key = run_key_command(gateway, "add", *arguments)
+    wait_until(lambda: get_key_status(gateway, key) != 401)
+    return key
+
+
+def format_config(services, **settings):
+    """The cheapest model is at "cloud", the second at "cloud" and "local", and the others at "local"."""
+    cloud, local = ({"base_url": services.upstream.url, "provider": name} for name in ("cloud", "local"))
+    prices = {"input_price": 1000, "output_price": 1000, "cached_input_price": 1000}  # An answer costs 0.005.
+    upstreams = dict.fromkeys(services.models, local) | {services.models[0]: cloud | prices}
+    upstreams[services.models[1]] = {
+        "endpoints": [cloud | {"model": "second-cloud"}, local | {"model": "second-local"}]
+    }
+    upstreams["judge"] = {"endpoints": [cloud | {"model": "judge-cloud"}, local | {"model": "judge-local"}]}
+    return format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams} | settings)
+
+
+@pytest.fixture(scope="module")
+def key_gateway(services, tmp_path_factory):
+    teams = {"tax": {"requests_per_minute": 3}, "ip": {"allowed_models": services.models[1:3]}}
+    teams["probate"] = {"monthly_budget": 0.02}
+    clients = {"Acme Ltd": {"allowed_providers": ["local", "127.0.0.1"]}, "Beta": {"allowed_providers": ["cloud"]}}
+    text = format_config(services, teams=teams, clients=clients)
+    with run_gateway(tmp_path_factory.mktemp("keys"), services.federation, text) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        yield gateway
+
+
+@pytest.fixture
+def gateway(key_gateway, upstream):
+    clear_shared_memory(key_gateway.data_directory)
+    return key_gateway
+
+
+def test_key_works_with_both_clients_until_it_is_revoked(gateway, upstream):
+    key = add_key(gateway, "--user=ann@firm.test")
+    with (
+        openai.OpenAI(base_url=f"{gateway.url}/v1", api_key=key["key"], max_retries=0) as client,
+        anthropic.Anthropic(base_url=gateway.url, api_key=key["key"], max_retries=0) as anthropic_client,
+    ):
+        decision_id = client.chat.completions.create(**BODY).fedrouter["decision_id"]
+        client.post("/feedback", body={"decision_id": decision_id, "quality": 1}, cast_to=object)
+        assert anthropic_client.messages.create(**BODY, max_tokens=5).content
+        secret = key["key"].removeprefix(key["key_id"]).encode()
+        paths = [path for path in gateway.data_directory.parent.rglob("*") if path.is_file()]
+        assert not [path for path in paths if path.exists() and secret in path.read_bytes()]
+        assert not [headers for headers, _ in upstream.requests if secret.decode() in str(headers)]
+        assert run_key_command(gateway, "revoke", key["key_id"])[0]["is_revoked"]
+        wait_until(lambda: get_key_status(gateway, key) == 401)
+        with pytest.raises(openai.AuthenticationError):  # The server has cached this request's head.
+            client.chat.completions.create(**BODY)
+    assert run_key_command(gateway, "list", "--user=ann@firm.test") == []
+    assert len(run_key_command(gateway, "list", "--user=ann@firm.test", "--all")) == 1
+
+
+def test_key_cannot_change_the_node(gateway):
+    headers = {"authorization": f"Bearer {add_key(gateway, '--team=ip')['key']}"}
+    assert gateway.http.put("/v1/blend", content=b"", headers=headers).status_code == 403
+    assert gateway.http.post("/v1/erasures", json={}, headers=headers).status_code == 403
+    assert send_request(gateway, add_key(gateway, "--user=partner", "--role=reporter")).status_code == 403
+
+
+def test_models_are_those_that_both_key_and_team_allow(services, gateway, upstream):
+    models = services.models
+    key = add_key(gateway, "--user=bo", "--team=ip", f"--allowed-models={models[0]},{models[2]}")
+    listed_models = gateway.http.get("/v1/models", headers={"authorization": f"Bearer {key['key']}"}).json()["data"]
+    assert [model["id"] for model in listed_models] == ["auto", models[2]]
+    assert send_request(gateway, key, model=models[0]).json()["error"]["code"] == "model_not_allowed"
+    assert send_request(gateway, key, models=[models[0]]).status_code == 400
+    upstream.handlers[models[2]] = reply_with_error(500)
+    assert send_request(gateway, key).status_code == 500 and upstream.requested_models == [models[2]]
+    run_key_command(gateway, "set", "--user=bo", "--unset=allowed-models")
+    wait_until(lambda: send_request(gateway, key).is_success)
+
+
+def test_labels_come_from_the_body_a_header_or_the_key(gateway, upstream):
+    def get_labels(headers=None, **routing):
+        decision_id = send_request(gateway, key, headers, fedrouter=routing).json()["fedrouter"]["decision_id"]
+        gateway.http.post("/v1/feedback", json={"decision_id": decision_id, "quality": 1}).raise_for_status()
+        (row,) = [
+            row for row in read_feedback_rows(gateway.data_directory) if row["query_id"] in decision_id.split(".")
+        ]
+        return row["client"], row["matter"]
+
+    key = add_key(gateway, "--user=cy", "--client=Default", "--matter=M-1")
+    assert get_labels() == ("Default", "M-1")
+    assert get_labels({"x-fedrouter-matter": "M-2"}) == ("Default", "M-2")
+    assert get_labels({"X-FedRouter-Client": "M%C3%BCller 100%"}) == ("Müller 100%", None)
+    assert get_labels({"x-fedrouter-client": "Other"}, client="Other", matter="M-3") == ("Other", "M-3")
+    assert not [name for headers, _ in upstream.requests for name in headers if "fedrouter" in name.lower()]
+    for headers in ({"x-fedrouter-client": "Other"}, {"x-fedrouter-matter": "%FF"}, {"x-fedrouter-matter": "a%0Ab"}):
+        assert send_request(gateway, key, headers, fedrouter={"client": "Acme Ltd"}).status_code == 400
+    headers = [("x-fedrouter-client", "Acme Ltd"), ("x-fedrouter-client", "Other")]
+    assert gateway.http.post("/v1/chat/completions", json=BODY, headers=headers).status_code == 400
+
+
+def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):
+    keys = [add_key(gateway, f"--user={user}", "--team=tax") for user in ("di", "ed")]
+    responses = [send_request(gateway, key) for key in keys * 2]
+    assert [response.status_code for response in responses] == [200, 200, 200, 429] and len(upstream.requests) == 3
+    assert 0 < int(responses[3].headers["retry-after"]) <= 20 and "of team:tax is 3" in responses[3].text
+    key, messages = add_key(gateway, "--user=flo", "--tokens-per-minute=100"), [{"role": "user", "content": "a " * 400}]
+    assert [send_request(gateway, key, messages=messages).status_code for _ in range(2)] == [200, 429]
+
+
+@pytest.mark.parametrize("client", ["Acme Ltd", "ACME  ltd.", "Other; Acme Ltd", '["Other", "Acme Ltd"]'])
+def test_clients_providers_bind_every_fallback(services, gateway, upstream, client):
+    assert create_completion(gateway, routing={"client": client}).fedrouter["provider"] == "local"
+    upstream.handlers = dict.fromkeys(["second-local", *services.models[2:]], reply_with_error(429))
+    with pytest.raises(openai.RateLimitError):
+        create_completion(gateway, extra_headers={"x-fedrouter-client": client})
+    with pytest.raises(openai.UnprocessableEntityError, match="allowed_providers"):
+        create_completion(gateway, routing={"client": client}, model=services.models[0])
+    assert set(upstream.requested_models) == {"second-local", *services.models[2:]}
+
+
+def test_hosted_embedder_gets_no_text_of_a_client_that_does_not_allow_it(gateway, upstream):
+    assert not create_completion(gateway, routing={"client": "Beta"}).fedrouter["is_embedded"]
+    assert create_completion(gateway, routing={"client": "Acme Ltd"}).fedrouter["is_embedded"]
+    assert "fedrouter_gateway_embedder_failures_total 0.0" in gateway.http.get("/metrics").text
+    with pytest.raises(openai.UnprocessableEntityError, match="allowed_providers"):
+        create_completion(gateway, routing={"client": "Beta; Acme Ltd"})
+
+
+def test_judge_uses_only_the_clients_providers_and_falls_back(services, upstream, tmp_path):
+    (grade := create_chat_answer("judge")[0])["choices"][0]["message"]["content"] = '{"score": 1}'
+    upstream.handlers = {"judge-cloud": reply_with_error(429), "judge-local": reply_with_json(grade)}
+    text = format_config(
+        services, judge={"model": "judge", "sample_rate": 1, "has_exclusions": False}, requires_client=True,
+        clients={"Acme": {"allowed_providers": ["local", "127.0.0.1"]}},
+    )  # fmt: skip
+    with run_gateway(tmp_path, services.federation, text) as gateway:
+        for count, client in enumerate(("Acme", "Other"), 1):
+            create_completion(gateway, routing={"client": client})
+            wait_until(lambda count=count: len(read_feedback_rows(gateway.data_directory)) == count)
+        with pytest.raises(openai.BadRequestError, match="names no client"):
+            create_completion(gateway)
+    assert upstream.requested_models == [
+        "second-local",
+        "judge-local",
+        services.models[0],
+        "judge-cloud",
+        "judge-local",
+    ]
+
+
+def test_command_refuses_what_would_have_no_effect(gateway, tmp_path):
+    for arguments, message in (
+        (["add", gateway.store_option], "needs a user, a team or both"),
+        (["add", "--user=a", "--monthly-budget=-1", gateway.store_option], "monthly_budget"),
+        (["add", "--user=a", f"--data-directory={tmp_path / 'typo'}"], "does not exist"),
+        (["revoke", "fr-0", gateway.store_option], "key ID is unknown"),
+        (["revoke", "--user=nobody", gateway.store_option], "have no key"),
+    ):
+        assert message in run_command("gateway", "key", *arguments, expected_status=1).stderr
+
+
+def test_4000_keys_are_added_at_once(gateway, tmp_path):
+    (path := tmp_path / "users.txt").write_text("".join(f"lawyer-{index}\r\n" for index in range(4000)), "utf-8-sig")
+    keys = run_key_command(gateway, "add", f"--users-file={path}", "--team=all", "--requests-per-minute=60")
+    assert [key["user"] for key in keys] == [f"lawyer-{index}" for index in range(4000)]
+    wait_until(lambda: get_key_status(gateway, keys[0]) == 200)
+    assert {send_request(gateway, key).status_code for key in keys[::200]} == {200}
+
+
+@pytest.fixture
+def firm(services, upstream, postgres_server, postgres_database_url, tmp_path):
+    """Starts gateways that share a store, and can cut that off."""
+
+    @contextlib.contextmanager
+    def start_gateway(name):
+        text = format_config(services, store_url=postgres_database_url, node={"name": name, "exploration_rate": 0})
+        with run_gateway(tmp_path / name, services.federation, text) as gateway:
+            gateway.store_option = f"--store-url={postgres_database_url}"
+            yield gateway
+
+    def set_store_available(is_available):
+        name = postgres_database_url.rpartition("/")[2]
+        postgres_server.execute_statement(f"ALTER DATABASE {name} ALLOW_CONNECTIONS {is_available}")
+        postgres_server.execute_statement(
+            f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{name}'"
+        )
+
+    return SimpleNamespace(start_gateway=start_gateway, set_store_available=set_store_available)
+
+
+@pytest.mark.replicated
+def test_keys_and_rate_limits_hold_on_every_gateway(firm):
+    with firm.start_gateway("a") as first, firm.start_gateway("b") as second:
+        key, other_key = add_key(first, "--user=ann", "--requests-per-minute=1"), add_key(second, "--user=bo")
+        wait_until(lambda: get_key_status(first, other_key) == 200)
+        assert [send_request(first, key).status_code for _ in range(2)] == [200, 429]
+        # A command and two reads of the store take longer than the exchange of the counts.
+        for user in ("cy", "di"):
+            add_key(second, f"--user={user}")
+        assert send_request(second, key).status_code == 429
+        run_key_command(first, "revoke", "--user=bo")
+        wait_until(lambda: get_key_status(first, other_key) == get_key_status(second, other_key) == 401)
+        arguments = "gateway", "key", "add", "--user=ed", f"--data-directory={first.data_directory}"
+        assert "--store-url is needed" in run_command(*arguments, expected_status=1).stderr
+
+
+@pytest.mark.replicated
+def test_keys_work_while_the_store_is_down_even_after_a_restart(firm):
+    with firm.start_gateway("a") as gateway:
+        key, revoked_key = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
+        run_key_command(gateway, "revoke", "--user=bo")
+        wait_until(lambda: '"is_revoked":true' in (gateway.data_directory / "keys.json").read_text())
+        firm.set_store_available(False)
+        wait_until(lambda: "cannot read the keys" in gateway.log_path.read_text())
+        assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
+    with firm.start_gateway("a") as gateway:
+        assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
+        firm.set_store_available(True)
+        assert send_request(gateway, add_key(gateway, "--user=cy")).is_success

@@ -1,0 +1,85 @@
+"""Keys and rate limits across workers, on each kind of store."""
+
+import asyncio
+import random
+from pathlib import Path
+
+import pytest
+
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.keys import GatewayKey, change_keys, compute_key_digest, generate_key, load_keys, save_keys
+from fedrouter.http.server.messages import HttpError
+from fedrouter.integrations.gateway.key_copy import KeyCopy
+from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter
+
+FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
+
+
+def synchronize_copy(store, directory):
+    async def run_steps():
+        await copy.fetch_keys()
+        await copy.save_copies()
+
+    directory.mkdir(exist_ok=True)
+    copy = KeyCopy(store, directory)
+    asyncio.run(run_steps())
+    return copy.keys
+
+
+def test_restored_store_gets_its_lost_keys_and_revocations_back(firm_store, tmp_path):
+    old_keys = [generate_key({"user": user})[0] for user in ("ann", "bo")]
+    (tmp_path / "lost").mkdir()
+    with FirmStore(None, tmp_path / "lost") as lost_store:
+        lost_store.run(save_keys, [*old_keys, generate_key({"user": "cy"})[0]])
+        lost_store.run(change_keys, [], ["ann"], {"is_revoked": True})
+        lost_store.run(change_keys, [], ["bo"], {"monthly_budget": 5})
+        synchronize_copy(lost_store, tmp_path / "gateway")
+    firm_store.run(save_keys, old_keys)
+    firm_store.run(change_keys, [], ["ann", "bo"], {"monthly_budget": 7})
+    expected_values = {"ann": (True, None), "bo": (False, 7), "cy": (False, None)}
+    for keys in (synchronize_copy(firm_store, tmp_path / "gateway").values(), firm_store.run(load_keys)[1]):
+        assert {key.user: (key.is_revoked, key.monthly_budget) for key in keys} == expected_values
+
+
+def test_old_or_damaged_copy_undoes_no_revocation(firm_store, tmp_path):
+    firm_store.run(save_keys, [generate_key({"team": "tax"})[0]])
+    (key_id,) = synchronize_copy(firm_store, tmp_path / "gateway")
+    firm_store.run(change_keys, [key_id], [], {"is_revoked": True})
+    assert synchronize_copy(firm_store, tmp_path / "gateway")[key_id].is_revoked
+    (tmp_path / "gateway/keys.json").write_text('{"format_version": 1, "keys')
+    assert KeyCopy(firm_store, tmp_path / "gateway").keys is None
+    assert synchronize_copy(firm_store, tmp_path / "gateway")[key_id].is_revoked
+
+
+def test_copy_of_version_1_opens(tmp_path):
+    (key,) = KeyCopy(FirmStore(None, tmp_path), FIXTURE_DIRECTORY / "gateway-keys-v1").keys.values()
+    assert key == GatewayKey(
+        key_id="fr-0123456789ab", digest=compute_key_digest(b"fr-0123456789ab-example"), creation_time=1799539200,
+        user="ann", team="tax", monthly_budget=50, requests_per_minute=60, allowed_models=("a",), client="Acme",
+    )  # fmt: skip
+
+
+@pytest.mark.parametrize("worker_weights", [(1, 1, 1, 1), (1, 0, 0, 0), (20, 5, 1, 0)])
+def test_workers_together_admit_the_limit_however_the_load_is_spread(firm_store, worker_weights):
+    """The load is five times the limit. In a minute, a limit admits its burst and as much again."""
+
+    async def count_admissions():
+        nonlocal now
+        admitted_count = 0
+        for step in range(3000):
+            if step % 50 == 0:
+                for limiter in limiters:
+                    await limiter.exchange_reports()
+            now += 0.02
+            try:
+                rng.choices(limiters, worker_weights)[0].admit_request([limit], 0)
+                admitted_count += 1
+            except HttpError as error:
+                assert error.http_status == 429
+        return admitted_count
+
+    now, rng, limit = 0.0, random.Random(0), RateLimit("requests_per_minute of key:a", "requests", 600)
+    limiters = [RateLimiter(firm_store, lambda: now) for _ in worker_weights]
+    for limiter in limiters:
+        limiter.set_limits([limit])
+    assert asyncio.run(count_admissions()) == pytest.approx(1200, rel=0.03)
