@@ -1,44 +1,69 @@
-"""`fedrouter audit`: explain and replay the decisions in a routing node's audit log."""
+"""`fedrouter audit`: explain and replay the decisions in the audit log of a node, or of the whole firm."""
 
 import functools
 from pathlib import Path
 from typing import Annotated
 
+import msgspec
 import typer
 
-from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.cli.firm_blocks import open_used_store, report_silent_nodes
+from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result
+from fedrouter.cli.router import check_location
 from fedrouter.errors import NotFoundError
-from fedrouter.formats.credentials import load_credentials
+from fedrouter.firm_store.controls import wait_for_nodes
+from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.router.audit.explanation import explain_decision
 from fedrouter.router.audit.reader import find_record
-from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.replay import TableSource, replay_log
+from fedrouter.router.audit.source import SegmentSource
+from fedrouter.router.shared_store.audit import StoredSegments
+from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.table_loader import load_served_table
 
 app = typer.Typer(no_args_is_help=True, help="Explain and replay recorded decisions.")
 
 DataDirectoryOption = Annotated[
-    Path, typer.Option(exists=True, file_okay=False, help="The routing node's data directory, or a copy of it.")
+    Path | None,
+    typer.Option(exists=True, file_okay=False, help="Read this node's data directory, or a copy, and not the store."),
 ]
+_UPLOAD_TIMEOUT_SECONDS = 60.0
 
 
 @app.command("explain")
 def explain_record(
-    decision_id: str, credentials: CredentialsOption, data_directory: DataDirectoryOption, as_json: JsonOption = False
-) -> None:
+    decision_id: str, credentials: CredentialsOption, data_directory: DataDirectoryOption = None,
+    store_url: StoreUrlOption = None, as_json: JsonOption = False,
+) -> None:  # fmt: skip
     """Show a decision's table version, region, estimates, evidence and excluded models."""
-    record = find_record(data_directory, decision_id)
-    table = load_served_table(data_directory, load_credentials(credentials), *record.header.get_table_key())
-    print_result(explain_decision(decision_id, record, table), as_json)
+    check_location(data_directory, store_url)
+    location, load_table, _ = _open_log(load_credentials(credentials), data_directory, store_url)
+    record = find_record(location, decision_id)
+    print_result(explain_decision(decision_id, record, load_table(*record.header.get_table_key())), as_json)
 
 
 @app.command("replay")
 def replay_records(
-    credentials: CredentialsOption, data_directory: DataDirectoryOption, as_json: JsonOption = False
-) -> None:
+    credentials: CredentialsOption, data_directory: DataDirectoryOption = None, store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:  # fmt: skip
     """Recompute every recorded decision from the signed tables. Exit with 1 unless all match."""
-    if not (data_directory / "tables").is_dir() and not (data_directory / "audit").is_dir():
+    check_location(data_directory, store_url)
+    if data_directory and not (data_directory / "tables").is_dir() and not (data_directory / "audit").is_dir():
         raise NotFoundError(f"data_directory={str(data_directory)!r} holds neither tables nor an audit log")
-    load_table = functools.partial(load_served_table, data_directory, load_credentials(credentials))
-    report = replay_log(data_directory, functools.lru_cache(16)(load_table))
-    print_result(report, as_json)
+    location, load_table, fields = _open_log(load_credentials(credentials), data_directory, store_url)
+    report = replay_log(location, functools.lru_cache(16)(load_table))
+    print_result(msgspec.structs.asdict(report) | fields, as_json)
     raise typer.Exit(0 if report.is_verified else 1)
+
+
+def _open_log(
+    credentials: Credentials, data_directory: Path | None, store_url: str | None
+) -> tuple[Path | SegmentSource, TableSource, dict[str, object]]:
+    """Return where the segments and their tables are, and further fields of a report."""
+    if data_directory is not None:
+        return data_directory, functools.partial(load_served_table, data_directory, credentials), {}
+    store = open_used_store(store_url, credentials)
+    confirmation = wait_for_nodes(store, "audit_revision", _UPLOAD_TIMEOUT_SECONDS)
+    load_table = functools.partial(load_stored_table, store, credentials)
+    return StoredSegments(store, confirmation.follower_ids), load_table, report_silent_nodes(confirmation)

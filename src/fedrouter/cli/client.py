@@ -18,7 +18,14 @@ from fedrouter.cli.client_erasure import erase_queries, format_release
 from fedrouter.cli.client_holds import StateOption
 from fedrouter.cli.client_logs import LogConfigOption, OptionalCredentials, register_commands
 from fedrouter.cli.client_preview import format_preview
-from fedrouter.cli.output import CredentialsOption, JsonOption, format_value, print_progress, print_result
+from fedrouter.cli.output import (
+    CredentialsOption,
+    JsonOption,
+    StoreUrlOption,
+    format_value,
+    print_progress,
+    print_result,
+)
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.changes import load_change_log
@@ -89,6 +96,7 @@ def upload_summary(
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     retry_seconds: RetryOption = 60,
     data_directories: client_blend.NodeDirectoriesOption = None,
+    store_url: StoreUrlOption = None,
     node_urls: client_blend.NodeUrlsOption = None,
     node_token_file: client_blend.NodeTokenOption = None,
     node_ca_certificate: client_blend.NodeCertificateOption = None,
@@ -102,7 +110,7 @@ def upload_summary(
     member = load_credentials(credentials)
     refresher, erasure_sender = client_blend.connect_nodes(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
-        member.public_key,
+        member, store_url,
     )  # fmt: skip
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     result = upload_log(
@@ -174,6 +182,7 @@ def run_client(
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
     data_directories: client_blend.NodeDirectoriesOption = None,
+    store_url: StoreUrlOption = None,
     node_urls: client_blend.NodeUrlsOption = None,
     node_token_file: client_blend.NodeTokenOption = None,
     node_ca_certificate: client_blend.NodeCertificateOption = None,
@@ -197,7 +206,7 @@ def run_client(
             raise InvalidInputError(f"path={str(path)!r} does not exist")
     refresher, erasure_sender = client_blend.connect_nodes(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
-        load_credentials(credentials).public_key,
+        load_credentials(credentials), store_url,
     )  # fmt: skip
 
     def request_stop(signal_number: int, frame: object) -> None:

@@ -6,6 +6,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import parse_model_list
 
 if TYPE_CHECKING:
@@ -45,11 +46,15 @@ def connect_nodes(
     node_token_file: Path | None,
     node_ca_certificate: Path | None,
     prices: str,
-    public_key: str,
+    credentials: Credentials,
+    store_url: str | None,
 ) -> "tuple[BlendRefresher, ErasureSender]":
     from fedrouter.cli.client_delivery import ErasureSender
     from fedrouter.client.upload.blend_refresh import BlendRefresher
+    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.policy.table.blend import Blend
     from fedrouter.router.client import RouterClient
+    from fedrouter.router.shared_store.blend import publish_blend
 
     if bool(node_urls) != bool(node_token_file):
         raise typer.BadParameter("give --node-url and --node-token-file together")
@@ -59,14 +64,22 @@ def connect_nodes(
         return RouterClient(node_urls, node_token_file.read_text().strip(), ca_certificate_path=node_ca_certificate)
 
     def send_blend(content: bytes) -> None:
-        with open_client() as client:
-            client.send_blend(content)
+        if store is not None:
+            publish_blend(store, Blend.from_bytes(content))
+        if node_urls:
+            with open_client() as client:
+                client.send_blend(content)
 
+    store = FirmStore(store_url, None, credentials) if store_url else None
     models = parse_model_list(prices) if prices else ()
     refresher = BlendRefresher(
-        log, log_config, state_directory, data_directories or (), send_blend if node_urls else None, models
+        log, log_config, state_directory, data_directories or (), send_blend if node_urls or store else None, models
     )
     sender = ErasureSender(
-        state_directory, refresher.list_node_directories, open_client if node_urls else None, public_key
+        state_directory,
+        refresher.list_node_directories,
+        open_client if node_urls else None,
+        credentials.public_key,
+        store,
     )
     return refresher, sender

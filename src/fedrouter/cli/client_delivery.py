@@ -8,6 +8,8 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from fedrouter.errors import FedRouterError
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import add_erasures, find_missing_ids
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
 from fedrouter.router.client import RouterClient
 from fedrouter.router.erasure.delivery import ErasureInbox
@@ -17,14 +19,15 @@ _logger = logging.getLogger(__name__)
 
 
 class ErasureSender:
-    """`open_client` reaches the nodes on other machines, if there are any."""
+    """`open_client` reaches the nodes on other machines, if there are any. A shared `store` reaches all."""
 
     def __init__(
         self, state_directory: Path, list_directories: Callable[[], Sequence[Path]],
-        open_client: Callable[[], RouterClient] | None, public_key: str,
+        open_client: Callable[[], RouterClient] | None, public_key: str, store: FirmStore | None = None,
     ) -> None:  # fmt: skip
         self._log, self._list_directories = ErasureLog(state_directory), list_directories
         self._open_client, self._public_key = open_client, public_key
+        self._store = store
         self._get_inbox = functools.cache(ErasureInbox)
         self._cache: tuple[str | None, dict[str, ErasureEntry]] = None, {}
 
@@ -38,7 +41,7 @@ class ErasureSender:
             functools.partial(self._send_to_directory, path) for path in self._list_directories()
         ]
         errors = []
-        for send in (*senders, self._send_to_urls):
+        for send in (*senders, self._send_to_urls, self._send_to_store):
             try:
                 send()
             except (FedRouterError, OSError) as error:
@@ -73,6 +76,10 @@ class ErasureSender:
         inbox, entries_by_id = self._get_inbox(data_directory), self._cache[1]
         if missing_ids := inbox.add_entries(entries_by_id, ()):
             inbox.add_entries(entries_by_id, [entries_by_id[key] for key in missing_ids])
+
+    def _send_to_store(self) -> None:
+        if self._store is not None and (missing_ids := self._store.run(find_missing_ids, self._cache[1])):
+            self._store.run(add_erasures, [self._cache[1][key] for key in missing_ids])
 
     def _send_to_urls(self) -> None:
         if self._open_client is not None:

@@ -9,7 +9,7 @@ import msgspec
 import typer
 
 from fedrouter.cli.client_logs import OptionalCredentials
-from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 
@@ -33,6 +33,7 @@ def erase_queries(
         list[Path] | None,
         typer.Option(exists=True, file_okay=False, help="Also erase from this routing node's files. Repeatable."),
     ] = None,
+    store_url: StoreUrlOption = None,
     blend: Annotated[
         list[Path] | None, typer.Option(exists=True, dir_okay=False, help="Also erase from this blend. Repeatable.")
     ] = None,
@@ -59,8 +60,8 @@ def erase_queries(
             "client. Run one command for each if you mean both, or erase one client's matter with --query-id-file",
             "ambiguous_erasure",
         )
-    if not (state_directory or data_directory or blend):
-        raise typer.BadParameter("give --state-directory, --data-directory or --blend")
+    if not (state_directory or data_directory or store_url or blend):
+        raise typer.BadParameter("give --state-directory, --data-directory, --store-url or --blend")
 
     def confirm_unattributed(records: "UnattributedRecords") -> bool:
         if unattributed is None and records.decision_ids and not dry_run:
@@ -70,12 +71,12 @@ def erase_queries(
     member = load_credentials(credentials) if credentials else None
     directories = list({path.resolve(): path for path in data_directory or ()}.values())
     erasure = FirmErasure(
-        state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run
+        state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run, store_url
     )
     report, copies = erasure.erase_identifiers({"query_id": query_ids, "client": client or (), "matter": matter or ()})
     fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
     text = format_value({**fields, "uploads": [format_release(record) for record in report.uploads]})
-    if not data_directory:
+    if not (data_directory or store_url):
         text += "\nRouting nodes and blends may hold these queries too: repeat this with --data-directory and --blend."
     elif not state_directory:
         text += "\nUploads may hold these queries too: repeat this command, and add --state-directory."

@@ -1,7 +1,7 @@
 """One erasure across a firm's ledger, routing nodes, gateways and blends.
 
-The links are resolved read-only first. The ledger then records the erasure, every node's log gets the entry, and only
-after that is any record of a node redacted.
+The links are resolved read-only first. The ledger then records the erasure, the log of every node and store gets the
+entry, and only after that is any record redacted. The nodes of a shared store redact their own files.
 """
 
 import collections
@@ -14,11 +14,15 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from fedrouter.cli.firm_blocks import report_silent_nodes
 from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
+from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, load_erasures
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
     ErasableStore,
@@ -37,19 +41,22 @@ from fedrouter.router.audit.attempts import find_other_attempts
 from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
 from fedrouter.router.erasure.follower import apply_erasure, lock_erasures
 from fedrouter.router.erasure.log import append_erasures, open_erasure_log
-from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, read_feedback_ids
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, RecordStore, read_feedback_ids
+from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_records
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
 from fedrouter.router.state.release_lock import check_release
 
 # Holds a log of the unattributed decisions that await the user's answer. `client run` may deliver the erasure to the
 # nodes meanwhile, which then no longer have the queries to which those records are equal.
 _UNANSWERED_DIRECTORY_NAME = "unattributed"
+_UPLOAD_TIMEOUT_SECONDS, _REDACTION_TIMEOUT_SECONDS = 10.0, 600.0
 
 
 class CopyReport(msgspec.Struct):
     """`served_blend_count` counts the blends that nodes had stored for replay.
 
-    The first two counts include the unattributed records only if those are erased.
+    The first two counts include the unattributed records only if those are erased. `silent_nodes` redact their files
+    when they next reach the shared store.
     """
 
     feedback_row_count: int = 0
@@ -60,6 +67,7 @@ class CopyReport(msgspec.Struct):
     usage_record_count: int = 0
     served_blend_count: int = 0
     blend_row_count: int = 0
+    silent_nodes: list[str] = []
 
 
 @dataclass(frozen=True)
@@ -73,6 +81,15 @@ class FirmErasure:
     credentials: Credentials | None = None
     cache_directory: Path | None = None
     dry_run: bool = False
+    store_url: str | None = None
+
+    @functools.cached_property
+    def _shared_store(self) -> FirmStore | None:
+        return FirmStore(self.store_url, None, self.credentials) if self.store_url else None
+
+    @functools.cached_property
+    def _firm_stores(self) -> list[FirmStore]:
+        return [self._shared_store] if self._shared_store else [FirmStore(None, path) for path in self.data_directories]
 
     def erase_identifiers(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         """Raise NotFoundError if no store has, or has had, a record of `identifiers`."""
@@ -80,9 +97,19 @@ class FirmErasure:
             if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
                 raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
             check_release(directory)
+        if self._firm_stores and (store := self._shared_store):
+            # The latest decisions belong in the report. A node that cannot send them redacts them by itself.
+            with contextlib.suppress(NodeTimeoutError):
+                wait_for_nodes(store, "audit_revision", _UPLOAD_TIMEOUT_SECONDS)
         # `client run` delivers the erasure as soon as the ledger has it, and a node would redact what is read here.
         with lock_erasures(() if self.dry_run else self.data_directories):
-            return self._erase_locked_stores(identifiers)
+            report, copies = self._erase_locked_stores(identifiers)
+        if copies and not self.dry_run and (store := self._shared_store):
+            confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS)
+            finish_store_erasures(store)  # A node may have linked further decisions.
+            report_silent_nodes(confirmation)
+            copies.silent_nodes = confirmation.silent_nodes
+        return report, copies
 
     def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         query_ids = identifiers.get("query_id", ())
@@ -90,15 +117,18 @@ class FirmErasure:
         identifiers = {**identifiers, "query_id": [*query_ids, *attempt_ids]}
         entry = create_erasure_entry(identifiers)
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
-        logs = map(open_erasure_log, self.data_directories)
-        entry = replace(entry, decision_digests=_find_recorded_decisions(entry, list(logs)))
+        entries = [other for path in self.data_directories for other in open_erasure_log(path).read_entries()]
+        entries += self._shared_store.run(load_erasures) if self._shared_store else []
+        entry = replace(entry, decision_digests=_find_recorded_decisions(entry, entries))
         usage_stores = [store for path in self.data_directories for store in list_erasable_stores(path)]
-        entry = resolve_links(entry, [*self._list_record_stores(), *usage_stores])
+        entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
+        # No lock keeps the nodes of a shared store from redacting these, once the ledger has the erasure.
+        embeddings = [rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)]
         report, copies = self._erase_ledger_rows(identifiers, entry), None
         own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()
         blend_paths = list({path.resolve(): path for path in (*own_paths, *self.blend_paths)}.values())
-        if self.data_directories or blend_paths:
-            report, copies = self._erase_copies(identifiers, entry, report, blend_paths)
+        if self._firm_stores or blend_paths:
+            report, copies = self._erase_copies(identifiers, entry, report, blend_paths, embeddings)
         if self.state_directory and not self.dry_run:
             delete_partial_files(self.state_directory, BLEND_FILE_NAME)
         if not report.query_count and not entry.decision_digests and copies in (None, CopyReport()):
@@ -109,8 +139,15 @@ class FirmErasure:
             )
         return report, copies
 
-    def _list_record_stores(self) -> list[AuditStore | FeedbackStore]:
-        return [store for path in self.data_directories for store in (FeedbackStore(path), AuditStore(path))]
+    def _list_local_records(self) -> list[RecordStore]:
+        return [store for path in self.data_directories for store in (AuditStore(path), FeedbackStore(path))]
+
+    def _list_stored_records(self, blend_filter: BlendFilter | None = None) -> list[ErasableStore]:
+        return [records for store in self._firm_stores for records in list_stored_records(store, blend_filter)]
+
+    def _list_record_stores(self) -> list[RecordStore]:
+        stored_records = (store for store in self._list_stored_records() if isinstance(store, RecordStore))
+        return [*self._list_local_records(), *stored_records]
 
     def _erase_ledger_rows(self, identifiers: Identifiers, entry: ErasureEntry) -> ErasureReport:
         if self.state_directory is None:
@@ -121,15 +158,16 @@ class FirmErasure:
         )  # fmt: skip
 
     def _erase_copies(
-        self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path]
-    ) -> tuple[ErasureReport, CopyReport]:
+        self, identifiers: Identifiers, entry: ErasureEntry, report: ErasureReport, blend_paths: Sequence[Path],
+        erased_embeddings: Sequence[Array],
+    ) -> tuple[ErasureReport, CopyReport]:  # fmt: skip
         ledger = Ledger()
         if self.state_directory:
             with (ledger_store := LedgerStore(self.state_directory)).hold_lock():
                 ledger = ledger_store.load_ledger()
         queries = ErasedQueries(ledger, ErasedSet([ErasureEntry(identifiers=entry.identifiers)]))
         has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)
-        for embeddings in (rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)):
+        for embeddings in erased_embeddings:
             queries.add_embeddings(embeddings)
             has_match = True
         unattributed = self._find_unattributed_records(entry, queries)
@@ -151,6 +189,13 @@ class FirmErasure:
         counts = collections.Counter[str]()
         for name, match in matches:
             counts[name] += match.record_count
+        stored_records, stored_counts = self._list_stored_records(blend_filter), collections.Counter[str]()
+        for store in stored_records:
+            if isinstance(store, RecordStore):
+                store.select_more = select_more
+            matches.append((store.name, match := store.find_records(entry)))
+            stored_counts[store.name] += match.record_count
+        counts |= stored_counts  # The larger of each, because a shared store has copies of the nodes' records.
         copies = CopyReport(
             counts["feedback"],
             counts["audit"],
@@ -159,36 +204,41 @@ class FirmErasure:
             unattributed.decision_ids,
             counts["usage"],
             sum(len(store.find_copies(entry)) for store in blend_stores.values()),
-            sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths),
+            sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths) or counts["blend"],
         )
         if not self.dry_run:
             for path in self.data_directories:
                 append_erasures(path, [entry])
+            for firm_store in self._firm_stores:
+                firm_store.run(add_erasures, [entry])
             # Only the nodes' records link a query that the ledger has not read to its identifiers, so they go last.
             for path in blend_paths:
                 erase_blend_rows(path, entry, blend_filter, dry_run=False)
             apply_erasure(entry, {path: [store, *other_stores[path]] for path, store in blend_stores.items()})
+            for firm_store in self._firm_stores:
+                own_records = stored_records if self._shared_store else list_stored_records(firm_store)
+                apply_stored_erasures(firm_store, [entry], own_records)
         matched_identifiers = {identifier for _, match in matches for identifier in match.identifiers}
         unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_identifiers))
         return replace(report, unmatched_identifier_count=unmatched_count), copies
 
     def _find_unattributed_records(self, entry: ErasureEntry, queries: ErasedQueries) -> UnattributedRecords:
         if self.state_directory is None:
-            return find_unattributed_records(self.data_directories, entry, queries.match_embeddings)
+            return find_unattributed_records(self._list_record_stores(), entry, queries.match_embeddings)
         template = LedgerStore(self.state_directory).ledger_path
         log = ErasureLog(self.state_directory / _UNANSWERED_DIRECTORY_NAME, template)
-        known_digests = _find_recorded_decisions(entry, [log])
-        records = find_unattributed_records(self.data_directories, entry, queries.match_embeddings, known_digests)
+        known_digests = _find_recorded_decisions(entry, log.read_entries())
+        records = find_unattributed_records(self._list_record_stores(), entry, queries.match_embeddings, known_digests)
         if records.decision_digests and not self.dry_run:
             create_private_directory(log.path.parent)
             log.append_entries([replace(entry, decision_digests=frozenset(records.decision_digests))])
         return records
 
 
-def _find_recorded_decisions(entry: ErasureEntry, logs: Sequence[ErasureLog]) -> frozenset[int]:
-    """Return the decisions of the entries in `logs` that name one of the identifiers of `entry`."""
+def _find_recorded_decisions(entry: ErasureEntry, other_entries: Sequence[ErasureEntry]) -> frozenset[int]:
+    """Return the decisions of those `other_entries` that name one of the identifiers of `entry`."""
     identifiers = entry.identifiers | {Identifier("untyped", digest) for _, digest in entry.identifiers}
-    entries = (other for log in logs for other in log.read_entries() if other.identifiers & identifiers)
+    entries = (other for other in other_entries if other.identifiers & identifiers)
     return frozenset[int]().union(*(other.decision_digests for other in entries))
 
 

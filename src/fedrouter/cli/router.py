@@ -8,10 +8,10 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result, print_start
-from fedrouter.errors import InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
 from fedrouter.router.settings import (
+    DEFAULT_AUDIT_RETENTION_DAYS,
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -19,7 +19,6 @@ from fedrouter.router.settings import (
     NodeSettings,
     get_default_name,
 )
-from fedrouter.router.state.block_list import change_blocked_models, get_judge_model_path
 
 app = typer.Typer(no_args_is_help=True)
 
@@ -30,7 +29,9 @@ TokenFileOption = Annotated[
 ]
 TlsCertificateOption = Annotated[Path | None, typer.Option(help="PEM certificate chain.")]
 ModelsArgument = Annotated[list[str], typer.Argument(metavar="MODEL...")]
-DataDirectoryOption = Annotated[Path, typer.Option(exists=True, file_okay=False, help="The node's data directory.")]
+DataDirectoryOption = Annotated[
+    Path | None, typer.Option(exists=True, file_okay=False, help="The node's data directory. Optional with a store.")
+]
 TlsKeyOption = Annotated[Path | None, typer.Option(help="PEM private key.")]
 
 
@@ -65,6 +66,9 @@ def serve_router(
     ] = DEFAULT_MAX_EXPLORATION_RATE,
     blend: Annotated[Path | None, typer.Option(help="The firm's blend. By default DATA_DIRECTORY/firm.blend.")] = None,
     audit_size_mib: Annotated[int, typer.Option(help="Older audit records are deleted.")] = DEFAULT_AUDIT_SIZE_MIB,
+    audit_retention_days: Annotated[
+        int, typer.Option(help="A shared store keeps the audit records this long.")
+    ] = DEFAULT_AUDIT_RETENTION_DAYS,
     on_audit_failure: Annotated[
         AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")
     ] = "drop",
@@ -93,6 +97,7 @@ def serve_router(
         max_exploration_rate=max_exploration_rate,
         blend_path=blend,
         audit_size_mib=audit_size_mib,
+        audit_retention_days=audit_retention_days,
         feedback_retention_days=feedback_retention_days,
         on_audit_failure=on_audit_failure,
     )
@@ -103,19 +108,29 @@ def serve_router(
 
 
 @app.command("block")
-def block_models(models: ModelsArgument, data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
-    """Stop a node from choosing these models, at once and until they are unblocked."""
-    from fedrouter.router.state.table_store import read_model_pool
+def block_models(
+    models: ModelsArgument, data_directory: DataDirectoryOption = None, store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:  # fmt: skip
+    """Stop a node, or with a store all of the firm's, from choosing these models until they are unblocked."""
+    from fedrouter.cli.firm_blocks import add_blocks
 
-    pool = read_model_pool(data_directory)
-    judge_path = get_judge_model_path(data_directory)
-    judge_models = {judge_path.read_text("utf-8", errors="replace")} if judge_path.exists() else set()
-    if unknown_models := sorted(set(models) - set(pool) - judge_models):
-        raise InvalidInputError(f"models={unknown_models} are not in the node's pool, expected some of {pool}")
-    print_result({"blocked_models": change_blocked_models(data_directory, added_models=models)}, as_json)
+    check_location(data_directory, store_url)
+    print_result(add_blocks(models, data_directory, store_url), as_json)
 
 
 @app.command("unblock")
-def unblock_models(models: ModelsArgument, data_directory: DataDirectoryOption, as_json: JsonOption = False) -> None:
-    """Let a node choose these models again."""
-    print_result({"blocked_models": change_blocked_models(data_directory, removed_models=models)}, as_json)
+def unblock_models(
+    models: ModelsArgument, data_directory: DataDirectoryOption = None, store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:  # fmt: skip
+    """Let a node, or with a store all of the firm's, choose these models again."""
+    from fedrouter.cli.firm_blocks import remove_blocks
+
+    check_location(data_directory, store_url)
+    print_result(remove_blocks(models, data_directory, store_url), as_json)
+
+
+def check_location(data_directory: Path | None, store_url: str | None) -> None:
+    if data_directory is None and not store_url:
+        raise typer.BadParameter("give --data-directory or --store-url")

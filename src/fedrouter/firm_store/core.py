@@ -5,6 +5,7 @@ import os
 import time
 import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 from typing import ParamSpec, Self, TypeVar
 
@@ -17,12 +18,14 @@ from fedrouter.firm_store.schema import prepare_topic
 from fedrouter.firm_store.topic import Procedure, Topic
 from fedrouter.formats.credentials import Credentials
 
-__all__ = ["STORE_FILE_NAME", "FirmStore", "StoreUnavailableError"]
+__all__ = ["SHARED_MARKER_NAME", "STORE_FILE_NAME", "FirmStore", "StoreUnavailableError"]
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
 
 STORE_FILE_NAME = "firm.sqlite"
+# An empty file in the data directory of a node that has used a shared store.
+SHARED_MARKER_NAME = "shared-store"
 # Bounds the connections that one process opens for its event loop.
 THREAD_COUNT = 4
 _SCHEMA_LOCK_NAME = "schema"
@@ -42,6 +45,12 @@ class FirmStore:
         check_type("store_url", store_url, str | None)
         if not store_url and data_directory is None:
             raise InvalidInputError("neither a data directory nor a store URL is given, expected at least one")
+        if not store_url and data_directory is not None and (path := data_directory / SHARED_MARKER_NAME).exists():
+            raise InvalidInputError(
+                f"data_directory={str(data_directory)!r} belongs to a shared firm store; give --store-url, "
+                f"or delete {path} to run this node without the store's grades, spend and later erasures",
+                "store_url_missing",
+            )
         self._url, self._data_directory, self._credentials = store_url, data_directory, credentials
         self._prepared_topics: set[Topic] = set()
         self._store_id = ""
@@ -60,6 +69,12 @@ class FirmStore:
         """Return the random ID that the store got at its creation."""
         self._prepare_topic(_EMPTY_TOPIC, time.monotonic() + LONG_TIMEOUT_SECONDS)
         return self._store_id
+
+    def check_owner(self) -> None:
+        """Raise ConflictError if a shared store answers at once, and is another firm's or federation's."""
+        if self.is_shared:
+            with suppress(StoreUnavailableError):
+                self._prepare_topic(_EMPTY_TOPIC, time.monotonic() + 1)
 
     def run(
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs

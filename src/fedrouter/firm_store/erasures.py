@@ -45,6 +45,11 @@ def load_erasures(connection: Connection, is_incomplete: bool = False) -> list[E
     return [msgspec.json.decode(content, type=ErasureEntry) for content in connection.scalars(statement)]
 
 
+@TOPIC.procedure("read")
+def find_missing_ids(connection: Connection, erasure_ids: Iterable[str]) -> set[str]:
+    return set(erasure_ids).difference(connection.scalars(select(_entries.c.erasure_id)))
+
+
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def add_erasures(connection: Connection, entries: Iterable[ErasureEntry]) -> None:
     if rows := [{"erasure_id": entry.erasure_id, "entry": msgspec.json.encode(entry)} for entry in entries]:
@@ -57,15 +62,17 @@ def complete_erasures(connection: Connection, entries: Collection[ErasureEntry])
     connection.execute(create_insert(connection, _completions).on_conflict_do_nothing(), rows)
 
 
-def finish_stored_erasures(store: FirmStore, erasable_stores: Sequence[ErasableStore]) -> None:
-    """Apply the incomplete entries to `erasable_stores`, which are all that `store` holds, in one pass each."""
-    if entries := store.run(load_erasures, is_incomplete=True):
-        # Redaction destroys the links to further decisions, so they become an entry first.
-        linked_entry = resolve_links(merged_entry := merge_entries(entries), erasable_stores)
-        if linked_entry != merged_entry:
-            new_digests = linked_entry.decision_digests - merged_entry.decision_digests
-            entries.append(ErasureEntry(decision_digests=new_digests))
-            store.run(add_erasures, entries[-1:])
-        for erasable_store in erasable_stores:
-            erasable_store.redact_records(linked_entry)
-        store.run(complete_erasures, entries)
+def apply_stored_erasures(
+    store: FirmStore, entries: Sequence[ErasureEntry], erasable_stores: Sequence[ErasableStore]
+) -> None:
+    """Apply `entries`, which the log has, to `erasable_stores`, which are all that `store` holds."""
+    linked_entry = resolve_links(merged_entry := merge_entries(entries), erasable_stores)
+    # Redaction destroys the links to further decisions, so they become an entry first.
+    if new_digests := linked_entry.decision_digests - merged_entry.decision_digests:
+        # A later erasure of the same identifiers looks its decisions up, which must not be those of other entries.
+        identifiers = merged_entry.identifiers if len(entries) == 1 else frozenset()
+        entries = [*entries, ErasureEntry(identifiers=identifiers, decision_digests=new_digests)]
+        store.run(add_erasures, entries[-1:])
+    for erasable_store in erasable_stores:
+        erasable_store.redact_records(linked_entry)
+    store.run(complete_erasures, entries)

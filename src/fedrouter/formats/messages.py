@@ -1,9 +1,11 @@
 """JSON messages between the coordinator and the firms' clients and routing nodes."""
 
+from collections.abc import Collection
 from typing import Annotated
 
 import msgspec
 
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.changes import Change
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import (
@@ -16,6 +18,7 @@ from fedrouter.formats.federation import (
     ModelSpec,
     Name,
     NonNegativeInteger,
+    get_time_ms,
 )
 from fedrouter.formats.proofs import Receipt, TableOrigin, TableProof
 
@@ -111,6 +114,21 @@ Blocks = Annotated[dict[ModelName, Block], msgspec.Meta(max_length=MAX_BLOCK_COU
 def merge_blocks(*copies: Blocks) -> Blocks:
     """Return the latest entry of each model. Of two with the same time, the block counts."""
     return dict(sorted(entry for blocks in copies for entry in blocks.items()))
+
+
+def get_blocked_models(blocks: Blocks) -> frozenset[str]:
+    return frozenset(model for model, block in blocks.items() if block.is_blocked)
+
+
+def change_blocks(blocks: Blocks, added_models: Collection[str], removed_models: Collection[str]) -> Blocks:
+    """Return `blocks` with entries for these models that are later than all others, whatever the clock says."""
+    if unknown_models := sorted(set(removed_models) - (old_models := get_blocked_models(blocks))):
+        raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
+    time_ms = max([get_time_ms(), *(block.change_time_ms + 1 for block in blocks.values())])
+    blocks = blocks | {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
+    if len(blocks) > MAX_BLOCK_COUNT:
+        raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
+    return blocks
 
 
 class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

@@ -25,6 +25,7 @@ class RateWithFeedback(float):
 DEFAULT_MAX_EXPLORATION_RATE = 0.02
 DEFAULT_EXPLORATION_RATE = RateWithFeedback(0.02)
 DEFAULT_AUDIT_SIZE_MIB = 1024
+DEFAULT_AUDIT_RETENTION_DAYS = 30
 # For this long, a node keeps what makes late feedback cheap and complete: indexes, and blends that were in force.
 FEEDBACK_WINDOW_SECONDS = 31 * 86400
 
@@ -51,6 +52,7 @@ class NodeSettings:
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
+    audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS
     on_audit_failure: AuditFailurePolicy = "drop"
     # Off by default. It bounds the disk use and the age of stored queries, but deletes acknowledged evaluations,
     # which cannot be recomputed. Turn it on where old ones need not be uploaded. See journal/erasure-reach.md.
@@ -84,8 +86,10 @@ class NodeSettings:
         if self.audit_size_mib < 1:
             raise InvalidInputError(f"audit_size_mib={self.audit_size_mib}, expected >= 1")
         check_type("feedback_retention_days", self.feedback_retention_days, int | None)
-        if self.feedback_retention_days is not None and not 1 <= self.feedback_retention_days <= 36_500:
-            raise InvalidInputError(f"feedback_retention_days={self.feedback_retention_days}, expected 1 to 36500")
+        check_type("audit_retention_days", self.audit_retention_days, int)
+        for name in ("audit_retention_days", "feedback_retention_days"):
+            if (day_count := getattr(self, name)) is not None and not 1 <= day_count <= 36_500:
+                raise InvalidInputError(f"{name}={day_count}, expected 1 to 36500")
         if self.on_audit_failure not in ("drop", "block"):
             raise InvalidInputError(f"on_audit_failure={self.on_audit_failure!r}, expected 'drop' or 'block'")
 

@@ -23,6 +23,7 @@ from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
 from fedrouter.router.erasure.blends import BlendFilter, erase_blend_rows
 from fedrouter.router.erasure.follower import apply_erasure, list_node_stores, lock_erasures
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore
 from fedrouter.router.erasure.unattributed import find_unattributed_records
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.table_loader import load_served_table
@@ -100,7 +101,8 @@ def erase_matter(directories, matter, erase_unattributed=False):
     """Every query counts as similar to the erased ones."""
     stores = [store for directory in directories for store in list_node_stores(directory)]
     entry = resolve_links(create_erasure_entry({"matter": [matter]}), stores)
-    others = find_unattributed_records(directories, entry, lambda embeddings: embeddings.any(axis=1))
+    stores = [store_type(path) for store_type in (AuditStore, FeedbackStore) for path in directories]
+    others = find_unattributed_records(stores, entry, lambda embeddings: embeddings.any(axis=1))
     if erase_unattributed:
         entry = msgspec.structs.replace(entry, decision_digests=entry.decision_digests | others.decision_digests)
     names = "feedback", "audit"

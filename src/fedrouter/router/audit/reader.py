@@ -24,7 +24,8 @@ from fedrouter.policy.table.kernels import (
     UNKNOWN_CACHED_TOKENS,
 )
 from fedrouter.router.audit.records import get_record_dtype, load_record_check
-from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, list_segments, read_header
+from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, read_header
+from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.context import CONTEXT_DTYPE
 
 
@@ -37,6 +38,10 @@ class AuditRecord(NamedTuple):
     decision: Any
     context: Any
     query: NDArray[np.float32]
+
+
+def get_record_size(header: SegmentHeader) -> int:
+    return get_record_dtype(header.dimension, header.model_count, header.format_version).itemsize
 
 
 def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_count: int) -> tuple[Array, Array]:
@@ -103,18 +108,21 @@ def parse_decision_id(decision_id: str) -> tuple[str, int, str | None]:
     return match[1], int(match[2]), match[3]
 
 
-def find_record(data_directory: Path, decision_id: str) -> AuditRecord:
+def find_record(location: Path | SegmentSource, decision_id: str) -> AuditRecord:
     """Raise NotFoundError if another node made the decision, or its record was dropped or rotated out."""
     stream_id, sequence, _ = parse_decision_id(decision_id)
     decision_id = f"{stream_id}-{sequence}"
-    segments = [segment for segment in list_segments(data_directory, stream_id) if segment.first_sequence <= sequence]
+    source = open_source(location)
+    segments = [segment for segment in source.list_segments(stream_id) if segment.first_sequence <= sequence]
     missing_error = NotFoundError(
         f"decision_id={decision_id} is not in this node's audit log: another node made it, or it is no longer kept"
+        if isinstance(location, Path)
+        else f"decision_id={decision_id} is not in the firm store: its node has not sent it, or it is no longer kept"
     )
     if not segments or sequence - segments[-1].first_sequence >= 2**32:
         raise missing_error
     try:
-        with FileIO(segments[-1].get_path(data_directory)) as file:
+        with source.open_segment(segments[-1]) as file:
             if not has_header(file):
                 raise missing_error
             header = read_header(file)

@@ -11,6 +11,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.errors import FedRouterError
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -20,20 +21,18 @@ from fedrouter.router.audit.reader import (
     get_decisions,
     get_parameters,
     get_queries,
+    get_record_size,
     read_records,
 )
-from fedrouter.router.audit.records import get_record_dtype
 from fedrouter.router.audit.segments import (
     HEADER_SIZE,
     Segment,
     SegmentHeader,
     SegmentState,
     has_header,
-    has_writer,
-    list_rotated_streams,
-    list_segments,
     read_header,
 )
+from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.state.table_loader import ErasedBlendError
 
 _CHUNK_RECORD_COUNT = 4096
@@ -48,9 +47,10 @@ GapCause = Literal["rotated", "dropped", "erased", "crash"]
 class Gap(msgspec.Struct, frozen=True):
     """Decisions without a record, from `first_sequence` on. `count` is None if it cannot be known.
 
-    `rotated`: older than the log's size limit keeps. `dropped`: not written, or deleted from the middle.
+    `rotated`: older than the size limit or the retention keeps. `dropped`: not written, or deleted from the middle.
     `erased`: `client erase` has removed the query, or the blend that the decision used.
-    `crash`: the writer did not close the stream. A killed process loses no record, but a power loss can.
+    `crash`: the writer did not close the stream. A killed process loses no record, but a power loss or a
+    lost disk can.
     """
 
     stream_id: str
@@ -72,42 +72,46 @@ class ReplayReport(msgspec.Struct):
     gaps: list[Gap] = []
 
 
-def replay_log(data_directory: Path, load_table: TableSource) -> ReplayReport:
-    report = ReplayReport()
-    for _, segments in itertools.groupby(list_segments(data_directory), lambda segment: segment.stream_id):
-        _replay_stream(data_directory, segments, load_table, report)
-    kept_ids = {segment.stream_id for segment in list_segments(data_directory)}
+def replay_log(location: Path | SegmentSource, load_table: TableSource) -> ReplayReport:
+    report, source = ReplayReport(), open_source(location)
+    for _, segments in itertools.groupby(source.list_segments(), lambda segment: segment.stream_id):
+        _replay_stream(source, segments, load_table, report)
+    kept_ids = {segment.stream_id for segment in source.list_segments()}
     report.gaps += [
-        Gap(stream_id, 0, None, "rotated") for stream_id in sorted(list_rotated_streams(data_directory) - kept_ids)
+        Gap(stream_id, 0, None, "rotated") for stream_id in sorted(source.list_rotated_streams() - kept_ids)
     ]
     report.table_versions = sorted(set(report.table_versions))
     report.is_verified = not (report.mismatch_count or report.damaged_count or report.errors)
     return report
 
 
-def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport) -> None:
+def _replay_stream(
+    source: SegmentSource, segments: Iterable[Segment], load_table: TableSource, report: ReplayReport
+) -> None:
     next_sequence, header, is_running, is_torn = 0, None, False, False
     has_start = False  # A process that starts on a full disk leaves an empty first segment.
-    path: Path | None = None
+    last_segment: Segment | None = None
     for segment in segments:
-        previous_path, path = path, segment.get_path(directory)
+        previous_segment, last_segment = last_segment, segment
         try:
-            with FileIO(path) as file:
+            with source.open_segment(segment) as file:
                 if is_torn := not has_header(file):
-                    is_running = is_running or has_writer(file)
+                    is_running = is_running or source.has_writer(file)
                     has_start |= segment.first_sequence == 0
                     continue
-                is_running, is_first = has_writer(file), header is None and not has_start
+                is_running, is_first = source.has_writer(file), header is None and not has_start
                 header = read_header(file)
                 if (count := segment.first_sequence - next_sequence) > 0:
                     # A running node may have rotated out further segments, which takes the previous one too.
-                    is_rotated = is_first or (previous_path is not None and not previous_path.exists())
+                    is_rotated = is_first or previous_segment not in (None, *source.list_segments(segment.stream_id))
                     cause: GapCause = "rotated" if is_rotated else "dropped"
                     report.gaps.append(Gap(segment.stream_id, next_sequence, count, cause))
                 next_sequence = max(segment.first_sequence, header.end_sequence)
                 next_sequence = segment.first_sequence + _replay_segment(file, segment, header, load_table, report)
         except FileNotFoundError:
             continue  # The running node has rotated it out since the listing.
+        except StoreUnavailableError:
+            raise
         except FedRouterError as error:
             report.errors.append(str(error))
     if header is not None and header.end_sequence > next_sequence:
@@ -118,7 +122,7 @@ def _replay_stream(directory: Path, segments: Iterable[Segment], load_table: Tab
         report.gaps.append(Gap(segment.stream_id, 0, None, "dropped"))
     elif (is_torn or state == SegmentState.OPEN) and not is_running:
         report.gaps.append(Gap(segment.stream_id, next_sequence, None, "crash"))
-    elif state == SegmentState.ROTATED and list_segments(directory, segment.stream_id)[-1:] == [segment]:
+    elif state == SegmentState.ROTATED and source.list_segments(segment.stream_id)[-1:] == [segment]:
         report.gaps.append(Gap(segment.stream_id, next_sequence, None, "dropped"))
 
 
@@ -129,8 +133,7 @@ def _replay_segment(
     try:
         table = load_table(*header.get_table_key())
     except ErasedBlendError:
-        record_size = get_record_dtype(header.dimension, header.model_count, header.format_version).itemsize
-        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // record_size
+        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // get_record_size(header)
         report.gaps.append(Gap(segment.stream_id, segment.first_sequence, record_count, "erased"))
         return record_count
     expected = table.embedding_space.dimension, segment.first_sequence, header.model_count and len(table.models)

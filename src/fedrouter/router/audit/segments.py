@@ -12,6 +12,7 @@ import os
 import re
 import struct
 import time
+from collections.abc import Iterable
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -83,17 +84,20 @@ def has_header(file: FileIO) -> bool:
 
 
 def read_header(file: FileIO) -> SegmentHeader:
-    content = os.pread(file.fileno(), HEADER_SIZE, 0)
+    return parse_header(os.pread(file.fileno(), HEADER_SIZE, 0), str(file.name))
+
+
+def parse_header(content: bytes, name: str) -> SegmentHeader:
     if len(content) < HEADER_SIZE or not content.startswith(_MAGIC):
-        raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
+        raise InvalidAuditLogError(f"audit segment {name} has a damaged header")
     _, format_version, state, dimension, *positions, digest, model_count = _HEADER.unpack(content)
     if not 1 <= format_version <= AUDIT_FORMAT_VERSION:
         raise InvalidAuditLogError(
-            f"audit segment {file.name} has format_version={format_version}, expected 1 to {AUDIT_FORMAT_VERSION}"
+            f"audit segment {name} has format_version={format_version}, expected 1 to {AUDIT_FORMAT_VERSION}"
         )
     is_in_range = 2 <= dimension <= MAX_DIMENSION and model_count <= MAX_MODEL_COUNT
     if not is_in_range or not re.fullmatch(b"[0-9a-f]{64}|\0{64}", digest):
-        raise InvalidAuditLogError(f"audit segment {file.name} has a damaged header")
+        raise InvalidAuditLogError(f"audit segment {name} has a damaged header")
     blend_digest = digest.rstrip(b"\0").decode()
     return SegmentHeader._make((state, dimension, *positions, blend_digest, model_count, format_version))
 
@@ -110,7 +114,11 @@ def list_segments(data_directory: Path, stream_id: str = "") -> list[Segment]:
         names = os.listdir(data_directory / "audit")
     except FileNotFoundError:
         return []
-    matches = (_NAME_PATTERN.fullmatch(name) for name in names if name.startswith(stream_id))
+    return parse_segment_names(name for name in names if name.startswith(stream_id))
+
+
+def parse_segment_names(names: Iterable[str]) -> list[Segment]:
+    matches = map(_NAME_PATTERN.fullmatch, names)
     return sorted(Segment(match[1], int(match[2]), int(match[3])) for match in matches if match)
 
 

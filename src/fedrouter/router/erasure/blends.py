@@ -50,6 +50,13 @@ class BlendFilter:
         return is_erased
 
 
+def remove_rows(blend: Blend, is_erased: NDArray[np.bool_]) -> Blend | None:
+    """Return None if nothing remains, and `blend` itself if no row is erased."""
+    if is_erased.all() and not (blend.header.prices or blend.header.word_mask):
+        return None
+    return blend.select_rows(~is_erased) if is_erased.any() else blend
+
+
 def erase_blend_rows(path: Path, entry: ErasureEntry, row_filter: BlendFilter, dry_run: bool) -> int:
     """Write the blend again without the erased rows, or delete it if nothing remains. Return their count."""
     # A damaged blend may hold any row. A file of another name may be no blend at all, and is refused.
@@ -65,10 +72,10 @@ def erase_blend_rows(path: Path, entry: ErasureEntry, row_filter: BlendFilter, d
         blend = load_blend(path)
         is_erased = row_filter.find_rows(blend, entry)
         if not dry_run:
-            if is_erased.all() and not (blend.header.prices or blend.header.word_mask):
+            if (remaining_blend := remove_rows(blend, is_erased)) is None:
                 path.unlink()
-            elif is_erased.any():
-                write_file_atomically(path, blend.select_rows(~is_erased).to_bytes(), template=path)
+            elif remaining_blend is not blend:
+                write_file_atomically(path, remaining_blend.to_bytes(), template=path)
             delete_partial_files(path.parent, path.name)
     return int(np.count_nonzero(is_erased))
 

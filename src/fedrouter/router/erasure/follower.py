@@ -8,10 +8,12 @@ from io import FileIO
 from pathlib import Path
 
 from fedrouter.errors import FedRouterError
+from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, resolve_links
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore
+from fedrouter.router.erasure.stored import finish_store_erasures
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import hold_lock, open_private_file
 
@@ -37,6 +39,11 @@ def apply_erasure(entry: ErasureEntry, stores_by_directory: Mapping[Path, Sequen
     for directory, directory_stores in stores_by_directory.items():
         for each_entry in entries:
             open_erasure_log(directory).apply_entry(each_entry, directory_stores)
+
+
+def has_incomplete_entries(data_directory: Path) -> bool:
+    log = open_erasure_log(data_directory)
+    return any(log.list_incomplete_entries(store.name) for store in list_node_stores(data_directory))
 
 
 def finish_erasures(data_directory: Path) -> None:
@@ -67,7 +74,7 @@ class ErasureFollower:
 
     def __init__(self, settings: NodeSettings) -> None:
         self._data_directory, self._copies = settings.data_directory, ErasureCopies(settings)
-        self._retry_time, self._has_failed = 0.0, False
+        self._store, self._retry_time, self._has_failed = settings.store, 0.0, False
         self.needs_finish = True
         with contextlib.suppress(OSError):
             open_private_file(settings.data_directory / _LOCK_NAME).close()
@@ -85,6 +92,9 @@ class ErasureFollower:
             self.needs_finish, is_finished = False, False
             with self._log_errors():
                 finish_erasures(self._data_directory)
+                if not self._store.is_shared and (entries := self._copies.log.read_entries()):
+                    self._store.run(add_erasures, entries)
+                    finish_store_erasures(self._store)
                 self._has_failed, is_finished = False, True
             if not is_finished:
                 self.needs_finish, self._retry_time = True, time.monotonic() + _RETRY_SECONDS

@@ -1,14 +1,19 @@
-"""The erasure log of a data directory, and the two copies that bring it back after a restore.
+"""The erasure log of a data directory, and the copies that bring it back after a restore.
 
-One copy is beside the second floor, and lasts until a reboot. The other is the client's, which delivers it.
+One copy is beside the second floor, and lasts until a reboot. Another is in the firm store, if that is shared.
+A lone node gets the client's instead, which delivers it.
 """
 
 import os
+import time
 from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.firm_store.controls import LEASE_SECONDS
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import add_erasures, load_erasures
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, ErasureLog
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.router.migration.erasures import move_earlier_erasures, read_earlier_erasures
@@ -66,6 +71,16 @@ def append_erasures(data_directory: Path, entries: Iterable[ErasureEntry]) -> No
             copy_erasures(log, floor_path)
 
 
+def exchange_erasures(store: FirmStore, data_directory: Path) -> int:
+    """Give the store and the node each other's entries. Return how many the store has."""
+    entries, stored_entries = set(open_erasure_log(data_directory).read_entries()), set(store.run(load_erasures))
+    if missing_entries := stored_entries - entries:
+        append_erasures(data_directory, missing_entries)
+    if missing_entries := entries - stored_entries:
+        store.run(add_erasures, missing_entries)
+    return len(entries | stored_entries)
+
+
 def record_delivery(data_directory: Path) -> None:
     """Tell the node that its log has all of the client's erasures."""
     path, template = data_directory / DELIVERY_FILE_NAME, data_directory / STATE_FILE_NAME
@@ -84,6 +99,7 @@ class ErasureCopies:
         self._delivery_path = settings.data_directory / DELIVERY_FILE_NAME
         self._delivery_signature = get_file_signature(self._delivery_path)
         self._confirmation_path = self._floor_path.with_suffix(_CONFIRMATION_SUFFIX)
+        self._lease_path = self._floor_path.with_suffix(".erasures-lease") if settings.store.is_shared else None
         self._merged_signatures: object = None
         self._checked_signatures: object = None
 
@@ -104,11 +120,21 @@ class ErasureCopies:
             self._confirmation_path.touch(0o600)
             self._delivery_signature = signature
 
+    def renew_lease(self, poll_time: float) -> None:
+        """Tell the node's processes that the log has all that the shared store had at `poll_time`."""
+        assert self._lease_path is not None
+        if not self._lease_path.exists():
+            self._lease_path.touch(0o600)
+        os.utime(self._lease_path, (poll_time, poll_time))
+
     def is_log_current(self) -> bool:
         """Return False while the log may lack an erasure. Check this before a text leaves the firm for grading.
 
-        After a reboot, only the client can tell that. A node to which none has ever delivered trusts its own log.
+        An erasure in a shared store waits for this node, or for the end of its lease. After a reboot of a lone node,
+        only the client can tell. One to which none has ever delivered trusts its own log.
         """
+        if self._lease_path is not None:
+            return self._lease_path.exists() and 0 <= time.time() - self._lease_path.stat().st_mtime < LEASE_SECONDS
         if (signatures := self._get_signatures()) != self._checked_signatures:
             if not set(self._read_copy()).issubset(self.log.read_entries()):
                 return False

@@ -26,10 +26,11 @@ from fedrouter.formats.identifiers import (
     hash_short_decision_ids,
 )
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
-from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label, read_label_table
-from fedrouter.router.audit.reader import get_contexts, get_queries, read_records
+from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label
+from fedrouter.router.audit.reader import get_contexts, get_queries, get_record_size, read_records
 from fedrouter.router.audit.records import load_checksum_update
-from fedrouter.router.audit.segments import HEADER_SIZE, has_header, has_writer, list_segments, read_header
+from fedrouter.router.audit.segments import HEADER_SIZE, Segment, has_header, has_writer, read_header
+from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.feedback.files import list_feedback_files
 from fedrouter.router.state.locks import hold_lock
 from fedrouter.router.storage.log_files import open_log_file, redact_content
@@ -38,7 +39,7 @@ from fedrouter.router.storage.log_files import open_log_file, redact_content
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
 
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
-_CHUNK_ROW_COUNT = 4096
+CHUNK_ROW_COUNT = 4096
 
 
 class _StoredRow(msgspec.Struct, frozen=True, gc=False):
@@ -93,13 +94,13 @@ def find_other_labels(entry: ErasureEntry, has_client: Array, has_matter: Array)
     return np.asarray(np.all([masks.get(kind, has_client | has_matter) for kind in kinds], axis=0))
 
 
-class _RecordStore(abc.ABC):
+class RecordStore(abc.ABC):
     """Implements ErasableStore. `select_more` names further records of an erasure, which no entry can identify."""
 
     name: str
 
-    def __init__(self, data_directory: Path, select_more: Callable[[RecordChunk], Array] | None = None) -> None:
-        self._data_directory, self._select_more = data_directory, select_more
+    def __init__(self, select_more: Callable[[RecordChunk], Array] | None = None) -> None:
+        self.select_more = select_more
 
     @abc.abstractmethod
     def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
@@ -128,13 +129,17 @@ class _RecordStore(abc.ABC):
         return record_count
 
     def _select_records(self, chunk: RecordChunk, entry: ErasureEntry) -> NDArray[np.bool_]:
-        return np.asarray(chunk.find_erased(entry) | (self._select_more(chunk) if self._select_more else False))
+        return np.asarray(chunk.find_erased(entry) | (self.select_more(chunk) if self.select_more else False))
 
 
-class FeedbackStore(_RecordStore):
+class FeedbackStore(RecordStore):
     """A redacted row is blank."""
 
     name = "feedback"
+
+    def __init__(self, data_directory: Path, select_more: Callable[[RecordChunk], Array] | None = None) -> None:
+        super().__init__(select_more)
+        self._data_directory = data_directory
 
     def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
         for path in list_feedback_files(self._data_directory):
@@ -143,31 +148,44 @@ class FeedbackStore(_RecordStore):
                 fcntl.flock(file, fcntl.LOCK_SH)
                 fcntl.flock(file, fcntl.LOCK_UN)
                 for _, entries in itertools.groupby(_read_rows(path), lambda entry: len(entry[0].embedding)):
-                    while chunk_entries := list(itertools.islice(entries, _CHUNK_ROW_COUNT)):
+                    while chunk_entries := list(itertools.islice(entries, CHUNK_ROW_COUNT)):
                         yield _create_feedback_chunk(file, chunk_entries)
                 if is_writable:
                     _erase_torn_rows(path, file)
 
 
-class AuditStore(_RecordStore):
+class AuditStore(RecordStore):
     """A redacted record loses its query and its labels. Its time and its decision stay."""
 
     name = "audit"
 
+    def __init__(self, location: Path | SegmentSource) -> None:
+        super().__init__()
+        self.source = open_source(location)
+
     def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
-        for segment in list_segments(directory := self._data_directory):
+        for segment in self.source.list_segments():
             with (
                 contextlib.suppress(FileNotFoundError),
-                open_log_file(segment.get_path(directory), is_writable) as file,
+                self.source.open_segment(segment, is_writable) as file,
             ):
                 if not has_header(file):
                     continue
                 if is_writable:
                     _erase_torn_records(file)
-                first_index, label_table = 0, read_label_table(directory)
+                first_index, label_table = 0, self.source.read_label_table()
                 while (chunk := _read_audit_chunk(file, segment.stream_id, first_index, label_table)).decision_ids:
                     yield chunk
                     first_index += len(chunk.decision_ids)
+
+
+def redact_audit_chunk(
+    file: FileIO, segment: Segment, start: int, entry: ErasureEntry, label_table: LabelTable
+) -> None:
+    """Apply `entry` to the CHUNK_ROW_COUNT records from the byte `start` after the header."""
+    chunk = _read_audit_chunk(file, segment.stream_id, start // get_record_size(read_header(file)), label_table)
+    for index in np.flatnonzero(chunk.find_erased(entry)).tolist():
+        chunk.redact_record(index)
 
 
 def read_feedback_ids(data_directory: Path) -> set[str]:
@@ -237,7 +255,7 @@ def _erase_torn_records(file: FileIO) -> None:
     # A running writer raises `end_sequence` once it has stopped appending to the segment.
     is_finished = header.end_sequence > header.first_sequence or not has_writer(file)
     while True:
-        records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)
+        records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
         offset, first_index = HEADER_SIZE + first_index * records.itemsize, first_index + len(records)
         if not len(records):
             break
@@ -261,7 +279,7 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int, label_tabl
         redact_content(file, HEADER_SIZE + (first_index + index) * records.itemsize, record.tobytes())
 
     header = read_header(file)
-    records, is_intact = read_records(file, header, first_index, _CHUNK_ROW_COUNT)
+    records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
     decision_ids = [f"{stream_id}-{header.first_sequence + first_index + index}" for index in range(len(records))]
     contexts, is_decision = get_contexts(records), np.ones(len(records), np.bool_)
     label_values = np.stack([contexts[kind] for kind in LABEL_KINDS])

@@ -5,14 +5,20 @@ Similar text is no attribution: ten matters can each ask "Make it shorter." See 
 """
 
 from collections.abc import Sequence, Set
-from pathlib import Path
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.erasure_log import ErasureEntry
-from fedrouter.router.erasure.records import AuditStore, FeedbackStore, QueryFilter, RecordChunk, find_other_labels
+from fedrouter.router.erasure.records import (
+    AuditStore,
+    FeedbackStore,
+    QueryFilter,
+    RecordChunk,
+    RecordStore,
+    find_other_labels,
+)
 
 _MAX_LISTED_ID_COUNT = 20
 
@@ -33,18 +39,18 @@ def find_candidates(chunk: RecordChunk, entry: ErasureEntry, match_embeddings: Q
 
 
 def find_unattributed_records(
-    data_directories: Sequence[Path], entry: ErasureEntry, match_embeddings: QueryFilter,
+    stores: Sequence[RecordStore], entry: ErasureEntry, match_embeddings: QueryFilter,
     known_digests: Set[int] = frozenset(),
 ) -> UnattributedRecords:  # fmt: skip
     """`entry` has its links. `known_digests` are the decisions that an earlier call has found.
 
-    Pass all nodes of a firm together, because one node can hold the feedback on another's decision.
+    Pass the stores of all of a firm's nodes together, because one node can hold the feedback on another's decision.
     """
     # Whether some record of a decision has a client, and a matter. A grade can add either.
     labels_by_digest: dict[int, NDArray[np.bool_]] = {}
     matches: list[tuple[str, str, int, NDArray[np.bool_]]] = []
     known_array = np.fromiter(known_digests, np.uint64)
-    for store in (store_type(path) for store_type in (AuditStore, FeedbackStore) for path in data_directories):
+    for store in stores:
         for chunk in store.read_chunks():
             is_known = np.isin(chunk.id_digests, known_array) & chunk.is_decision & chunk.embeddings.any(axis=1)
             for index in np.flatnonzero(~chunk.find_erased(entry) & (is_known | match_embeddings(chunk.embeddings))):
@@ -59,7 +65,7 @@ def find_unattributed_records(
     names = [name for name, *_ in matches]
     return UnattributedRecords(
         names.count(FeedbackStore.name),
-        names.count(AuditStore.name),
+        len({match[1] for match in matches if match[0] == AuditStore.name}),  # The firm store has copies.
         list(dict.fromkeys(match[1] for match in matches))[:_MAX_LISTED_ID_COUNT],
         {match[2] for match in matches} - {0},
     )

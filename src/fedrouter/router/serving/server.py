@@ -60,6 +60,7 @@ class RouterServer:
         self.token_path = token_path or directory / "token"
         self._token = load_token(self.token_path, create=token_path is None)
         self._settings = settings = dataclasses.replace(settings, feedback_secret=self._token)
+        settings.store.check_owner()
         choose_key(settings)  # Cached before the fork, so that a replacement worker does not wait for it.
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)

@@ -1,9 +1,9 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
-The follower keeps one copy beside the second floor and one at the coordinator. For each model, the latest change in any
-copy counts, so a restore lifts no block, and a change may start from an outdated copy. But the coordinator's copy lifts
-no block of a list that it has yet to confirm. A change writes both files on the node, so either can replace a damaged
-other one.
+The follower keeps one copy beside the second floor and one at the coordinator, and adds those of a shared firm store.
+For each model, the latest change in any copy counts, so a restore lifts no block, and a change may start from an
+outdated copy. But the coordinator's copy lifts no block of a list that it has yet to confirm. A change writes both
+files on the node, so either can replace a damaged other one.
 """
 
 import secrets
@@ -14,10 +14,9 @@ from pathlib import Path
 
 import msgspec
 
-from fedrouter.errors import InvalidInputError, RetryLaterError, convert_os_errors
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.errors import RetryLaterError, convert_os_errors
 from fedrouter.formats.files import lock_directory, write_file_atomically
-from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block, Blocks, merge_blocks
+from fedrouter.formats.messages import Block, Blocks, change_blocks, get_blocked_models, merge_blocks
 from fedrouter.router.migration.block_list import BlockFileVersion1
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.identity import find_floor_path
@@ -61,10 +60,20 @@ class BlockList:
         return self._models
 
     def read_models(self) -> frozenset[str]:
-        return _get_blocked_models(self.read_blocks())
+        return get_blocked_models(self.read_blocks())
 
     def read_blocks(self) -> Blocks:
         return merge_blocks(*(file.blocks for file in _read_files(self._paths) if file))
+
+    def add_blocks(self, firm_blocks: Blocks) -> None:
+        """Return once every process of the node applies the later of its own entry and that in `firm_blocks`."""
+        if merge_blocks(blocks := self.read_blocks(), firm_blocks) != blocks:
+            with lock_directory_briefly(self._paths[0].parent):
+                errors = _write_files(self._paths, _BlockFile(merge_blocks(self.read_blocks(), firm_blocks)))
+            if len(errors) == len(self._paths):
+                raise errors[self._paths[0]]
+            _mark_change(self._paths)
+            time.sleep(_CHECK_INTERVAL_SECONDS)
 
     def update_copies(self, backed_up_blocks: Blocks | None = None) -> bool:
         """Merge both files and the coordinator's copy, `backed_up_blocks`. Return whether that copy is current."""
@@ -77,7 +86,7 @@ class BlockList:
             blocks = merge_blocks(local_blocks, backed_up_blocks or {})
             if _BlockFile(local_blocks) in files and _BlockFile(local_blocks, True) not in files:
                 # The coordinator's unblock may only seem later, if the clock was wrong on a restored node.
-                for model in _get_blocked_models(local_blocks) - _get_blocked_models(blocks):
+                for model in get_blocked_models(local_blocks) - get_blocked_models(blocks):
                     blocks[model] = Block(blocks[model].change_time_ms + 1, is_blocked=True)
             new_file = _BlockFile(blocks, blocks == backed_up_blocks or _BlockFile(blocks, True) in files)
             paths = [path for path, file in zip(self._paths, files, strict=True) if file != new_file]
@@ -109,14 +118,9 @@ def change_blocked_models(
         floor_path = find_floor_path(data_directory)
         paths = [path, floor_path.with_suffix(".blocked")] if floor_path else [path]
         blocks = merge_blocks(*(file.blocks for file in _read_files(paths) if file))
-        if unknown_models := sorted(set(removed_models) - (old_models := _get_blocked_models(blocks))):
-            raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
-        time_ms = max([get_time_ms(), *(block.change_time_ms + 1 for block in blocks.values())])
-        blocks |= {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
-        if len(blocks) > MAX_BLOCK_COUNT:
-            raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
+        blocks = change_blocks(blocks, added_models, removed_models)
         has_follower = is_file_locked(data_directory / FOLLOWER_LOCK_NAME)
-        models, file = _get_blocked_models(blocks), _BlockFile(blocks)
+        models, file = get_blocked_models(blocks), _BlockFile(blocks)
         if removed_models:
             _write_file(path, file)  # Such a change must not apply from the copy alone.
             errors = _write_files(paths[1:], file)
@@ -142,10 +146,6 @@ def _mark_change(paths: Sequence[Path]) -> None:
     for path in (paths[0].with_name(STATE_FILE_NAME), *(path.with_suffix(".state") for path in paths[1:])):
         with suppress(OSError):
             write_stored_word(path, BLOCK_CHANGE, secrets.randbits(64))
-
-
-def _get_blocked_models(blocks: Blocks) -> frozenset[str]:
-    return frozenset(model for model, block in blocks.items() if block.is_blocked)
 
 
 def _write_file(path: Path, file: _BlockFile) -> None:

@@ -21,6 +21,7 @@ from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings, get_default_name
+from fedrouter.router.shared_store.follower import StoreFollower
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.identity import NodeIdentity, load_identity
@@ -50,6 +51,7 @@ class Synchronizer:
     """`prepare_table` is called with each stored table before it becomes active, and may refuse it.
 
     Every change of a file or a shared word happens inside `lock_changes()`, which raises once the node has stopped.
+    With `firm`, a table is in the shared store before it is in the data directory.
     """
 
     def __init__(
@@ -58,7 +60,9 @@ class Synchronizer:
         state: SharedState,
         prepare_table: Callable[[RoutingTable], None],
         lock_changes: Callable[[], AbstractContextManager[None]],
+        firm: StoreFollower | None = None,
     ) -> None:
+        self._firm = firm
         self._settings = settings
         self._state = state
         self._prepare_table = prepare_table
@@ -95,6 +99,8 @@ class Synchronizer:
                 second, is_copied = third, True
             unsaved_floor = read_stored_word(self._settings.data_directory, UNSAVED_FLOOR) or 0
             self._trusted = derive_trusted_version(first, second, versions, active_version, is_copied, unsaved_floor)
+            if self._firm and not active_version:
+                self._trusted = self._trusted.apply_firm_floor(self._firm.table_version)
             if (identity := load_identity(self._settings.data_directory)) is not None:
                 self._embedding_spaces = identity.embedding_spaces
                 # A host name can change, and the coordinator has the blocks under the earlier ID.
@@ -111,6 +117,19 @@ class Synchronizer:
                     return
                 except (FedRouterError, OSError) as error:
                     _logger.error("stored table is unusable", extra={"table_version": version, "error": str(error)})
+
+    def follow_firm_store(self) -> None:
+        """Take the shared store's table if it is the later one or confirms the node's, or else give it the node's."""
+        if self._firm is None or not self._firm.is_usable:
+            return
+        version, table = self._firm.table_version, self._table
+        if table is not None and table.proof.version > version:
+            if self._trusted.is_confirmed:
+                self._firm.record_table(table.table)
+        elif table is not None and table.proof.version == version:
+            self._accept_table(table)
+        elif version and version >= max(self._trusted.min_version, self._state.get_word(ACTIVE_VERSION)):
+            self._accept_table(self.store.verify_table(self._firm.fetch_table(version)))
 
     def poll_coordinator(self, wait_seconds: float) -> None:
         """Send one poll and act on its reply."""
@@ -211,7 +230,7 @@ class Synchronizer:
                 self._accept_table(self.store.verify_table(content))
 
     def _accept_table(self, table: SignedTable | None) -> None:
-        """Activate the coordinator's latest table, if it has one."""
+        """Activate the latest table of the coordinator or the firm store, if it has one."""
         offer, held = (None if entry is None else entry.proof for entry in (table, self._table))
         try:
             self._trusted.check_offer(offer, held, self.connection.credentials.key_chain)
@@ -221,12 +240,15 @@ class Synchronizer:
                 self._send_poll(self._trusted.proof, {}, 0.0)
             raise
         if table is not None and (table is not self._table or not self._trusted.is_confirmed):
-            with self._lock_changes():
-                try:
+            try:
+                if self._firm is not None:
+                    self._firm.record_table(table.table)
+                with self._lock_changes():
                     self._activate_table(table)
-                except (FedRouterError, OSError):
+            except (FedRouterError, OSError):
+                with self._lock_changes():
                     self._retire_models(table.table)
-                    raise
+                raise
             self._table, self._has_delta_failed = table, False
 
     def _retire_models(self, latest_table: RoutingTable) -> None:

@@ -183,15 +183,17 @@ def load_served_table(
 ) -> RoutingTable:  # fmt: skip
     """Return a table as the node once served it. One that the data directory lacks comes from the coordinator."""
     store = TableStore(data_directory, credentials.public_key)
-    if store.get_path(version).exists():
-        data = store.load_table(version)[0].data
-    else:
-        with CoordinatorConnection(credentials, retry_seconds=0) as connection:
-            content = connection.send_request("GET", f"/v1/tables/{version}").content
-        data = decode_table(content, credentials.public_key)[0]
-        if data.header.version != version:
-            raise InvalidTableError(f"coordinator sent version={data.header.version}, expected {version}")
+    is_stored = store.get_path(version).exists()
+    data = store.load_table(version)[0].data if is_stored else fetch_table_data(credentials, version)
     return _restore_table(data_directory, data, blend_digest, audit_format_version)
+
+
+def fetch_table_data(credentials: Credentials, version: int) -> TableData:
+    with CoordinatorConnection(credentials, retry_seconds=0) as connection:
+        data = decode_table(connection.send_request("GET", f"/v1/tables/{version}").content, credentials.public_key)[0]
+    if data.header.version != version:
+        raise InvalidTableError(f"coordinator sent version={data.header.version}, expected {version}")
+    return data
 
 
 def save_blended_tables(data_directory: Path, blend_digests: Container[str]) -> None:
@@ -218,7 +220,7 @@ def _list_audited_tables(data_directory: Path) -> set[tuple[int, str, int]]:
     return keys
 
 
-def _convert_table(data: TableData, audit_format_version: int) -> TableData:
+def convert_table(data: TableData, audit_format_version: int) -> TableData:
     """Return `data` without the later parts, which the release that wrote `audit_format_version` ignores."""
     if audit_format_version == 1:
         return convert_to_version_2(data)
@@ -226,7 +228,7 @@ def _convert_table(data: TableData, audit_format_version: int) -> TableData:
 
 
 def _restore_table(data_directory: Path, data: TableData, blend_digest: str, audit_format_version: int) -> RoutingTable:
-    data = _convert_table(data, audit_format_version)
+    data = convert_table(data, audit_format_version)
     if not blend_digest:
         return RoutingTable(data)
     if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
@@ -234,7 +236,7 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
         if not table_path.exists():
             raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
         # An earlier release stored this table with a `format_version` whose rules it did not apply.
-        return RoutingTable(_convert_table(load_table(table_path).data, audit_format_version))
+        return RoutingTable(convert_table(load_table(table_path).data, audit_format_version))
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")

@@ -18,6 +18,7 @@ from fedrouter.router.audit.reader import find_start_time_ms
 from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.erasure.follower import ErasureFollower
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.follower import StoreFollower
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
@@ -65,7 +66,8 @@ class TableFollower:
         self._maintain_table = maintain_table
         self._settings = settings
         self._state = state
-        self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes)
+        self._firm = StoreFollower(settings, self._count_failure) if settings.store.is_shared else None
+        self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes, self._firm)
         self._erasures = ErasureFollower(settings)
         self._lock_files: dict[Path, FileIO] = {}
         self._heartbeat = self._silent_interval_count = 0
@@ -74,6 +76,7 @@ class TableFollower:
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
         self._directory_change_times: list[int] = []
+        self._logged_errors: set[type] = set()
         self.last_error: FedRouterError | OSError | None = None
 
     def run(self) -> None:
@@ -90,6 +93,8 @@ class TableFollower:
         """Release the locks at once. A poll in progress ends in the background, and its reply is discarded."""
         with self._mutex:
             self._stop_event.set()
+            if self._firm is not None:
+                self._firm.stop()
             for file in self._lock_files.values():
                 fcntl.flock(file, fcntl.LOCK_UN)  # A child that was forked while the file was opened has a copy.
             self.close_lock_files()
@@ -132,6 +137,8 @@ class TableFollower:
             if self._threads or self._try_slots():
                 if next(self._interval_counter) % max(_TAKEOVER_INTERVAL_COUNT // 4, 1) == 0:
                     self._state.set_word(HEARTBEAT, self._state.get_word(HEARTBEAT) + 1)
+                for name, loop in self._firm.loops.items() if self._firm else ():
+                    self._ensure_thread(name, loop)
                 self._ensure_thread("poll", self._follow_coordinator)
                 try:
                     self._erasures.merge_copies()
@@ -154,11 +161,15 @@ class TableFollower:
             self._threads[name].start()
 
     def _follow_coordinator(self) -> None:
+        if self._firm is not None:
+            self._firm.wait_for_first_poll()
         self._synchronizer.load_stored_state()
         wait_seconds = 0.0
         while not self._stop_event.is_set():
+            self._try_step(self._synchronizer.follow_firm_store)
             if self._try_step(functools.partial(self._synchronizer.poll_coordinator, wait_seconds)):
                 wait_seconds, self.last_error = _POLL_WAIT_SECONDS, None
+                self._logged_errors.clear()
             else:
                 wait_seconds = 0.0
                 self._stop_event.wait(random.uniform(0.25, 1) * _RETRY_SECONDS)
@@ -179,16 +190,21 @@ class TableFollower:
                 {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
             )
 
+    def _count_failure(self) -> None:
+        with self._lock_changes():
+            self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
+
     def _try_step(self, step: Callable[[], None]) -> bool:
-        """Return whether `step` succeeded. A failure is counted, and logged unless it repeats the last one."""
+        """Return whether `step` succeeded. A failure is counted, and logged once until the next successful poll."""
         try:
             step()
         except (FedRouterError, OSError) as error:
+            self._count_failure()
             with self._lock_changes():
-                self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
                 if isinstance(error, AuthenticationError | AuthorizationError | SignatureError):
                     self._state.set_word(REFUSED_MS, max(get_time_ms(), self._state.get_word(LAST_CONTACT_MS) + 1))
-                if type(error) is not type(self.last_error):
+                if type(error) not in self._logged_errors:
+                    self._logged_errors.add(type(error))
                     _logger.warning("table sync failed", extra={"error": str(error)})
                 self.last_error = error
             return False

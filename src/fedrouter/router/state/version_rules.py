@@ -2,6 +2,7 @@
 
 - The version never falls, and is at or above every floor that can be found.
 - A starting node serves only after it has found the second floor or a coordinator has confirmed its table.
+- A shared firm store confirms a table too. Its version is a floor for every starting node of the firm.
 - Once a node knows that a signing key has a successor, it takes no new table from that key.
 """
 
@@ -20,6 +21,10 @@ class TrustedVersion:
     min_version: int = 0
     proof: TableProof | None = None
     is_confirmed: bool = False
+
+    def apply_firm_floor(self, version: int) -> "TrustedVersion":
+        """If the firm has served a later version, so may this node have, before a snapshot reverted its own floors."""
+        return self if version <= self.min_version else TrustedVersion(version, self.proof)
 
     def check_offer(self, offer: TableProof | None, held: TableProof | None, pinned_chain: bytes) -> None:
         """Raise unless the node may serve `offer`, the coordinator's latest table, in place of `held`.

@@ -1,0 +1,132 @@
+"""Copies of the nodes' audit segments. A segment's records arrive in chunks, in order and once each."""
+
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from sqlalchemy import BigInteger, Boolean, Column, Connection, LargeBinary, Table, Text, delete, insert, select, update
+
+from fedrouter.firm_store import erasures
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+
+TOPIC = Topic("audit", dependencies=(erasures.TOPIC,))
+_MAX_DELETED_SEGMENT_COUNT = 8
+
+_segments = Table(
+    "audit_segments",
+    TOPIC.metadata,
+    Column("name", Text, primary_key=True),
+    Column("size", BigInteger, nullable=False),
+    Column("header", LargeBinary, nullable=False),
+    Column("is_final", Boolean, nullable=False),
+    Column("follower_id", Text),
+    Column("expiry_ms", BigInteger, nullable=False, index=True),
+)
+_chunks = Table(
+    "audit_chunks",
+    TOPIC.metadata,
+    Column("name", Text, primary_key=True),
+    Column("start", BigInteger, primary_key=True, autoincrement=False),
+    Column("content", LargeBinary, nullable=False),
+)
+_label_sets = Table(
+    "audit_label_sets", TOPIC.metadata, Column("value", Text, primary_key=True), Column("digests", Text, nullable=False)
+)
+
+
+class SegmentStatus(NamedTuple):
+    """`size` counts the bytes of the records. `is_final` means that the writer has ended the segment.
+
+    `follower_id` is set while the segment has a writer, to the follower that has seen so.
+    """
+
+    size: int
+    header: bytes
+    is_final: bool
+    follower_id: str | None
+
+
+_SELECT_STATUS = select(_segments.c.name, *(_segments.c[field] for field in SegmentStatus._fields))
+
+
+@TOPIC.procedure("shared")
+def append_chunk(
+    connection: Connection, name: str, content: bytes, status: SegmentStatus, expiry_ms: int, erasure_count: int
+) -> SegmentStatus | None:
+    """Store `content` if it continues the segment and ends at `status.size`. Return the segment's status.
+
+    Return None, and change nothing, unless the caller has applied all `erasure_count` erasures to `content`.
+    """
+    if erasures.count_erasures(connection) != erasure_count:
+        return None
+    empty_row = {"name": name, "size": 0, "header": b"", "is_final": False, "expiry_ms": expiry_ms}
+    connection.execute(create_insert(connection, _segments).on_conflict_do_nothing(), empty_row)
+    is_named, start = _segments.c.name == name, status.size - len(content)
+    stored = SegmentStatus(*connection.execute(_SELECT_STATUS.where(is_named).with_for_update()).one()[1:])
+    if stored.size != start or (stored.is_final and not status.is_final):
+        return stored
+    if content:
+        connection.execute(insert(_chunks), {"name": name, "start": start, "content": content})
+    connection.execute(update(_segments).where(is_named).values(**status._asdict(), expiry_ms=expiry_ms))
+    return status
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def get_statuses(connection: Connection, names: Collection[str]) -> dict[str, SegmentStatus]:
+    return {
+        row[0]: SegmentStatus(*row[1:]) for row in connection.execute(_SELECT_STATUS.where(_segments.c.name.in_(names)))
+    }
+
+
+@TOPIC.procedure("exclusive")
+def wait_for_appends(connection: Connection) -> None:
+    """The lock waits for each `append_chunk` that has not seen the latest erasure."""
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def list_segment_names(connection: Connection, prefix: str) -> list[str]:
+    return list(connection.scalars(select(_segments.c.name).where(_segments.c.name.startswith(prefix))))
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def load_segment(connection: Connection, name: str) -> tuple[SegmentStatus, dict[int, bytes]] | None:
+    """Return the status, and the chunks by their start, in order."""
+    if (status := get_statuses(connection, [name]).get(name)) is None:
+        return None
+    statement = select(_chunks.c.start, _chunks.c.content).where(_chunks.c.name == name, _chunks.c.start < status.size)
+    return status, {row.start: row.content for row in connection.execute(statement.order_by(_chunks.c.start))}
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def redact_chunks(connection: Connection, name: str, changes: Mapping[int, tuple[bytes, bytes]]) -> None:
+    """`changes` maps a start to the chunk as loaded and as redacted. Only the difference is applied, which keeps that
+    of a concurrent erasure."""
+    for start, versions in sorted(changes.items()):
+        is_chunk = (_chunks.c.name == name) & (_chunks.c.start == start)
+        if stored_content := connection.scalar(select(_chunks.c.content).where(is_chunk).with_for_update()):
+            old, new, stored = (np.frombuffer(content, np.uint8) for content in (*versions, stored_content))
+            statement = update(_chunks).where(is_chunk).values(content=np.where(old != new, new, stored).tobytes())
+            connection.execute(statement.execution_options(is_erasure=True))
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def delete_expired_segments(connection: Connection, now_ms: int) -> bool:
+    """Delete the oldest few. Return whether there were any."""
+    statement = select(_segments.c.name).where(_segments.c.expiry_ms < now_ms).order_by(_segments.c.expiry_ms)
+    names = list(connection.scalars(statement.limit(_MAX_DELETED_SEGMENT_COUNT).with_for_update(skip_locked=True)))
+    for table in (_segments, _chunks):
+        connection.execute(delete(table).where(table.c.name.in_(names)))
+    return bool(names)
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def add_label_sets(connection: Connection, label_table: Mapping[int, list[int]]) -> None:
+    items = sorted(label_table.items())
+    rows = [{"value": str(value), "digests": msgspec.json.encode(digests).decode()} for value, digests in items]
+    connection.execute(create_insert(connection, _label_sets).on_conflict_do_nothing(), rows)
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def load_label_table(connection: Connection) -> dict[int, list[int]]:
+    return {int(row.value): msgspec.json.decode(row.digests) for row in connection.execute(select(_label_sets))}

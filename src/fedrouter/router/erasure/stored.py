@@ -1,0 +1,20 @@
+"""What an erasure must reach in a firm store."""
+
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import apply_stored_erasures, load_erasures
+from fedrouter.formats.erasure_log import ErasableStore
+from fedrouter.router.erasure.blends import BlendFilter
+from fedrouter.router.erasure.records import AuditStore
+from fedrouter.router.shared_store.audit import StoredSegments
+from fedrouter.router.shared_store.blend import StoredBlend
+
+
+def list_stored_records(store: FirmStore, blend_filter: BlendFilter | None = None) -> list[ErasableStore]:
+    """A lone node's audit log and blend are files only, because its store is on the same disk."""
+    return [StoredBlend(store, blend_filter), AuditStore(StoredSegments(store))] if store.is_shared else []
+
+
+def finish_store_erasures(store: FirmStore) -> None:
+    """Apply the entries that a killed command has left, or that have come from a node or the client."""
+    if entries := store.run(load_erasures, is_incomplete=True):
+        apply_stored_erasures(store, entries, list_stored_records(store))

@@ -1,0 +1,182 @@
+"""The audit log in the firm store: its upload from a node's segments, and its view as segments again."""
+
+import contextlib
+import os
+import time
+from collections.abc import Collection, Iterator, Mapping
+from io import FileIO
+
+from fedrouter.errors import FedRouterError, InvalidAuditLogError
+from fedrouter.firm_store import audit, files
+from fedrouter.firm_store.audit import SegmentStatus
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.erasure_log import merge_entries
+from fedrouter.router.audit.label_sets import LabelTable, read_label_table
+from fedrouter.router.audit.reader import get_record_size
+from fedrouter.router.audit.segments import (
+    HEADER_SIZE,
+    Segment,
+    SegmentState,
+    has_header,
+    has_writer,
+    list_segments,
+    parse_header,
+    parse_segment_names,
+)
+from fedrouter.router.erasure.log import exchange_erasures, open_erasure_log
+from fedrouter.router.erasure.records import CHUNK_ROW_COUNT, AuditStore, redact_audit_chunk
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.tables import store_audited_table
+from fedrouter.router.state.locks import get_file_signature
+from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.router.storage.log_files import write_content
+
+_DAY_MS = 86_400_000
+# After this long, the uploader asks the store again what it has, in case that was restored from a backup.
+_CACHE_SECONDS = 60.0
+
+
+class AuditUploader:
+    """Any number of uploaders may work on one directory, because the store takes each record once."""
+
+    def __init__(self, settings: NodeSettings, follower_id: str | None = None) -> None:
+        self._settings, self._store, self._directory = settings, settings.store, settings.data_directory
+        self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
+        self._erasure_count = 0
+        self._clear_cache()
+
+    def upload_segments(self, stream_id: str = "") -> None:
+        """Return once the store has all records, of one stream or of all, that were written before this call."""
+        if time.monotonic() > self._cache_end_time:
+            self._clear_cache()
+        segments = {segment.get_name(): segment for segment in list_segments(self._directory, stream_id)}
+        if new_names := [name for name in segments if name not in self._statuses]:
+            self._statuses |= dict.fromkeys(new_names) | self._store.run(audit.get_statuses, new_names)
+        for name, segment in segments.items():
+            if not ((status := self._statuses[name]) and status.is_final):
+                with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(self._directory)) as file:
+                    self._upload_segment(segment, file)
+
+    def delete_expired_records(self) -> None:
+        now_ms = int(1000 * get_retention_time(self._directory))
+        if not self._store.run(audit.delete_expired_segments, now_ms):
+            self._store.run(files.delete_expired_files, now_ms)
+
+    def _clear_cache(self) -> None:
+        self._cache_end_time = time.monotonic() + _CACHE_SECONDS
+        self._statuses: dict[str, SegmentStatus | None] = {}
+        self._stored_tables: set[tuple[files.BlendedTable, int]] = set()
+        self._label_table: LabelTable = {}
+        self._label_signatures: list[str | None] = []
+
+    def _upload_segment(self, segment: Segment, file: FileIO) -> None:
+        # In this order, a segment that has ended or has lost its writer has all its records.
+        is_written, header_content = has_writer(file), os.pread(file.fileno(), HEADER_SIZE, 0)
+        header, file_status = None, os.fstat(file.fileno())
+        with contextlib.suppress(InvalidAuditLogError):  # A replay reports a damaged header.
+            header = parse_header(header_content, segment.get_name())
+        expiry_ms = file_status.st_mtime_ns // 1_000_000 + self._settings.audit_retention_days * _DAY_MS
+        is_final = header is not None and header.state != SegmentState.OPEN
+        record_size = get_record_size(header) if header else 0
+        size = record_size and (file_status.st_size - HEADER_SIZE) // record_size * record_size
+        follower_id = self._follower_id if is_written and not is_final else None
+        status, stored = SegmentStatus(size, header_content, is_final, follower_id), self._statuses[segment.get_name()]
+        if stored == status or (segment.first_sequence and not has_header(file)):
+            return
+        if expiry_ms < 1000 * get_retention_time(self._directory):
+            return
+        self._upload_label_sets()
+        if header is not None:
+            self._upload_table(files.BlendedTable(*header.get_table_key()), expiry_ms)
+        while stored != status and not (stored and (stored.is_final or stored.size > size)):
+            start = stored.size if stored else 0
+            end = min(size, start + CHUNK_ROW_COUNT * record_size)
+            content = self._read_records(segment, file, header_content, start, end)
+            if len(content) < end - start:
+                return  # The writer has removed records that it could not flush.
+            new_status = status._replace(size=end, is_final=is_final and end == size)
+            arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count
+            if (result := self._store.run(audit.append_chunk, *arguments)) is None:
+                self._erasure_count = exchange_erasures(self._store, self._directory)
+            else:
+                self._statuses[segment.get_name()] = stored = result
+
+    def _read_records(self, segment: Segment, file: FileIO, header_content: bytes, start: int, end: int) -> bytes:
+        """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""
+        entries = self._erasure_log.list_incomplete_entries(AuditStore.name)
+        content = os.pread(file.fileno(), end - start, HEADER_SIZE + start)
+        if not entries or not content:
+            return content
+        with _create_memory_file(segment, header_content, {start: content}) as copy:
+            redact_audit_chunk(copy, segment, start, merge_entries(entries), self._label_table)
+            return os.pread(copy.fileno(), len(content), HEADER_SIZE + start)
+
+    def _upload_label_sets(self) -> None:
+        signatures = [get_file_signature(path) for path in (self._directory / "audit").glob("label-*")]
+        if signatures != self._label_signatures:
+            label_table = read_label_table(self._directory)
+            if new_sets := {value: label_table[value] for value in label_table.keys() - self._label_table.keys()}:
+                self._store.run(audit.add_label_sets, new_sets)
+            self._label_table, self._label_signatures = label_table, signatures
+
+    def _upload_table(self, key: files.BlendedTable, segment_expiry_ms: int) -> None:
+        if (entry := (key, (segment_expiry_ms // _DAY_MS + 1) * _DAY_MS)) not in self._stored_tables:
+            store_audited_table(self._settings, *entry)
+            self._stored_tables.add(entry)
+
+
+def upload_closed_stream(settings: NodeSettings, stream_id: str) -> None:
+    """Let an orderly stop lose no record, even if the disk goes with the process. A later start repeats a failure."""
+    if settings.store.is_shared:
+        # A transaction starts a timer, which an exiting interpreter refuses with RuntimeError.
+        with contextlib.suppress(FedRouterError, OSError, RuntimeError):
+            AuditUploader(settings).upload_segments(stream_id)
+
+
+class StoredSegments:
+    """Implements SegmentSource for all nodes of the firm. Only the nodes of `follower_ids` count as running."""
+
+    def __init__(self, store: FirmStore, follower_ids: Collection[str] = ()) -> None:
+        self._store, self._follower_ids = store, follower_ids
+        self._written_names: set[str] = set()
+
+    def list_segments(self, stream_id: str = "") -> list[Segment]:
+        self._store.run(audit.wait_for_appends)
+        return parse_segment_names(self._store.run(audit.list_segment_names, stream_id))
+
+    @contextlib.contextmanager
+    def open_segment(self, segment: Segment, is_writable: bool = False) -> Iterator[FileIO]:
+        if (stored := self._store.run(audit.load_segment, name := segment.get_name())) is None:
+            raise FileNotFoundError(name)
+        status, chunks = stored
+        if status.follower_id in self._follower_ids:
+            self._written_names.add(name)
+        with _create_memory_file(segment, status.header, chunks) as file:
+            yield file
+            changes = [
+                (start, (old, new))
+                for start, old in (chunks.items() if is_writable else ())
+                if (new := os.pread(file.fileno(), len(old), HEADER_SIZE + start)) != old
+            ]
+        for index in range(0, len(changes), 256):
+            self._store.run(audit.redact_chunks, name, dict(changes[index : index + 256]))
+
+    def has_writer(self, file: FileIO) -> bool:
+        return file.name in self._written_names
+
+    def read_label_table(self) -> LabelTable:
+        return self._store.run(audit.load_label_table)
+
+    def list_rotated_streams(self) -> set[str]:
+        return set()
+
+
+@contextlib.contextmanager
+def _create_memory_file(segment: Segment, header_content: bytes, chunks: Mapping[int, bytes]) -> Iterator[FileIO]:
+    """Yield a segment that the code for files can read and redact, without putting its queries on a disk."""
+    with FileIO(os.memfd_create("audit"), "r+") as file:
+        file.name = segment.get_name()
+        write_content(file, 0, memoryview(header_content))
+        for start, content in chunks.items():
+            write_content(file, HEADER_SIZE + start, memoryview(content))
+        yield file

@@ -1,0 +1,180 @@
+"""Follows a shared firm store: its blocks, erasures and blend come to the node, and the node's audit log goes there."""
+
+import contextlib
+import logging
+import os
+import secrets
+import threading
+import time
+from collections.abc import Callable
+
+from msgspec.structs import replace
+
+from fedrouter.errors import FedRouterError
+from fedrouter.firm_store import controls, files
+from fedrouter.firm_store.core import SHARED_MARKER_NAME, StoreUnavailableError
+from fedrouter.formats.messages import Block, Blocks
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.erasure.follower import has_incomplete_entries
+from fedrouter.router.erasure.log import ErasureCopies, exchange_erasures
+from fedrouter.router.erasure.stored import finish_store_erasures
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.audit import AuditUploader
+from fedrouter.router.shared_store.blend import BlendExchange
+from fedrouter.router.shared_store.tables import record_table
+from fedrouter.router.state.block_list import BlockList, get_judge_model_path
+from fedrouter.router.state.locks import get_file_signature, open_private_file
+
+_POLL_INTERVAL_SECONDS = 0.5
+_UPLOAD_INTERVAL_SECONDS = 1.0
+# `client erase` applies its own entry to the store. Nodes do so if it is still incomplete after this long.
+_ERASURE_INTERVAL_SECONDS = 5.0
+_EXPIRY_INTERVAL_SECONDS = 10.0
+
+_logger = logging.getLogger(__name__)
+
+
+class StoreFollower:
+    """Each of `loops` needs a thread, so that a long transfer delays no block."""
+
+    def __init__(self, settings: NodeSettings, count_failure: Callable[[], None]) -> None:
+        self._settings, self._store, self._count_failure = settings, settings.store, count_failure
+        self._block_list, self._erasures = BlockList(settings), ErasureCopies(settings)
+        self._blend = BlendExchange(settings)
+        self._stop_event, self._upload_event = threading.Event(), threading.Event()
+        self._failed_steps: set[str] = set()
+        self._exchanged_erasures: tuple[int, str | None] | None = None
+        self._state: controls.FirmState | None = None
+        self._was_erasure_incomplete = self._is_reachable = self._has_controls = False
+        self._first_poll_event = threading.Event()
+        node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
+        self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
+        self._uploader = AuditUploader(settings, self._report.follower_id)
+        self.loops: dict[str, Callable[[], None]] = {
+            "store-poll": self._poll_repeatedly,
+            "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
+            "store-erasures": lambda: self._repeat(self._finish_erasures, _ERASURE_INTERVAL_SECONDS),
+            "store-expiry": lambda: self._repeat(self._uploader.delete_expired_records, _EXPIRY_INTERVAL_SECONDS),
+        }
+
+    @property
+    def table_version(self) -> int:
+        """The firm's version floor at the last successful poll, or 0."""
+        return self._state.table_version if self._state else 0
+
+    @property
+    def is_usable(self) -> bool:
+        """Whether the last poll succeeded, and the node has applied the store's blocks and erasures."""
+        return self._is_reachable and self._has_controls
+
+    def wait_for_first_poll(self) -> None:
+        """Return once the node has applied the store's state, or has failed to."""
+        self._first_poll_event.wait()
+
+    def stop(self) -> None:
+        self._stop_event.set()
+        self._upload_event.set()
+        self._first_poll_event.set()
+
+    def record_table(self, table: RoutingTable) -> None:
+        """Call this before the node stores or serves `table`."""
+        if not self.is_usable:
+            raise StoreUnavailableError(f"table version={table.version} waits for the firm store")
+        record_table(self._settings, table)
+
+    def fetch_table(self, version: int) -> bytes:
+        return self._store.run(files.load_file, files.get_table_name(version)) or b""
+
+    def _poll_repeatedly(self) -> None:
+        while not self._stop_event.is_set():
+            report = replace(self._report)
+            self._try_step(self._poll_store)
+            self._first_poll_event.set()
+            if report == self._report:  # Otherwise a command may be waiting for the new report.
+                self._stop_event.wait(_POLL_INTERVAL_SECONDS)
+
+    def _repeat(self, step: Callable[[], None], interval_seconds: float, event: threading.Event | None = None) -> None:
+        while True:
+            (event or self._stop_event).wait(interval_seconds)
+            if self._stop_event.is_set():
+                return
+            if event is not None:
+                event.clear()
+            if self._is_reachable:
+                self._try_step(step)
+
+    def _poll_store(self) -> None:
+        start_time, report = time.time(), self._report
+        with contextlib.suppress(OSError):
+            report.judge_model = get_judge_model_path(self._settings.data_directory).read_text("utf-8", "replace")
+        try:
+            state = self._store.run(controls.poll_store, report, is_first=self._state is None)
+        except FedRouterError:
+            self._is_reachable = False
+            raise
+        if self._stop_event.is_set():
+            return
+        if self._state is None:
+            with contextlib.suppress(OSError):
+                open_private_file(self._settings.data_directory / SHARED_MARKER_NAME).close()
+        self._state, self._is_reachable = state, True
+        if state.revision != report.audit_revision:
+            self._upload_event.set()
+        # Before the erasures, so that a damaged erasure log keeps no block from the node.
+        self._exchange_blocks(state.blocks)
+        log_signature = get_file_signature(self._erasures.log.path)
+        if (state.erasure_count, log_signature) != self._exchanged_erasures:
+            self._exchanged_erasures = exchange_erasures(self._store, self._settings.data_directory), log_signature
+        with contextlib.suppress(OSError):
+            self._erasures.renew_lease(start_time)
+        has_blend = self._try_step(self._exchange_blend)
+        self._has_controls, report.controls_revision = True, state.revision
+        if (
+            report.erasure_revision != state.revision
+            and has_blend
+            and not has_incomplete_entries(self._settings.data_directory)
+            # The node may have found further decisions of an entry, which the store needs first.
+            and get_file_signature(self._erasures.log.path) == log_signature
+        ):
+            report.erasure_revision = state.revision
+
+    def _exchange_blocks(self, blocks: Blocks) -> None:
+        node_blocks = self._block_list.read_blocks()
+        if any(entry > blocks.get(model, Block(entry.change_time_ms, False)) for model, entry in node_blocks.items()):
+            blocks = self._store.run(controls.adopt_node_blocks, node_blocks)
+        self._block_list.add_blocks(blocks)
+
+    def _exchange_blend(self) -> None:
+        assert self._state is not None
+        self._blend.exchange_blend(self._state.blend_digest)
+
+    def _upload_audit(self) -> None:
+        assert self._state is not None
+        revision = self._state.revision
+        self._uploader.upload_segments()
+        self._report.audit_revision = revision
+
+    def _finish_erasures(self) -> None:
+        assert self._state is not None
+        is_incomplete = self._state.incomplete_erasure_count > 0
+        if is_incomplete and self._was_erasure_incomplete:
+            finish_store_erasures(self._store)
+        self._was_erasure_incomplete = is_incomplete
+
+    def _try_step(self, step: Callable[[], None]) -> bool:
+        """Log the first failure of a series, and its end."""
+        name = step.__name__.lstrip("_")
+        try:
+            step()
+        except (FedRouterError, OSError) as error:
+            if not self._stop_event.is_set():
+                self._count_failure()
+                if name not in self._failed_steps:
+                    _logger.warning("firm store sync failed", extra={"step": name, "error": str(error)})
+            self._failed_steps.add(name)
+            return False
+        if name in self._failed_steps:
+            self._failed_steps.remove(name)
+            _logger.info("firm store sync resumed", extra={"step": name})
+        return True

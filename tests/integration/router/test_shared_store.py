@@ -1,0 +1,279 @@
+"""Routing nodes in real processes that share a firm store, through kills, old and empty disks, and outages."""
+
+import contextlib
+import json
+import shutil
+import signal
+
+import pytest
+
+from fedrouter.embedders import resolve_embedder
+from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
+from fedrouter.formats.files import create_volatile_directory
+from fedrouter.router.shared_store.blend import publish_blend
+from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import run_statement, stop_database
+from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings
+
+pytestmark = pytest.mark.replicated
+
+EMBEDDINGS = create_embeddings(40)
+
+
+class Firm:
+    def __init__(self, directory, stack, postgres_server):
+        self.directory, self._stack, self._server = directory, stack, postgres_server
+        self.store_url = postgres_server.create_database()
+        self.publisher = stack.enter_context(contextlib.closing(TablePublisher(directory)))
+        self.table = self.publisher.publish_table(1)
+
+    def create_node(self, name, *arguments, is_shared=True):
+        node = RouterProcess(self.publisher, self.directory / name, f"--name={name}", *arguments)
+        node.command += [f"--store-url={self.store_url}"] * is_shared
+        self._stack.callback(node.kill)
+        return node
+
+    def start_nodes(self, *names):
+        return [node.wait_for_version(1) for node in [self.create_node(name).start() for name in names]]
+
+    def stop_store(self):
+        return stop_database(self._server, self.store_url)
+
+    def run_command(self, *arguments, expected_status=0):
+        arguments += (f"--credentials={self.publisher.credentials_path}",) * (arguments[0] == "audit")
+        result = run_command(*arguments, f"--store-url={self.store_url}", "--json", expected_status=expected_status)
+        return json.loads(result.stdout)
+
+
+@pytest.fixture
+def firm(tmp_path, postgres_server):
+    with contextlib.ExitStack() as stack:
+        yield Firm(tmp_path, stack, postgres_server)
+
+
+def reboot_node(node, disk=None):
+    """Kill `node`, and clear its memory. `disk` is a backup of its data directory, or "empty"."""
+    node.kill()
+    for path in node.floor_directory.glob("floor-*.json"):
+        for volatile_path in create_volatile_directory().glob(f"{path.stem}-*"):
+            volatile_path.unlink()
+    shutil.rmtree(node.floor_directory)
+    if disk is not None:
+        shutil.rmtree(node.data_directory)
+    if disk not in (None, "empty"):
+        shutil.copytree(disk, node.data_directory)
+    return node
+
+
+def route_queries(node, **fields):
+    replies = [node.route(embedding, **fields) for embedding in EMBEDDINGS[:10]]
+    assert [reply.status_code for reply in replies] == [200] * len(replies)
+    return [reply.json() for reply in replies]
+
+
+def get_first_answer(node, **fields):
+    return wait_until(lambda: (reply := node.route(EMBEDDINGS[0], **fields)).status_code != 503 and reply).json()
+
+
+def list_offered_models(decision):
+    return {decision["model"], *decision["fallback_models"]}
+
+
+@pytest.mark.parametrize("disk", ["current", "old", "empty", "snapshot"])
+def test_node_that_reboots_during_an_outage_first_serves_the_latest_version_and_blocks(firm, tmp_path, disk):
+    (node,) = firm.start_nodes("node")
+    shutil.copytree(node.data_directory, tmp_path / "backup")
+    floor_contents = {path: path.read_bytes() for path in node.floor_directory.iterdir() if path.is_file()}
+    firm.publisher.publish_table(2)
+    node.wait_for_version(2)
+    firm.publisher.set_available(False)
+    model = get_first_answer(node)["model"]
+    assert firm.run_command("router", "block", model) == {"blocked_models": [model], "silent_nodes": []}
+    if disk == "snapshot":
+        # A file-system snapshot keeps the inodes, so the floor directory does not look like a copy.
+        node.floor_directory.rename(tmp_path / "floor")
+        shutil.copytree(tmp_path / "floor", node.floor_directory)
+    reboot_node(node, {"current": None, "empty": "empty"}.get(disk, tmp_path / "backup"))
+    if disk == "snapshot":
+        (tmp_path / "floor").rename(node.floor_directory)
+        for path, content in floor_contents.items():
+            path.write_bytes(content)
+
+    decision = get_first_answer(node.start())
+    assert decision["table_version"] == 2
+    assert model not in list_offered_models(decision)
+
+
+def test_new_node_gets_its_embedder_and_blend_from_the_store(firm):
+    table = firm.publisher.publish_table(2, embedder=resolve_embedder("default"))
+    first_node = firm.create_node("first").start().wait_for_version(2)
+    with FirmStore(firm.store_url) as store:
+        publish_blend(store, blend := create_blend(table))
+    wait_until(lambda: first_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest)
+    firm.publisher.close()
+
+    new_node = firm.create_node("new").start().wait_for_version(2)
+    assert new_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest
+    replies = [
+        node.send_request("POST", "/v1/route", json={"query": "Draft a lease."}) for node in (first_node, new_node)
+    ]
+    assert replies[0].json()["expected_quality"] == replies[1].json()["expected_quality"]
+
+
+def test_nodes_keep_their_recorded_table_while_the_store_is_down(firm):
+    running_node, rebooted_node = firm.start_nodes("running", "rebooted")
+    retired_model = get_first_answer(running_node)["model"]
+    with firm.stop_store():
+        firm.publisher.publish_table(2, models=[model for model in firm.table.models if model != retired_model])
+        wait_until(lambda: retired_model not in list_offered_models(get_first_answer(running_node)))
+        assert {decision["table_version"] for decision in route_queries(running_node)} == {1}
+        # The coordinator cannot tell a rebooted node of the firm's blocks and erasures.
+        reboot_node(rebooted_node).start()
+        firm.publisher.wait_for_polls(6)
+        assert rebooted_node.get_version() is None
+        # A node that finds its second floor needs neither.
+        firm.publisher.set_available(False)
+        running_node.kill()
+        assert get_first_answer(running_node.start())["table_version"] == 1
+        decision_id = route_queries(running_node)[-1]["decision_id"]
+    firm.publisher.set_available(True)
+    for node in (running_node, rebooted_node):
+        node.wait_for_version(2)
+    assert firm.run_command("audit", "explain", decision_id)["table_version"] == 1
+
+
+def test_block_reaches_every_node_before_the_command_ends_and_names_a_paused_one(firm):
+    *nodes, paused_node = firm.start_nodes("first", "second", "paused")
+    model = get_first_answer(paused_node)["model"]
+    paused_node.send_signal(signal.SIGSTOP)
+    assert firm.run_command("router", "block", model) == {"blocked_models": [model], "silent_nodes": ["paused"]}
+    assert all(model not in list_offered_models(get_first_answer(node)) for node in nodes)
+    paused_node.send_signal(signal.SIGCONT)
+    wait_until(lambda: get_first_answer(paused_node)["model"] != model)
+
+    error = json.loads(
+        run_command(
+            "router", "unblock", model, "--data-directory", nodes[0].data_directory, "--json", expected_status=1
+        ).stdout
+    )["error"]
+    assert error["code"] == "store_url_missing"
+    assert firm.run_command("router", "unblock", model) == {"blocked_models": [], "silent_nodes": []}
+    assert [get_first_answer(node)["model"] for node in (*nodes, paused_node)] == [model] * 3
+    assert (
+        "not in the node's pool" in firm.run_command("router", "block", "typo", expected_status=1)["error"]["message"]
+    )
+
+
+def test_block_on_one_node_during_an_outage_of_the_store_reaches_the_others(firm):
+    first_node, second_node = firm.start_nodes("first", "second")
+    model = get_first_answer(first_node)["model"]
+    with firm.stop_store():
+        firm.run_command("router", "block", model, f"--data-directory={first_node.data_directory}", expected_status=75)
+        assert get_first_answer(first_node)["model"] != model
+    wait_until(lambda: get_first_answer(second_node)["model"] != model)
+
+
+def test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end(firm):
+    lost_node, other_node = firm.start_nodes("lost", "other")
+    decisions = route_queries(lost_node) + route_queries(other_node)
+    with FirmStore(firm.store_url) as store:
+        publish_blend(store, blend := create_blend(firm.table))
+    wait_until(lambda: lost_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest)
+    decisions += route_queries(lost_node)
+    wait_until(lambda: run_statement(firm.store_url, "SELECT count(*) FROM audit_segments WHERE size > 0") == [(3,)])
+    assert firm.run_command("audit", "replay")["gaps"] == []
+    reboot_node(lost_node, "empty").start().wait_for_version(1)
+    firm.publisher.close()
+
+    report = firm.run_command("audit", "replay")
+    stream_id = decisions[0]["decision_id"].partition("-")[0]
+    assert (report["is_verified"], report["replayed_count"], report["silent_nodes"]) == (True, 30, [])
+    assert report["gaps"] == [{"stream_id": stream_id, "first_sequence": 20, "count": None, "cause": "crash"}]
+    assert firm.run_command("audit", "explain", decisions[-1]["decision_id"])["model"] == decisions[-1]["model"]
+
+
+def test_orderly_stop_sends_the_last_records(firm):
+    (node,) = firm.start_nodes("node")
+    route_queries(node)
+    node.process.terminate()
+    node.process.wait()
+    shutil.rmtree(node.data_directory)
+    report = firm.run_command("audit", "replay")
+    assert (report["replayed_count"], report["gaps"]) == (10, [])
+
+
+def count_replayed_records(firm, node):
+    arguments = f"--credentials={firm.publisher.credentials_path}", f"--data-directory={node.data_directory}"
+    return json.loads(run_command("audit", "replay", *arguments, "--json").stdout)["replayed_count"]
+
+
+def test_one_erasure_reaches_the_store_every_node_and_a_disk_that_returns(firm, tmp_path):
+    first_node, second_node, stopped_node = firm.start_nodes("first", "second", "stopped")
+    with firm.stop_store():  # These records are on the stopped node's disk only.
+        unsent_decision = route_queries(stopped_node, client="Roe")[0]
+        stopped_node.kill()
+    erased_decision = route_queries(first_node, client="Roe; Doe")[0]
+    route_queries(second_node, client="Roe")
+    route_queries(second_node, client="Acme")
+
+    report = firm.run_command("client", "erase", "--client=Roe")
+    assert (report["audit_record_count"], report["silent_nodes"]) == (20, ["stopped"])
+    assert [count_replayed_records(firm, node) for node in (first_node, second_node)] == [0, 10]
+    assert firm.run_command("audit", "replay")["replayed_count"] == 10
+
+    reboot_node(stopped_node).start().wait_for_version(1)
+    reboot_node(first_node, "empty").start().wait_for_version(1)
+    report = firm.run_command("audit", "replay")
+    assert (report["is_verified"], report["replayed_count"]) == (True, 10)
+    assert sum(gap["count"] for gap in report["gaps"] if gap["cause"] == "erased") == 30
+    wait_until(lambda: count_replayed_records(firm, stopped_node) == 0)
+    for decision in (erased_decision, unsent_decision):
+        body = {"decision_id": decision["decision_id"], "quality": 1, "cost": 0.01}
+        assert first_node.send_request("POST", "/v1/feedback", json=body).status_code == 404
+
+
+def test_lone_node_brings_its_state_into_the_store(firm):
+    node = firm.create_node("lone", is_shared=False).start().wait_for_version(1)
+    blend, directory_option = create_blend(firm.table), f"--data-directory={node.data_directory}"
+    erased_decision = route_queries(node, client="Roe")[0]
+    route_queries(node, client="Acme")
+    run_command("client", "erase", "--client=Roe", directory_option)
+    assert node.send_request("PUT", "/v1/blend", content=blend.to_bytes()).is_success
+    run_command("router", "block", blocked_model := firm.table.models[1], directory_option)
+    node.kill()
+    firm.publisher.set_available(False)
+    node.command.append(f"--store-url={firm.store_url}")
+    node.start().wait_for_version(1)
+
+    new_node = firm.create_node("new").start().wait_for_version(1)
+    table = new_node.send_request("GET", "/v1/table").json()
+    assert (table["blend_digest"], blocked_model in table["allowed_models"]) == (blend.digest, False)
+    body = {"decision_id": erased_decision["decision_id"], "quality": 1, "cost": 0.01}
+    assert new_node.send_request("POST", "/v1/feedback", json=body).status_code == 404
+    assert firm.run_command("audit", "replay")["replayed_count"] == 10
+
+    node.kill()
+    result = run_command(*node.command[3:-1], expected_status=1)
+    assert str(node.data_directory / SHARED_MARKER_NAME) in result.stderr
+
+
+def test_running_nodes_refill_a_store_from_an_old_backup(firm):
+    (node,) = firm.start_nodes("node")
+    route_queries(node, client="Roe")
+    firm.run_command("client", "erase", "--client=Roe")
+    firm.run_command("router", "block", model := get_first_answer(node)["model"])
+    tables = "table_versions, files, blocks, revision, nodes, erasures, erasure_completions"
+    run_statement(firm.store_url, f"TRUNCATE {tables}")
+    firm.publisher.set_available(False)
+
+    counts = "SELECT (SELECT count(*) FROM erasures) > 0, (SELECT max(version) FROM table_versions)"
+    wait_until(lambda: run_statement(firm.store_url, counts) == [(True, 1)])
+    assert model not in list_offered_models(get_first_answer(firm.create_node("new").start()))
+
+
+def test_node_of_another_federation_is_refused(firm, tmp_path):
+    firm.start_nodes("node")
+    (tmp_path / "other").mkdir()
+    with contextlib.closing(TablePublisher(tmp_path / "other")) as other:
+        node = RouterProcess(other, tmp_path / "other", f"--store-url={firm.store_url}")
+        assert "another federation" in run_command(*node.command[3:], expected_status=1).stderr
