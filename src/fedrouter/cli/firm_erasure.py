@@ -21,7 +21,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
 from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, load_erasures
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
@@ -89,7 +89,11 @@ class FirmErasure:
 
     @functools.cached_property
     def _firm_stores(self) -> list[FirmStore]:
-        return [self._shared_store] if self._shared_store else [FirmStore(None, path) for path in self.data_directories]
+        """Only a node creates its SQLite file, so that a command leaves none that the node's user cannot open."""
+        if self._shared_store:
+            return [self._shared_store]
+        stores = {path: FirmStore(None, path) for path in self.data_directories}
+        return [store for path, store in stores.items() if (path / STORE_FILE_NAME).exists()]
 
     def erase_identifiers(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         """Raise NotFoundError if no store has, or has had, a record of `identifiers`."""
@@ -127,7 +131,7 @@ class FirmErasure:
         report, copies = self._erase_ledger_rows(identifiers, entry), None
         own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()
         blend_paths = list({path.resolve(): path for path in (*own_paths, *self.blend_paths)}.values())
-        if self._firm_stores or blend_paths:
+        if self.data_directories or self.store_url or blend_paths:
             report, copies = self._erase_copies(identifiers, entry, report, blend_paths, embeddings)
         if self.state_directory and not self.dry_run:
             delete_partial_files(self.state_directory, BLEND_FILE_NAME)

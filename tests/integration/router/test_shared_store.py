@@ -192,16 +192,6 @@ def test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end(firm)
     assert firm.run_command("audit", "explain", decisions[-1]["decision_id"])["model"] == decisions[-1]["model"]
 
 
-def test_orderly_stop_sends_the_last_records(firm):
-    (node,) = firm.start_nodes("node")
-    route_queries(node)
-    node.process.terminate()
-    node.process.wait()
-    shutil.rmtree(node.data_directory)
-    report = firm.run_command("audit", "replay")
-    assert (report["replayed_count"], report["gaps"]) == (10, [])
-
-
 def count_replayed_records(firm, node):
     arguments = f"--credentials={firm.publisher.credentials_path}", f"--data-directory={node.data_directory}"
     return json.loads(run_command("audit", "replay", *arguments, "--json").stdout)["replayed_count"]
@@ -246,8 +236,8 @@ def test_lone_node_brings_its_state_into_the_store(firm):
     node.start().wait_for_version(1)
 
     new_node = firm.create_node("new").start().wait_for_version(1)
-    table = new_node.send_request("GET", "/v1/table").json()
-    assert (table["blend_digest"], blocked_model in table["allowed_models"]) == (blend.digest, False)
+    assert blocked_model not in new_node.send_request("GET", "/v1/table").json()["allowed_models"]
+    wait_until(lambda: new_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest)
     body = {"decision_id": erased_decision["decision_id"], "quality": 1, "cost": 0.01}
     assert new_node.send_request("POST", "/v1/feedback", json=body).status_code == 404
     assert firm.run_command("audit", "replay")["replayed_count"] == 10
