@@ -9,7 +9,6 @@ import numpy as np
 
 from fedrouter.client.vocabulary.word_list import (
     BUCKET_COUNT,
-    KIND_COUNT,
     LabeledTexts,
     RemovalReason,
     WordList,
@@ -29,8 +28,6 @@ _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 # A repeated text is found by its digest's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
-# By kind of label. A whole log can have one client, or one name in a standing notice, and still many matters.
-_IS_MATTER = False, True, False
 
 
 class WordCounts:
@@ -39,8 +36,9 @@ class WordCounts:
     def __init__(self, word_filter: WordFilter) -> None:
         self._word_filter, self._lexicon = word_filter, create_lexicon(word_filter)
         word_count = len(self._lexicon.indices)
-        self._use_counts = np.zeros((KIND_COUNT, word_count, BUCKET_COUNT + 1), np.uint32)
-        self._text_counts = np.zeros((KIND_COUNT, BUCKET_COUNT + 1), np.int64)
+        # The first axis is for the rows of `find_buckets`.
+        self._use_counts = np.zeros((3, word_count, BUCKET_COUNT + 1), np.uint32)
+        self._text_counts = np.zeros((3, BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros(word_count, np.int64)
         self._sparse_text_count = np.zeros(1, np.int64)
         self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
@@ -93,13 +91,16 @@ class WordCounts:
 
     def create_word_list(self) -> WordList:
         lexicon, text_count = self._lexicon, int(self._text_counts[0].sum())
-        is_general = lexicon.is_general
-        use_counts = self._use_counts[0].sum(axis=1, dtype=np.int64)
+        is_general, use_counts = lexicon.is_general, self._use_counts[0].sum(axis=1, dtype=np.int64)
         used = np.flatnonzero(use_counts)
-        kinds = list(map(_compare_labels, self._use_counts[:, used].astype(np.int64), self._text_counts, _IS_MATTER))
-        keep_rates, is_ordinary = np.stack([rates for rates, _ in kinds], axis=1), np.zeros_like(is_general)
-        is_ordinary[used] = np.all([flags for _, flags in kinds], axis=0)
-        keep_rates[is_general[used]] = 1
+        clients, matters, names = map(_Concentration, self._use_counts[:, used].astype(np.int64), self._text_counts)
+        # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
+        is_suspect = names.step_counts > 0
+        # The test for concentration needs enough other texts. Without them, nothing shows a word to be ordinary.
+        is_suspect |= matters.top_uses >= np.maximum(use_counts[used], _MIN_USE_COUNT)
+        keep_rates = np.stack([clients.compute_keep_rates(False), matters.compute_keep_rates(is_suspect)], axis=1)
+        keep_rates[is_general[used]], is_ordinary = 1, np.zeros_like(is_general)
+        is_ordinary[used] = clients.is_ordinary & matters.is_ordinary & names.is_ordinary
         is_concentrated, is_rare = np.zeros_like(is_general), (use_counts < _MIN_USE_COUNT) & ~is_general
         is_concentrated[used] = np.any(keep_rates.max(axis=2) == 0, axis=1)
         # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
@@ -127,39 +128,46 @@ class WordCounts:
         )
 
 
-def _compare_labels(use_counts: Array, text_counts: Array, is_matter: bool) -> tuple[Array, Array]:
-    """Return the keep rates for `use_counts` [word, bucket], and whether each word is in ordinary use.
+class _Concentration:
+    """Finds the buckets in which each word is concentrated, for one kind of label. `use_counts` is [word, bucket]."""
 
-    The buckets in which a word is concentrated, and the unlabeled texts, keep it at its rate in the other buckets.
-    """
-    order = np.argsort(-use_counts[:, :-1], axis=1, kind="stable")
-    ranked_uses, ranked_texts = np.take_along_axis(use_counts, order, axis=1), text_counts[order]
-    # Axis 1 is for the steps. Each compares _TOP_COUNT buckets with the later ones.
-    starts = np.arange(0, BUCKET_COUNT, _TOP_COUNT)
-    top_uses = np.add.reduceat(ranked_uses, starts, axis=1)
-    top_texts = np.add.reduceat(ranked_texts * (ranked_uses > 0), starts, axis=1)
-    other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
-    other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
-    # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
-    views = (other_uses, other_texts), (other_uses + use_counts[:, -1:], other_texts + text_counts[-1])
-    is_concentrated = np.any(
-        [
+    def __init__(self, use_counts: Array, text_counts: Array) -> None:
+        self._use_counts, self._text_counts = use_counts, text_counts
+        self._order = np.argsort(-use_counts[:, :-1], axis=1, kind="stable")
+        ranked_uses, starts = (
+            np.take_along_axis(use_counts, self._order, axis=1),
+            np.arange(0, BUCKET_COUNT, _TOP_COUNT),
+        )
+        # Axis 1 is for the steps. Each compares _TOP_COUNT buckets with the later ones.
+        top_uses = np.add.reduceat(ranked_uses, starts, axis=1)
+        top_texts = np.add.reduceat(text_counts[self._order] * (ranked_uses > 0), starts, axis=1)
+        self._other_uses = other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
+        self._other_texts = other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
+        # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
+        is_concentrated = [
             (top_uses > uses) & (top_uses * (texts + 1) > _MIN_RATE_RATIO * (uses + 1) * top_texts)
-            for uses, texts in views
-        ],
-        axis=0,
-    )
-    if is_matter:
-        # That test needs enough other texts. Without them, nothing shows that one matter's word is ordinary.
-        is_concentrated[:, 0] |= ranked_uses[:, 0] >= np.maximum(use_counts.sum(axis=1), _MIN_USE_COUNT)
-    step_counts = np.logical_and.accumulate(is_concentrated & (ranked_uses[:, starts] > 1), axis=1).sum(axis=1)
-    usual_uses, usual_texts = (array[np.arange(len(order)), step_counts - 1] for array in (other_uses, other_texts))
-    is_thinned = np.ones(use_counts.shape, np.bool_)
-    np.put_along_axis(is_thinned, order, np.arange(BUCKET_COUNT) < _TOP_COUNT * step_counts[:, None], axis=1)
-    usual_rates = (usual_uses / np.maximum(usual_texts, 1))[:, None]
-    keep_rates = np.where(is_thinned, np.minimum(usual_rates * text_counts / np.maximum(use_counts, 1), 1), 1)
-    keep_rates[usual_uses < _MIN_USE_COUNT], keep_rates[step_counts == 0] = 0, 1
-    is_ordinary = other_uses[:, 0] >= np.maximum(_MIN_ORDINARY_RATE * other_texts[:, 0], _MIN_ORDINARY_USE_COUNT)
-    # A repeat client or opponent is in a dozen matters, and an ordinary word in a part of all.
-    is_ordinary &= 2 * np.count_nonzero(ranked_uses, axis=1) > np.count_nonzero(text_counts[:-1])
-    return keep_rates, is_ordinary
+            for uses, texts in [
+                (other_uses, other_texts),
+                (other_uses + use_counts[:, -1:], other_texts + text_counts[-1]),
+            ]
+        ]
+        is_step = np.any(is_concentrated, axis=0) & (ranked_uses[:, starts] > 1)
+        self.step_counts, self.top_uses = np.logical_and.accumulate(is_step, axis=1).sum(axis=1), ranked_uses[:, 0]
+        self.is_ordinary = other_uses[:, 0] >= np.maximum(
+            _MIN_ORDINARY_RATE * other_texts[:, 0], _MIN_ORDINARY_USE_COUNT
+        )
+        # A repeat client or opponent is in a dozen matters, and an ordinary word in a part of all.
+        self.is_ordinary &= 2 * np.count_nonzero(ranked_uses, axis=1) > np.count_nonzero(text_counts[:-1])
+
+    def compute_keep_rates(self, is_suspect: Array | bool) -> Array:
+        """Return [word, bucket]. The concentrating buckets and the unlabeled texts keep a word at the others' rate.
+
+        A word for which `is_suspect` holds counts as concentrated in its first buckets.
+        """
+        step_counts, is_thinned = np.maximum(self.step_counts, is_suspect), np.ones(self._use_counts.shape, np.bool_)
+        np.put_along_axis(is_thinned, self._order, np.arange(BUCKET_COUNT) < _TOP_COUNT * step_counts[:, None], axis=1)
+        uses, texts = (array[np.arange(len(array)), step_counts - 1] for array in (self._other_uses, self._other_texts))
+        usual_counts = (uses / np.maximum(texts, 1))[:, None] * self._text_counts
+        keep_rates = np.where(is_thinned, np.minimum(usual_counts / np.maximum(self._use_counts, 1), 1), 1)
+        keep_rates[uses < _MIN_USE_COUNT], keep_rates[step_counts == 0] = 0, 1
+        return keep_rates

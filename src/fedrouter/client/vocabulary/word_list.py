@@ -15,8 +15,6 @@ from fedrouter.numerics.arrays import Array
 # Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
 # A further bucket is for the texts without a label.
 BUCKET_COUNT = 64
-# The kinds of label: the client, the matter, and the matter or else a name in the text.
-KIND_COUNT = 3
 _MAX_SPARSE_SHARE = 0.2
 _HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
@@ -42,11 +40,12 @@ class LabeledTexts(NamedTuple):
     client_hashes: Array
     matter_hashes: Array
 
-    def find_buckets(self, name_hashes: Array) -> Array:
-        """Return [KIND_COUNT, len(texts)]."""
+    def find_buckets(self, name_hashes: Array | None = None) -> Array:
+        """Return a row each for the client and the matter, and with `name_hashes` for the matter or else a name."""
         clients = np.where(self.client_hashes, self.client_hashes, self.matter_hashes)
         matters = np.where(self.matter_hashes, self.matter_hashes, clients)
-        labels = np.stack([clients, matters, np.where(matters, matters, name_hashes.astype(np.uint64))])
+        names = [] if name_hashes is None else [np.where(matters, matters, name_hashes.astype(np.uint64))]
+        labels = np.stack([clients, matters, *names])
         return np.where(labels != 0, labels % BUCKET_COUNT, BUCKET_COUNT).astype(np.intp)
 
 
@@ -79,7 +78,7 @@ def _read_glossary() -> set[str]:
 class WordList(NamedTuple):
     """`uses` has every word that the log or its parties have.
 
-    `keep_rates` [row, KIND_COUNT, BUCKET_COUNT + 1] is the share of a bucket's texts that keep a word, and `word_rows`
+    `keep_rates` [row, client or matter, bucket] is the share of a bucket's texts that keep a word, and `word_rows`
     has the row of each word of the lexicon. Row 0 keeps a word everywhere, and row 1 nowhere.
     """
 
@@ -103,7 +102,7 @@ class WordList(NamedTuple):
         """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""
         word_filter, lexicon = self.word_filter, create_lexicon(self.word_filter)
         contents = word_filter.encode_texts(batch.texts)
-        word_surpluses, name_hashes = word_filter.table.filter_texts(contents).notes.T
+        word_surpluses = word_filter.table.filter_texts(contents).notes[:, 0]
         text_indices, forms, _ = lexicon.table.find_words(contents)
         is_allowed = (forms >= 0) & ~lexicon.is_name_form[forms]
         text_indices, words = text_indices[is_allowed], lexicon.form_words[forms[is_allowed]]
@@ -112,9 +111,9 @@ class WordList(NamedTuple):
         seeds, drawn = np.zeros(len(contents), np.uint64), np.flatnonzero(rows)
         np.add.at(seeds, text_indices, word_hashes * (rows == 0))
         draws = ((seeds[text_indices[drawn]] >> 32 ^ word_hashes[drawn]) * _HASH_FACTOR >> 40) / 2**24
-        buckets = batch.find_buckets(name_hashes)[:, text_indices[drawn]]
+        buckets = batch.find_buckets()[:, text_indices[drawn]]
         is_removed = word_surpluses[text_indices] < 0
-        is_removed[drawn] |= draws >= self.keep_rates[rows[drawn], np.arange(KIND_COUNT)[:, None], buckets].min(axis=0)
+        is_removed[drawn] |= draws >= self.keep_rates[rows[drawn], [[0], [1]], buckets].min(axis=0)
         content, sizes, _ = word_filter.table.filter_texts(contents, is_removed)
         ends = np.cumsum(sizes).tolist()
         return [content[start:end].decode() for start, end in zip([0, *ends], ends, strict=False)]
