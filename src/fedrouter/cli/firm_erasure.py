@@ -180,7 +180,7 @@ class FirmErasure:
             report = self._erase_ledger_rows(identifiers, entry) if unattributed.decision_digests else report
 
         def select_calibration_rows(chunk: RecordChunk) -> Array:
-            return find_candidates(chunk, entry, queries.match_embeddings) & ~chunk.is_decision
+            return find_candidates(chunk, entry, queries.match_records) & ~chunk.is_decision
 
         blend_filter = BlendFilter(queries.match_embeddings, erase_unattributed, has_match)
         select_more = select_calibration_rows if erase_unattributed else None
@@ -228,11 +228,11 @@ class FirmErasure:
 
     def _find_unattributed_records(self, entry: ErasureEntry, queries: ErasedQueries) -> UnattributedRecords:
         if self.state_directory is None:
-            return find_unattributed_records(self._list_record_stores(), entry, queries.match_embeddings)
+            return find_unattributed_records(self._list_record_stores(), entry, queries.match_records)
         template = LedgerStore(self.state_directory).ledger_path
         log = ErasureLog(self.state_directory / _UNANSWERED_DIRECTORY_NAME, template)
         known_digests = _find_recorded_decisions(entry, log.read_entries())
-        records = find_unattributed_records(self._list_record_stores(), entry, queries.match_embeddings, known_digests)
+        records = find_unattributed_records(self._list_record_stores(), entry, queries.match_records, known_digests)
         if records.decision_digests and not self.dry_run:
             create_private_directory(log.path.parent)
             log.append_entries([replace(entry, decision_digests=frozenset(records.decision_digests))])

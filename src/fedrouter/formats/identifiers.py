@@ -304,7 +304,11 @@ def format_hash(value: int) -> str:
     return f"{HASH_PREFIX}{value:016x}"
 
 
+def parse_hash(text: str) -> int:
+    """Return the nonzero value of a result of `format_hash`, or 0 for any other text."""
+    is_hash = text.startswith(HASH_PREFIX) and re.fullmatch("[0-9a-f]{16}", text.removeprefix(HASH_PREFIX))
+    return (int(text[-16:], 16) or 1) if is_hash else 0
+
+
 def _hash_text(text: str, prefix: bytes, seed: int) -> int:
-    if text.startswith(HASH_PREFIX) and re.fullmatch("[0-9a-f]{16}", digits := text.removeprefix(HASH_PREFIX)):
-        return int(digits, 16) or 1
-    return xxhash.xxh3_64_intdigest(prefix + text.encode(errors="surrogatepass"), seed) or 1
+    return parse_hash(text) or xxhash.xxh3_64_intdigest(prefix + text.encode(errors="surrogatepass"), seed) or 1

@@ -102,7 +102,7 @@ def erase_matter(directories, matter, erase_unattributed=False):
     stores = [store for directory in directories for store in list_node_stores(directory)]
     entry = resolve_links(create_erasure_entry({"matter": [matter]}), stores)
     stores = [store_type(path) for store_type in (AuditStore, FeedbackStore) for path in directories]
-    others = find_unattributed_records(stores, entry, lambda embeddings: embeddings.any(axis=1))
+    others = find_unattributed_records(stores, entry, lambda embeddings, _: embeddings.any(axis=1))
     if erase_unattributed:
         entry = msgspec.structs.replace(entry, decision_digests=entry.decision_digests | others.decision_digests)
     names = "feedback", "audit"

@@ -363,6 +363,15 @@ def test_firm_with_only_feedback_removes_a_matters_words(tmp_path, labels):
     assert summaries[0].sizes.sum() > 450
 
 
+@pytest.mark.parametrize("word", ["hotel", "merger"])
+def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_path, word):
+    rows = create_rows(1000) + create_rows(600, 1, f"for {word.title()}", matter="7")
+    rows += create_rows(150, 2, f"for {word}", matter="7")
+    has_word = np.array([word in text for text in list_inputs(open_text_log(tmp_path, rows))])
+    usual_rate = np.mean([word in row["query"] for row in rows[:1000]])
+    assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate] * 2, rel=0.25)
+
+
 def test_feedback_without_an_excerpt_is_blended_but_not_uploaded(tmp_path, caplog):
     rows = convert_to_feedback(create_rows(400) + create_rows(99, 1, "arson", matter="7"))
     summary = summarize_text_log(tmp_path, rows[:400] + [row | {"excerpt": None} for row in rows[400:]])
@@ -371,16 +380,17 @@ def test_feedback_without_an_excerpt_is_blended_but_not_uploaded(tmp_path, caplo
     assert len(fedrouter.create_blend(tmp_path / "log.jsonl", table, embedder="default").quality) == 499
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a node's record has no digest of its text")
 def test_erasure_finds_an_unlabeled_record_that_was_routed_under_another_word_list(tmp_path):
     rows = create_rows(30, 1, "target bribery", matter="7")
     summarize_text_log(tmp_path, create_rows(400) + rows)
     erase_rows(tmp_path / "state", {"matter": ["7"]})
     log = open_source(tmp_path / "log.jsonl", None, store := LedgerStore(tmp_path / "state"))
     queries = ErasedQueries(store.load_ledger(), log.erased_set)
-    if not queries.select_texts([rows[0]["query"]]):
-        pytest.fail("the ledger does not know the matter")
-    assert queries.match_embeddings(load_embedder(resolve_embedder("default")).embed_texts([rows[0]["query"]])).all()
+    texts = [rows[0]["query"], rows[0]["query"].replace("bribery", "walrus")]
+    digests = np.array(list(map(compute_text_digest, texts)), np.uint64)
+    vectors = load_embedder(resolve_embedder("default")).embed_texts(texts)
+    assert queries.match_records(vectors, digests).tolist() == [True, False]
+    assert not queries.match_records(vectors, 0 * digests).any()
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a static embedder is run unfiltered")

@@ -49,7 +49,14 @@ class ErasedQueries:
     def select_texts(self, texts: Sequence[str]) -> set[str]:
         """Return the erased ones of `texts`, by their digests. A text's vector changes with the firm's word list."""
         digests = np.fromiter(map(compute_text_digest, texts), np.uint64, len(texts))
-        return set(compress(texts, np.isin(find_text_queries(self._ledger, digests), self._queries)))
+        return set(compress(texts, self._match_digests(digests)))
+
+    def match_records(self, embeddings: NDArray[np.float32], text_digests: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        """Return whether each record of a node is an erased query. A node's vector lacks the firm's word list."""
+        return self._match_digests(text_digests) | self.match_embeddings(embeddings)
+
+    def _match_digests(self, digests: NDArray[np.uint64]) -> NDArray[np.bool_]:
+        return np.asarray(np.isin(find_text_queries(self._ledger, digests), self._queries) & (digests != 0))
 
     def match_embeddings(self, embeddings: NDArray[np.float32], max_distance: int = _MAX_DISTANCE) -> NDArray[np.bool_]:
         """Return whether each row is an erased query. A zero vector is none."""

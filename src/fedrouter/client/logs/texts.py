@@ -15,7 +15,7 @@ from fedrouter.client.logs.scalars import map_cells
 from fedrouter.client.vocabulary.word_list import LabeledTexts
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.text_digest import compute_text_digest
-from fedrouter.formats.identifiers import HASH_PREFIX
+from fedrouter.formats.identifiers import parse_hash
 
 # It starts with a dictionary or with an object such as `Message(role=`, alone or in a list or tuple.
 _MESSAGES_PATTERN = re.compile(
@@ -65,12 +65,7 @@ def read_texts(
 
 def read_recorded_digests(batch: RawBatch) -> NDArray[np.uint64]:
     """Return the digest of the text that each feedback row was made from, or 0."""
-    return map_cells(batch.get_cells("text_digest"), _parse_text_digest, np.uint64)
-
-
-def _parse_text_digest(cell: str) -> int:
-    digits = cell.removeprefix(HASH_PREFIX)
-    return int(digits, 16) if digits != cell and re.fullmatch("[0-9a-f]{16}", digits) else 0
+    return map_cells(batch.get_cells("text_digest"), parse_hash, np.uint64)
 
 
 def compute_digests(texts: dict[int, str], recorded_digests: NDArray[np.uint64]) -> NDArray[np.uint64]:

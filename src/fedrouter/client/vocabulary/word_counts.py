@@ -39,7 +39,7 @@ class WordCounts:
         # The first axis is for the rows of `find_buckets`.
         self._use_counts = np.zeros((3, word_count, BUCKET_COUNT + 1), np.uint32)
         self._text_counts = np.zeros((3, BUCKET_COUNT + 1), np.int64)
-        self._name_counts = np.zeros(word_count, np.int64)
+        self._name_counts = np.zeros((word_count, BUCKET_COUNT + 1), np.uint32)  # By matter.
         self._sparse_text_count = np.zeros(1, np.int64)
         self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
@@ -68,9 +68,10 @@ class WordCounts:
         keys = np.sort((text_indices * 2 + lexicon.is_name_form[forms]) << 32 | lexicon.form_words[forms])
         keys = keys[np.diff(keys, prepend=-1) > 0]
         text_indices, is_name, words = keys >> 33, keys >> 32 & 1 == 1, keys & 0xFFFFFFFF
-        self._name_counts += np.bincount(words[is_name], minlength=len(self._name_counts))
+        all_buckets = batch.find_buckets(notes[:, 1])
+        np.add.at(self._name_counts, (words[is_name], all_buckets[1, text_indices[is_name]]), np.uint32(1))
         text_indices, words = text_indices[~is_name], words[~is_name]
-        for kind, buckets in enumerate(batch.find_buckets(notes[:, 1])):
+        for kind, buckets in enumerate(all_buckets):
             self._text_counts[kind] += np.bincount(buckets, minlength=BUCKET_COUNT + 1)
             cells = words * (BUCKET_COUNT + 1) + buckets[text_indices]
             np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
@@ -101,13 +102,16 @@ class WordCounts:
         keep_rates = np.stack([clients.compute_keep_rates(False), matters.compute_keep_rates(is_suspect)], axis=1)
         keep_rates[is_general[used]], is_ordinary = 1, np.zeros_like(is_general)
         is_ordinary[used] = clients.is_ordinary & matters.is_ordinary & names.is_ordinary
+        # Where a word is mostly capitalized, its lower case is probably a name too, even if the glossary has it.
+        is_named = self._name_counts[used] >= np.maximum(self._use_counts[1, used], 1)
         is_concentrated, is_rare = np.zeros_like(is_general), (use_counts < _MIN_USE_COUNT) & ~is_general
         is_concentrated[used] = np.any(keep_rates.max(axis=2) == 0, axis=1)
+        np.minimum(keep_rates[:, 1], matters.thin_buckets(is_named), out=keep_rates[:, 1])
         # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
         is_rare &= text_count >= _MIN_TEXT_COUNT and 2 * use_counts[is_rare].sum() < use_counts.sum()
         conditions = {
             RemovalReason.PARTY: (self._is_party & ~lexicon.is_term & ~is_ordinary) | self._is_forced,
-            RemovalReason.CAPITALIZED: self._name_counts >= np.maximum(use_counts, 1),
+            RemovalReason.CAPITALIZED: (self._name_counts.sum(axis=1) >= np.maximum(use_counts, 1)) & ~is_ordinary,
             RemovalReason.CONCENTRATED: is_concentrated,
             RemovalReason.RARE: is_rare,
         }
@@ -141,8 +145,8 @@ class _Concentration:
         # Axis 1 is for the steps. Each compares _TOP_COUNT buckets with the later ones.
         top_uses = np.add.reduceat(ranked_uses, starts, axis=1)
         top_texts = np.add.reduceat(text_counts[self._order] * (ranked_uses > 0), starts, axis=1)
-        self._other_uses = other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
-        self._other_texts = other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
+        other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
+        other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
         # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
         is_concentrated = [
             (top_uses > uses) & (top_uses * (texts + 1) > _MIN_RATE_RATIO * (uses + 1) * top_texts)
@@ -166,8 +170,16 @@ class _Concentration:
         """
         step_counts, is_thinned = np.maximum(self.step_counts, is_suspect), np.ones(self._use_counts.shape, np.bool_)
         np.put_along_axis(is_thinned, self._order, np.arange(BUCKET_COUNT) < _TOP_COUNT * step_counts[:, None], axis=1)
-        uses, texts = (array[np.arange(len(array)), step_counts - 1] for array in (self._other_uses, self._other_texts))
-        usual_counts = (uses / np.maximum(texts, 1))[:, None] * self._text_counts
-        keep_rates = np.where(is_thinned, np.minimum(usual_counts / np.maximum(self._use_counts, 1), 1), 1)
-        keep_rates[uses < _MIN_USE_COUNT], keep_rates[step_counts == 0] = 0, 1
+        keep_rates = self.thin_buckets(is_thinned)
+        keep_rates[np.sum(self._use_counts, axis=1, where=~is_thinned) < _MIN_USE_COUNT] = 0
+        keep_rates[step_counts == 0] = 1
         return keep_rates
+
+    def thin_buckets(self, is_thinned: Array) -> Array:
+        """Return the keep rates that give the cells of `is_thinned` a word's rate in its other labeled buckets."""
+        is_usual = ~is_thinned[:, :-1]
+        # A thinned bucket without the word still shows how rare it is.
+        text_counts = (is_usual | (self._use_counts[:, :-1] == 0)) @ self._text_counts[:-1]
+        usual_rates = np.sum(self._use_counts[:, :-1], axis=1, where=is_usual) / np.maximum(text_counts, 1)
+        keep_rates = usual_rates[:, None] * self._text_counts / np.maximum(self._use_counts, 1)
+        return np.where(is_thinned, np.minimum(keep_rates, 1), 1)

@@ -23,7 +23,7 @@ from fedrouter.policy.table.kernels import (
     STATUS_ZERO_VECTOR,
     UNKNOWN_CACHED_TOKENS,
 )
-from fedrouter.router.audit.records import get_record_dtype, load_record_check
+from fedrouter.router.audit.records import get_record_dtype, get_text_digests, load_record_check
 from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, read_header
 from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.context import CONTEXT_DTYPE
@@ -38,6 +38,7 @@ class AuditRecord(NamedTuple):
     decision: Any
     context: Any
     query: NDArray[np.float32]
+    text_digest: int
 
 
 def get_record_size(header: SegmentHeader) -> int:
@@ -140,7 +141,9 @@ def find_record(location: Path | SegmentSource, decision_id: str) -> AuditRecord
         raise NotFoundError(f"the query of decision_id={decision_id} was erased", "erased")
     context, query = get_contexts(records)[0], get_queries(records, header.dimension)[0]
     parameters, decision = get_parameters(records)[0], get_decisions(records)[0]
-    return AuditRecord(header, int(record["time_ms"]), parameters, decision, context, query)
+    return AuditRecord(
+        header, int(record["time_ms"]), parameters, decision, context, query, int(get_text_digests(records)[0])
+    )
 
 
 def find_start_time_ms(data_directory: Path, segments: list[Segment]) -> int:

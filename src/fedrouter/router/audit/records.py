@@ -60,6 +60,11 @@ def get_record_dtype(dimension: int, model_count: int, format_version: int = AUD
     )
 
 
+def get_text_digests(records: Array) -> Array:
+    """Return 0 for a record of a vector, and before format version 5."""
+    return records["text_digest"] if "text_digest" in (records.dtype.names or ()) else np.zeros(len(records), np.uint64)
+
+
 @compile_inline
 def _compute_checksum(words: Array) -> Any:
     """Odd multipliers detect any change of one word, and the start value rejects a record of zeros."""

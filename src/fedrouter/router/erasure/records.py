@@ -24,11 +24,12 @@ from fedrouter.formats.identifiers import (
     IdentifierKind,
     hash_identifier,
     hash_short_decision_ids,
+    parse_hash,
 )
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label
 from fedrouter.router.audit.reader import get_contexts, get_queries, get_record_size, read_records
-from fedrouter.router.audit.records import load_checksum_update
+from fedrouter.router.audit.records import get_text_digests, load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, Segment, has_header, has_writer, read_header
 from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.feedback.files import list_feedback_files
@@ -47,6 +48,7 @@ class _StoredRow(msgspec.Struct, frozen=True, gc=False):
     embedding: bytes
     client: str | None = None
     matter: str | None = None
+    text_digest: str | None = None
 
 
 class RecordChunk(NamedTuple):
@@ -62,6 +64,7 @@ class RecordChunk(NamedTuple):
     label_table: LabelTable
     embeddings: NDArray[np.float32]
     redact_record: Callable[[int], None]
+    text_digests: NDArray[np.uint64]  # 0 for a record without one.
 
     def find_erased(self, entry: ErasureEntry) -> NDArray[np.bool_]:
         """Return which records belong to `entry`, and still have a query or a label.
@@ -246,6 +249,7 @@ def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, in
     return RecordChunk(
         decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
         np.array(label_values, np.uint64), label_table, embeddings, redact_record,
+        np.array([parse_hash(row.text_digest or "") for row in rows], np.uint64),
     )  # fmt: skip
 
 
@@ -274,6 +278,7 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int, label_tabl
         query[query != 0] = QUERY_ZERO_POINT
         if header.format_version > 1:
             record["context"]["client"] = record["context"]["matter"] = 0
+        get_text_digests(record)[:] = 0
         load_checksum_update()(record.view(np.uint32)[None])
         record["checksum"] += ~is_intact[index]  # A damaged record must not become valid.
         redact_content(file, HEADER_SIZE + (first_index + index) * records.itemsize, record.tobytes())
@@ -285,5 +290,5 @@ def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int, label_tabl
     label_values = np.stack([contexts[kind] for kind in LABEL_KINDS])
     return RecordChunk(
         decision_ids, np.array(hash_short_decision_ids(decision_ids), np.uint64), is_decision, label_values,
-        label_table, get_queries(records, header.dimension), redact_record,
+        label_table, get_queries(records, header.dimension), redact_record, get_text_digests(records),
     )  # fmt: skip

@@ -4,7 +4,7 @@ A record is *attributed* to an erasure if its decision ID, client or matter is e
 Similar text is no attribution: ten matters can each ask "Make it shorter." See journal/erasure-reach.md.
 """
 
-from collections.abc import Sequence, Set
+from collections.abc import Callable, Sequence, Set
 
 import msgspec
 import numpy as np
@@ -14,11 +14,13 @@ from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.router.erasure.records import (
     AuditStore,
     FeedbackStore,
-    QueryFilter,
     RecordChunk,
     RecordStore,
     find_other_labels,
 )
+
+# Embeddings [n, dimension] and text digests [n] -> whether each record holds an erased query.
+RecordFilter = Callable[[NDArray[np.float32], NDArray[np.uint64]], NDArray[np.bool_]]
 
 _MAX_LISTED_ID_COUNT = 20
 
@@ -32,14 +34,14 @@ class UnattributedRecords(msgspec.Struct):
     decision_digests: set[int] = set()
 
 
-def find_candidates(chunk: RecordChunk, entry: ErasureEntry, match_embeddings: QueryFilter) -> NDArray[np.bool_]:
+def find_candidates(chunk: RecordChunk, entry: ErasureEntry, match_records: RecordFilter) -> NDArray[np.bool_]:
     """Return which records are unattributed, as far as their own labels show."""
     has_other_label = find_other_labels(entry, *(chunk.label_values != 0))
-    return ~chunk.find_erased(entry) & ~has_other_label & match_embeddings(chunk.embeddings)
+    return ~chunk.find_erased(entry) & ~has_other_label & match_records(chunk.embeddings, chunk.text_digests)
 
 
 def find_unattributed_records(
-    stores: Sequence[RecordStore], entry: ErasureEntry, match_embeddings: QueryFilter,
+    stores: Sequence[RecordStore], entry: ErasureEntry, match_records: RecordFilter,
     known_digests: Set[int] = frozenset(),
 ) -> UnattributedRecords:  # fmt: skip
     """`entry` has its links. `known_digests` are the decisions that an earlier call has found.
@@ -53,7 +55,9 @@ def find_unattributed_records(
     for store in stores:
         for chunk in store.read_chunks():
             is_known = np.isin(chunk.id_digests, known_array) & chunk.is_decision & chunk.embeddings.any(axis=1)
-            for index in np.flatnonzero(~chunk.find_erased(entry) & (is_known | match_embeddings(chunk.embeddings))):
+            for index in np.flatnonzero(
+                ~chunk.find_erased(entry) & (is_known | match_records(chunk.embeddings, chunk.text_digests))
+            ):
                 has_labels, digest = chunk.label_values[:, index] != 0, int(chunk.id_digests[index])
                 if chunk.is_decision[index]:
                     has_labels = labels_by_digest.setdefault(digest, has_labels)
