@@ -11,7 +11,6 @@ import os
 import random
 import secrets
 import signal
-import sqlite3
 import subprocess
 import sys
 import threading
@@ -29,8 +28,6 @@ from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import FedRouterError, RetryLaterError
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import open_usage_store
 from fedrouter.router.audit.reader import find_erased_records, read_records
 from fedrouter.router.audit.segments import list_segments, read_header
 from tests.faults import closed_loop_traffic as traffic
@@ -42,6 +39,7 @@ from tests.faults.observer import probe_token
 from tests.faults.processes import discard_unsynced_writes, erase_conversations
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import wait_until
+from tests.support.usage import read_billed_usage
 
 # Longer than a gateway may take to detect a stall.
 _HANG_SECONDS = 45
@@ -70,11 +68,7 @@ def run_closed_loop(credentials, admin_credentials, data_directory, writer, simu
 
 
 def _read_usage(directory):
-    with open_usage_store(directory):  # Moves the spool files into the database.
-        pass
-    with contextlib.closing(sqlite3.connect(directory / "usage" / "usage.sqlite3")) as connection:
-        rows = connection.execute("SELECT * FROM requests").fetchall()
-    return msgspec.convert(rows, tuple[UsageRecord, ...], strict=False)
+    return read_billed_usage(directory)[0]
 
 
 class _Firm:

@@ -6,8 +6,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.usage.spool import UsageRecord
 from tests.faults import closed_loop_traffic as traffic
 from tests.faults.closed_loop_traffic import GATEWAY_NAME, JUDGE_MODEL, KEPT_CLIENT, SPENT_COST_WEIGHT
 from tests.faults.example_history import MODELS, during

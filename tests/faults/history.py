@@ -22,8 +22,8 @@ from fedrouter.formats.admin_messages import ReusedUpload
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
+from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.usage.spool import UsageRecord
 
 STATUS_NO_REPLY = 0
 # The `region` of a row of a batch, whose reply states only the model, and that of a gateway's reply, which lacks it.

@@ -2,14 +2,12 @@
 
 import contextlib
 import json
-import sqlite3
 from functools import cache, partial
 from io import FileIO
 
 import numpy as np
 
 from fedrouter.errors import FedRouterError, NotFoundError
-from fedrouter.integrations.usage.store import open_usage_store
 from fedrouter.policy.table.blend import apply_blend, load_blend
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
 from fedrouter.policy.table.reference import quantize_embeddings
@@ -29,6 +27,7 @@ from tests.faults.history import (
     get_blend_id,
     hash_stream_id,
 )
+from tests.support.usage import read_billed_usage
 
 # The leading 8 quantized values identify one of the workload's queries.
 _FINGERPRINT_SIZE = 8
@@ -72,14 +71,10 @@ def record_node_state(node_name, data_directories, history, writer):
 
 def _read_usage(directory):
     """Return the fields `billed_ids` and `billed_count` of a NodeState."""
-    for path in directory.glob("usage/usage.sqlite3"):
-        with open_usage_store(directory):  # Moves the spool files into the database.
-            pass
-        with contextlib.closing(sqlite3.connect(path)) as connection:
-            billed_ids = tuple(row[0] for row in connection.execute("SELECT decision_id FROM requests"))
-            billed_count = sum(row[0] for row in connection.execute("SELECT request_count FROM months"))
-        return {"billed_ids": billed_ids, "billed_count": billed_count}
-    return {}
+    if not (directory / "usage").exists():
+        return {}
+    records, call_count = read_billed_usage(directory)
+    return {"billed_ids": tuple(record.decision_id for record in records), "billed_count": call_count}
 
 
 def _compute_fingerprints(quantized_queries):

@@ -64,18 +64,21 @@ def serve_gateway(
 
 @app.command("report")
 def report_spend(
-    data_directory: Annotated[Path, typer.Option(help="That of the gateway, or of the LiteLLM plug-in's Router.")],
+    data_directory: Annotated[
+        Path | None, typer.Option(help="That of the gateway or the plug-in's Router. --store-url needs none.")
+    ] = None,
+    store_url: StoreUrlOption = None,
     month: Annotated[str | None, typer.Option(help="YYYY-MM, in UTC. The default is the current month.")] = None,
     baseline_model: Annotated[str | None, typer.Option(help="Estimate the saving against this model.")] = None,
-    csv_path: Annotated[Path | None, typer.Option("--csv", help="Write one row per model, client and matter.")] = None,
+    csv_path: Annotated[Path | None, typer.Option("--csv", help="Write one row per model, labels and user.")] = None,
     html_path: Annotated[Path | None, typer.Option("--html", help="Write the report as a page.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print a month's spend by model, client and matter."""
-    from fedrouter.integrations.usage.budget import get_month
+    """Print a month's spend by model, client, matter and user."""
+    from fedrouter.formats.usage import get_month
     from fedrouter.integrations.usage.report import create_report
 
-    report = create_report(data_directory, month or get_month(time.time()), baseline_model)
+    report = create_report(data_directory, month or get_month(time.time()), baseline_model, store_url)
     if csv_path is not None:
         write_file_atomically(csv_path, report.format_csv().encode("utf-8-sig"))  # Excel needs the byte order mark.
     if html_path is not None:

@@ -40,12 +40,18 @@ class FirmStore:
     """
 
     def __init__(
-        self, store_url: str | None, data_directory: Path | None = None, credentials: Credentials | None = None
-    ) -> None:
+        self, store_url: str | None, data_directory: Path | None = None, credentials: Credentials | None = None,
+        *, is_migration: bool = False,
+    ) -> None:  # fmt: skip
+        """`is_migration` opens the SQLite file that a directory had before it joined a shared store."""
         check_type("store_url", store_url, str | None)
         if not store_url and data_directory is None:
             raise InvalidInputError("neither a data directory nor a store URL is given, expected at least one")
-        if not store_url and data_directory is not None and (path := data_directory / SHARED_MARKER_NAME).exists():
+        if (
+            not (store_url or is_migration)
+            and data_directory
+            and (path := data_directory / SHARED_MARKER_NAME).exists()
+        ):
             raise InvalidInputError(
                 f"data_directory={str(data_directory)!r} belongs to a shared firm store; give --store-url, "
                 f"or delete {path} to run this node without the store's grades, spend and later erasures",

@@ -84,7 +84,7 @@ class PendingAttempt:
         self.has_ended, usage = True, answer.usage
         usage.is_estimate |= self.answer.usage.is_estimate
         if self.is_cached:
-            self.routing.end_attempt(self.attempt, may_be_billed=False)
+            self.routing.end_attempt(self.attempt, may_be_billed=False, is_sent=False)
             return
         if not is_complete:  # LiteLLM may have filled in the counts.
             usage.is_estimate, answer.text_parts = True, self.answer.text_parts
@@ -106,7 +106,9 @@ class PendingAttempt:
         if not self.has_ended:
             self.has_ended = self.has_failed = True
             self.routing.record_failure(self.attempt, ErrorKind.CONTENT_FILTER)
-            self.routing.end_attempt(self.attempt, not self.is_cached, None if self.is_cached else answer)
+            self.routing.end_attempt(
+                self.attempt, not self.is_cached, None if self.is_cached else answer, not self.is_cached
+            )
 
     def record_failure(self, error: Any, partial_usage: object = None) -> None:
         """`error` is None if it is unknown. `partial_usage` is LiteLLM's count for a stream that had begun."""
@@ -181,7 +183,9 @@ class PendingAttempt:
             usage = self.answer.usage
             usage.is_estimate, usage.input_tokens = True, usage.input_tokens or None
             self.routing.record_usage(self.attempt, self.answer)
-        self.routing.end_attempt(self.attempt, may_be_billed and not self.is_cached)
+        self.routing.end_attempt(
+            self.attempt, may_be_billed and not self.is_cached, None, self.is_sent and not self.is_cached
+        )
 
 
 def convert_model_object(value: Any) -> Any:

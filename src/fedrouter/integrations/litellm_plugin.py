@@ -23,6 +23,7 @@ from litellm.types.router import RoutingContext
 
 from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InvalidInputError, NoEligibleModelError, RetryLaterError
+from fedrouter.formats.usage import Caller
 from fedrouter.integrations.litellm_attempt import PendingAttempt, is_failed_response, read_response
 from fedrouter.integrations.litellm_calls import (
     METADATA_FIELDS,
@@ -212,7 +213,8 @@ class RoutingPlugin(CustomLogger):
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
                 if call.get("is_routed"):  # LiteLLM also falls back after a refusal for the budget.
-                    await self._text_router.wait_for_budget()
+                    usage = self._text_router.usage
+                    usage.release_budget(await usage.reserve_budget(Caller(), 0.0))
         else:
             pending.call_type = call_type
             changes = self._prepare_call(pending, kwargs)

@@ -18,6 +18,7 @@ from fedrouter.errors import (
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
+from fedrouter.formats.usage import Caller, UsageRecord
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
@@ -36,9 +37,8 @@ from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
 from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
-from fedrouter.integrations.text_router import BudgetExhaustedError, TextRouter
+from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
-from fedrouter.integrations.usage.spool import UsageRecord
 from fedrouter.policy.decision import (
     MAX_COST_WEIGHT,
     MAX_INPUT_TOKENS,
@@ -57,6 +57,7 @@ _NO_REASON = DecisionReason(0)
 _RESERVED_OUTPUT_TOKENS = 8192
 # Some clients send a huge limit to mean none. Reserving that would make every other request wait.
 _MAX_RESERVED_OUTPUT_TOKENS = 131_072
+_MAX_USER_LENGTH = 128
 
 
 class Attempt(msgspec.Struct, frozen=True):
@@ -80,11 +81,15 @@ class RoutedRequest:
     Each attempt is a decision of its own, from the table in force at its time. The rules act only through the
     decision's `allowed_models` and `cost_weight`, so the audit log replays it. `fields` has no routing parameters.
     With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
-    Only `allowed_providers` receive its text.
+    Only `allowed_providers` receive its text. `trial_fields` go into its usage records, and `conversation_tag` into
+    the PreviousTurn of the next request.
     """
 
     is_retry = False
     allowed_providers: AllowedProviders = None
+    trial_fields: Mapping[str, Any] = {}
+    conversation_tag = 0
+    previous_turn: PreviousTurn | None = None
     _may_add_model = True
     _table: RoutingTable
     _models: dict[str, ModelSettings]
@@ -92,8 +97,9 @@ class RoutedRequest:
     _capable_models: list[str]
 
     def __init__(
-        self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions, header_lines: bytes = b""
-    ) -> None:
+        self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions, header_lines: bytes = b"",
+        caller: Caller = Caller(),  # noqa: B008
+    ) -> None:  # fmt: skip
         owner.usage.start_syncing()
         self._owner, self._api, profile = owner, api, create_profile(api, fields)
         self._space: EmbeddingSpace | None = None
@@ -104,9 +110,8 @@ class RoutedRequest:
         self._spare_endpoints: dict[str, list[ModelEndpoint]] = {}
         # The name of the endpoint that failed, or of the model that refused.
         self._errors: list[tuple[str, ErrorKind]] = []
-        self._previous_turn = owner.find_previous_turn(profile.earlier_keys)
-        if self._previous_turn is not None and profile.has_provider_state():
-            profile = self._add_stored_tokens(profile, self._previous_turn)
+        self.caller = caller if caller.user else caller._replace(user=_read_user(fields))
+        self._header_lines, self._needs_lookup = header_lines, bool(profile.earlier_keys)
         if options.input_tokens is not None:
             profile = replace(profile, input_tokens=options.input_tokens, droppable_tokens=0)
         if options.max_cost is not None and profile.answer_count > 1:
@@ -122,13 +127,23 @@ class RoutedRequest:
             self._reasons = DecisionReason.BUDGET
         self.profile, self._refusal_scope = profile, get_refusal_scope(profile, header_lines)
         self._options = replace(options, cost_weight=cost_weight, max_quality_loss=max_loss)
-        if budget_weight == MAX_COST_WEIGHT and owner.settings.when_budget_spent == "refuse":
-            raise BudgetExhaustedError(f"monthly_budget={owner.settings.monthly_budget} is spent")
 
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
         self.refusals_by_model, self._refusal_scope = earlier.refusals_by_model, earlier._refusal_scope
         self._errors = earlier._errors
+
+    async def find_previous_turn(self) -> PreviousTurn | None:
+        """Set `previous_turn`, and add the tokens that the provider has stored. `start_attempt` calls this too."""
+        if self._needs_lookup:
+            has_identifiers = self.profile.is_tool_result or self.profile.has_provider_state()
+            turn = await self._owner.conversations.find_turn(self.profile.earlier_keys, has_identifiers)
+            self.previous_turn, self._needs_lookup = turn, False
+            if turn is not None and self.profile.has_provider_state() and self._options.input_tokens is None:
+                self.profile = self._add_stored_tokens(self.profile, turn)
+                if not self._errors:
+                    self._refusal_scope = get_refusal_scope(self.profile, self._header_lines)
+        return self.previous_turn
 
     def count_attempts(self) -> int:
         """Only a content filter's refusal counts. After any other, the next model may be capable of the request."""
@@ -154,6 +169,7 @@ class RoutedRequest:
         Without `may_add_model`, only the other endpoints of the models that have been tried remain.
         """
         owner, result, self._may_add_model = self._owner, None, may_add_model
+        await self.find_previous_turn()
         while result is None:
             # A request that no model can serve is refused before it is embedded.
             self._select_models(table := owner.node.table)
@@ -161,9 +177,12 @@ class RoutedRequest:
                 embedder = owner.get_embedder(table)
                 self._embedding = await owner.embed_messages(embedder, messages) if self.may_embed() else None
                 self._space = embedder.embedding_space
-            if not self.refusals_by_model:
-                await owner.wait_for_budget()
-            result = self._decide(now := time.monotonic())
+            reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
+            try:
+                result = self._decide(now := time.monotonic())
+            finally:
+                if result is None:
+                    owner.usage.release_budget(reservation)
         decision, preference = result
         model, reasons = decision.model, preference.reasons
         endpoint, probed_scopes = self._take_endpoint(model, now), []
@@ -182,9 +201,10 @@ class RoutedRequest:
         tariff = owner.tariffs.get(model)
         estimate = self._create_record(report, Answer(self._api), tariff)
         estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
-        owner.usage.start_call(estimate, self._compute_reservation(tariff, model))
+        owner.usage.start_call(estimate, reservation, self._compute_reservation(model) if reservation else 0.0)
         try:
             await owner.node.flush_decision_async(decision)
+            await owner.usage.wait_until_logged()
         except BaseException:
             owner.usage.end_call(estimate.decision_id, may_be_billed=False)
             raise
@@ -194,14 +214,19 @@ class RoutedRequest:
         call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
         return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
 
-    def end_attempt(self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None) -> None:
-        """Each attempt needs either this or `record_usage`. `answer` has the usage of one that was not forwarded."""
+    def end_attempt(
+        self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None, is_sent: bool = True
+    ) -> None:
+        """Each attempt needs either this or `record_usage`. `answer` has the usage of one that was not forwarded.
+
+        Without `is_sent`, the provider has certainly not received the text.
+        """
         self._owner.stalls.discard_call(attempt.call)
         reported = None
         if answer is not None and (answer.usage.cost is not None or not answer.usage.has_estimated_counts()):
             reported = self._create_record(attempt.decision, answer, attempt.tariff)
         is_billed = may_be_billed or bool(reported and reported.cost)
-        self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported)
+        self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent)
 
     def record_failure(self, attempt: Attempt, kind: ErrorKind, retry_after_seconds: float = 0.0) -> None:
         self._owner.stalls.discard_call(attempt.call)
@@ -238,22 +263,29 @@ class RoutedRequest:
         durable_keys = set(compute_identifier_keys(identifiers))
         if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
             durable_keys.add(key)
-        id_keys, now = {*compute_identifier_keys(identifiers, key), *durable_keys}, time.monotonic()
+        id_keys = {*compute_identifier_keys(identifiers, key), *durable_keys}
         stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
         if self._api is RESPONSES_API and answer is not None:
             stored_tokens = self._count_stored_tokens(stored_tokens, answer)
-        self._owner.conversations.record_turn({key} - id_keys, model, self.profile.input_tokens, now)
-        self._owner.conversations.record_turn(id_keys, model, stored_tokens, now)
-        self._owner.durable_conversations.record_turn(durable_keys, model, stored_tokens, time.time())
+        token_counts = {key: self.profile.input_tokens} | dict.fromkeys(id_keys, stored_tokens)
+        self._owner.conversations.record_turn(token_counts, durable_keys, model, self.conversation_tag)
+        if identifiers and answer is None:
+            self._owner.conversations.publish_turns()
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
 
-    def _compute_reservation(self, tariff: Tariff | None, model: str) -> float:
+    def _compute_highest_reservation(self) -> float:
+        """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
+        if not self._owner.usage.has_budget():
+            return 0.0
+        return max(map(self._compute_reservation, self._owner.list_dearest_models(self._capable_models)), default=0.0)
+
+    def _compute_reservation(self, model: str) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""
         highest_cost, profile = self._owner.usage.highest_costs.get(model, 0.0), self.profile
-        if tariff is None or self._owner.settings.monthly_budget is None:
+        if (tariff := self._owner.tariffs.get(model)) is None:
             return highest_cost
         output_tokens = profile.answer_count * (profile.max_output_tokens or _RESERVED_OUTPUT_TOKENS)
         output_tokens = min(output_tokens, _MAX_RESERVED_OUTPUT_TOKENS)
@@ -293,8 +325,10 @@ class RoutedRequest:
             answer.usage.expect_web_search()
         usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
         record = UsageRecord(
-            get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage
-        )
+            get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage,
+            "answer", *self.caller, decision.provider or "", decision.expected_cost, decision.expected_quality,
+            **self.trial_fields,
+        )  # fmt: skip
         if self.profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
@@ -395,7 +429,7 @@ class RoutedRequest:
                 preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
                 working = preferred if scope is PROVIDER_SCOPE else working
         preferred, working = (entry if entry.models else widest for entry in (preferred, working))
-        if (turn := self._previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
+        if (turn := self.previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
             # The model has answered this exchange, so its refusals of other requests do not apply.
             if turn.model in working.models and len(working.models) > 1:
                 yield working.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)
@@ -449,11 +483,21 @@ class RoutedRequest:
         options = replace(
             self._options, allowed_models=preference.models,
             input_tokens=min(self.profile.input_tokens, MAX_INPUT_TOKENS),
-            explore=self._options.explore and self._previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
+            explore=self._options.explore and self.previous_turn is None and self._cost_weight < MAX_COST_WEIGHT,
         )  # fmt: skip
         if preference.max_quality_loss is not None:
             options = replace(options, max_quality_loss=preference.max_quality_loss)
         return annotate_options(options, preference.reasons) if preference.reasons else options
+
+
+def _read_user(fields: Mapping[str, Any]) -> str:
+    """The Messages API has it in `metadata`. A gateway leaves both fields undecoded."""
+    user, metadata = (
+        msgspec.json.decode(value) if isinstance(value, msgspec.Raw) else value
+        for value in (fields.get("user"), fields.get("metadata"))
+    )
+    user = metadata.get("user_id") if user is None and isinstance(metadata, dict) else user
+    return "".join(filter(str.isprintable, user[:_MAX_USER_LENGTH])) if isinstance(user, str) else ""
 
 
 class _Preference(msgspec.Struct, frozen=True, gc=False):

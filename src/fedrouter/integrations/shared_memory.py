@@ -14,8 +14,7 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.errors import FedRouterError
-from fedrouter.formats.files import create_volatile_directory, lock_directory, sync_directory, write_file_atomically
-from fedrouter.integrations.disk_timeout import write_with_timeout
+from fedrouter.formats.files import create_volatile_directory, lock_directory, write_file_atomically
 from fedrouter.integrations.rules.shared_map import BUCKET_SIZE, ENTRY_SIZE, SharedMap, merge_entries
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.locks import get_file_signature, open_private_file, try_lock_file
@@ -120,54 +119,3 @@ class _VolatileBuffer:
                 indices = slice(offset, offset + block_size)
                 entries = np.frombuffer(self[indices], np.uint8).reshape(old_entries.shape)
                 self[indices] = np.where(entries.any(axis=1, keepdims=True), entries, old_entries).tobytes()
-
-
-class FileBuffer:
-    """A sparse file in the data directory as the buffer of a SharedMap. With `mmap`, a full disk would raise SIGBUS."""
-
-    def __init__(self, data_directory: Path, name: str) -> None:
-        self._path, self._size = data_directory / f"{name}.v{_FORMAT_VERSION}", _BUCKET_COUNTS[name] * BUCKET_SIZE
-        self._is_dirty = self._is_linked = False
-        self._unwritten_entries: dict[int, bytes] = {}  # By offset. A full or stalled disk has refused them.
-
-    def __len__(self) -> int:
-        return self._size
-
-    def __getitem__(self, indices: slice) -> bytes:
-        size, content = indices.stop - indices.start, b""
-        with contextlib.suppress(OSError), self._path.open("rb", buffering=0) as file:
-            content = os.pread(file.fileno(), size, indices.start)
-        content = content.ljust(size, b"\0")
-        if not self._unwritten_entries:
-            return content
-        offsets = range(indices.start, indices.stop, ENTRY_SIZE)
-        return merge_entries(content, b"".join(self._unwritten_entries.get(key, bytes(ENTRY_SIZE)) for key in offsets))
-
-    def __setitem__(self, indices: slice, content: bytes) -> None:
-        self._unwritten_entries[indices.start] = content
-        with contextlib.suppress(OSError):
-            if write_with_timeout(functools.partial(self._write_entry, indices.start, content)) == len(content):
-                self._unwritten_entries.pop(indices.start, None)
-            self._is_dirty = True
-
-    def _write_entry(self, offset: int, content: bytes) -> int:
-        with open(os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600), "wb", 0) as file:
-            return os.pwrite(file.fileno(), content, offset)
-
-    def retry_writes(self) -> None:
-        """Write and flush the entries that a full disk has refused, as far as it has space now."""
-        if self._unwritten_entries:
-            for offset in list(self._unwritten_entries):
-                self[offset : offset + ENTRY_SIZE] = self[offset : offset + ENTRY_SIZE]
-                if offset in self._unwritten_entries:
-                    break
-            self.flush()
-
-    def flush(self) -> None:
-        if self._is_dirty:
-            self._is_dirty = False
-            with contextlib.suppress(OSError), self._path.open("rb", buffering=0) as file:
-                os.fsync(file.fileno())
-                if not self._is_linked:
-                    sync_directory(self._path.parent)
-                    self._is_linked = True

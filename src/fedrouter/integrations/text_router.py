@@ -3,12 +3,10 @@
 import asyncio
 import contextlib
 import copy
-import functools
 import logging
-import math
 import threading
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any
 
 import msgspec
@@ -28,44 +26,31 @@ from fedrouter.errors import (
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.conversation_index import ConversationIndex
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.rules.capabilities import (
     ModelSettings,
 )
 from fedrouter.integrations.rules.circuits import EMBEDDER_SCOPE, PROVIDER_SCOPE, Circuits
-from fedrouter.integrations.rules.conversations import (
-    Conversations,
-    PreviousTurn,
-)
 from fedrouter.integrations.rules.loop_clock import LoopClock
 from fedrouter.integrations.rules.providers import ModelEndpoint
-from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.integrations.rules.stalls import StallDetector
-from fedrouter.integrations.shared_call import SharedCall
-from fedrouter.integrations.shared_memory import FileBuffer, open_shared_map
+from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.integrations.usage.costs import Tariff, create_tariff
+from fedrouter.integrations.usage.reading import find_record
 from fedrouter.integrations.usage.recorder import UsageRecorder
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import LOCK_TIMEOUT_SECONDS, OVERHEAD_SUFFIX, find_usage_record
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
-from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS
 
 _EMBEDDER_NAME = "embedder"
-# Feedback that states its cost does not wait longer for a locked usage record.
-_OPTIONAL_USAGE_TIMEOUT_SECONDS = 1.0
+# Feedback that states its cost does not wait longer for the usage record.
+_OPTIONAL_USAGE_TIMEOUT_SECONDS = 4.0
 
 _logger = logging.getLogger(__name__)
-
-
-class BudgetExhaustedError(FedRouterError):
-    """The month's budget is spent, and `when_budget_spent` is `refuse`."""
-
-    code = "budget_spent"
-    http_status = 402
 
 
 class _TextBatch(msgspec.Struct):
@@ -81,14 +66,13 @@ class TextRouter:
     ) -> None:
         self.node, self._embedder = node, embedder
         self._circuit_entries = open_shared_map(node.data_directory, "circuits")
-        self.conversations = Conversations(open_shared_map(node.data_directory, "conversations"), models)
-        # This copy outlasts a reboot. It has the keys of providers' IDs, and none that depends on a prompt.
-        self._durable_buffer = FileBuffer(node.data_directory, "conversations")
-        self.durable_conversations = Conversations(SharedMap(self._durable_buffer), models)
-        self._flush_call, self._flush_start_time = SharedCall(self._flush_files), math.inf
         self.stalls, self.clock = StallDetector(), LoopClock()
-        self.usage = UsageRecorder(node.data_directory, settings.monthly_budget)
-        self.usage.periodic_callback = functools.partial(_repair_files, self.conversations, self._durable_buffer)
+        self.usage = UsageRecorder(node.store, node.data_directory, node.settings.name)
+        # Call this before an answer ends, so that its usage and its conversation outlast this machine.
+        self.flush_records = self.usage.flush_records
+        self.conversations = ConversationIndex(node.store, node.data_directory, self.usage)
+        self.usage.periodic_callback = self.conversations.repair_files
+        self.on_grade: Callable[[str, float], object] = lambda model, quality: None
         self.tariffs: dict[str, Tariff] = {}
         # The names that providers use for the models, where those differ from the pool's.
         self.provider_names: Mapping[str, str] = {}
@@ -107,7 +91,7 @@ class TextRouter:
         self.circuits = Circuits(self._circuit_entries, {*models, *endpoint_names, _EMBEDDER_NAME})
         self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
         self.conversations.add_models(models)
-        self.durable_conversations.add_models(models)
+        self.usage.set_firm_budget(settings.monthly_budget, settings.when_budget_spent == "refuse")
 
     def get_embedder(self, table: RoutingTable) -> Embedder:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
@@ -142,6 +126,15 @@ class TextRouter:
             self._pool = table, models
         return models
 
+    def list_dearest_models(self, models: Sequence[str]) -> Collection[str]:
+        """Return those with the highest input price, output price and recorded cost."""
+        prices = {name: tariff.prices for name in models if (tariff := self.tariffs.get(name))}
+        dearest_models = {max(models, key=lambda name: self.usage.highest_costs.get(name, 0.0))} if models else set()
+        if prices:
+            dearest_models.add(max(prices, key=lambda name: prices[name].input_price))
+            dearest_models.add(max(prices, key=lambda name: prices[name].output_price))
+        return dearest_models
+
     def get_tariffs_by_provider_name(self) -> dict[str, Tariff]:
         return {self.provider_names.get(name, name): tariff for name, tariff in self.tariffs.items()}
 
@@ -156,36 +149,6 @@ class TextRouter:
     def is_embedder_failing(self) -> bool:
         return bool(self.circuits.get_open_circuits(EMBEDDER_SCOPE))
 
-    def find_previous_turn(self, keys: Iterable[int]) -> PreviousTurn | None:
-        for key in keys:
-            if turn := (
-                self.conversations.find_turn(key, time.monotonic())
-                or self.durable_conversations.find_turn(key, time.time())
-            ):
-                return turn
-        return None
-
-    async def wait_for_budget(self) -> None:
-        """Return once the budget admits a request, or raise BudgetExhaustedError."""
-        if self.settings.when_budget_spent == "refuse" and not await self.usage.wait_for_budget():
-            raise BudgetExhaustedError(f"monthly_budget={self.settings.monthly_budget} is spent")
-
-    async def flush_records(self) -> None:
-        """Call this before an answer ends, so that its usage and its IDs survive a power loss.
-
-        Like a failing disk, a stalled one fails no request.
-        """
-        elapsed_seconds = max(time.monotonic() - self._flush_start_time, 0.0)
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(FLUSH_TIMEOUT_SECONDS - elapsed_seconds):
-                await self._flush_call.get_result()
-
-    def _flush_files(self) -> None:
-        self._flush_start_time = time.monotonic()
-        self.usage.flush_records()
-        self._durable_buffer.flush()
-        self._flush_start_time = math.inf
-
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
         for call in self.stalls.take_stalled_calls(self.clock.get_time()):
@@ -198,16 +161,23 @@ class TextRouter:
         parse_decision_id(feedback.decision_id)  # A malformed ID, such as the provider's, has no usage either.
         with contextlib.suppress(FedRouterError):
             self.get_models(self.node.table)  # This process may have routed nothing yet.
-        record = await asyncio.to_thread(self._find_usage, feedback, has_cost)
+        record = await self._find_usage(feedback, has_cost)
         if record is not None and record.is_substituted:
             raise ConflictError(f"the provider let another model than model={record.model} write this answer")
         if not has_cost:
             if record is None:
-                raise NotFoundError(
-                    "this data directory has no usage for that decision_id and model, so cost is needed"
-                )
+                raise NotFoundError("the firm store has no usage for that decision_id and model, so cost is needed")
             feedback = self.add_usage(feedback, record)
-        return await self.node.record_feedback_async(feedback)
+        return await self.record_grade(feedback, record)
+
+    async def record_grade(self, feedback: Feedback, record: UsageRecord | None) -> FeedbackReceipt:
+        """Also add the grade to the totals of its answer's `record`."""
+        receipt = await self.node.record_feedback_async(feedback)
+        self.on_grade(receipt.model, feedback.quality)
+        if record is not None:
+            self.usage.append_grade(record, feedback.quality)
+            await self.usage.flush_records()
+        return receipt
 
     def add_usage(self, feedback: Feedback, record: UsageRecord) -> Feedback:
         """The estimate for a model without prices is the table's own, so the row gets 0 for an unknown cost."""
@@ -222,16 +192,17 @@ class TextRouter:
         _logger.warning("embedder failed", extra={"cause": str(error)})
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
-    def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
+    async def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
+        """The logs can hold a record that the store lacks: of another worker, or from an outage."""
         decision_id = get_short_decision_id(feedback.decision_id)
-        timeout_seconds = _OPTIONAL_USAGE_TIMEOUT_SECONDS if is_optional else LOCK_TIMEOUT_SECONDS
+        lookup = asyncio.to_thread(find_record, self.node.store, self.node.data_directory, decision_id)
         try:
-            record = find_usage_record(self.node.data_directory, decision_id, timeout_seconds)
-        except FedRouterError:
-            if is_optional:
+            record = await asyncio.wait_for(lookup, _OPTIONAL_USAGE_TIMEOUT_SECONDS if is_optional else None)
+        except (FedRouterError, TimeoutError):
+            if is_optional and not self.node.store.is_shared:
                 return None
-            raise
-        if record is None or record.model.endswith(OVERHEAD_SUFFIX) or feedback.model not in (None, record.model):
+            raise RetryLaterError("the answer's usage cannot be read from the firm store", "usage_failed") from None
+        if record is None or record.outcome != "answer" or feedback.model not in (None, record.model):
             return None
         return record
 
@@ -263,9 +234,3 @@ class TextRouter:
             self._open_batches.pop(key, None)
             batch.embeddings = embedder.embed_texts(batch.texts)
         return np.asarray(batch.embeddings[index])
-
-
-def _repair_files(conversations: Conversations, durable_buffer: FileBuffer) -> None:
-    # A read restores a deleted file, which a new process needs even while this one gets no request.
-    conversations.find_turn(1, 0.0)
-    durable_buffer.retry_writes()

@@ -9,7 +9,6 @@ import openai
 import pytest
 
 from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.cluster import wait_until
 from tests.support.gateway import clear_volatile_state, read_feedback_rows
 from tests.support.mock_upstream import (
@@ -24,6 +23,7 @@ from tests.support.mock_upstream import (
     reply_with_events,
     reply_with_json,
 )
+from tests.support.usage import find_usage_record
 
 QUESTION = {"role": "user", "content": "Draft a lease"}
 CALL_ID = "call_0123456789"

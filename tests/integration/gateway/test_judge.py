@@ -17,6 +17,7 @@ from fedrouter.router.erasure.log import append_erasures, record_delivery
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
 from tests.support.mock_upstream import create_chat_answer, reply_with_answer, reply_with_events
+from tests.support.usage import list_monthly_totals
 
 
 def encode_reply(text):
@@ -201,7 +202,8 @@ def test_judge_waits_for_the_clients_erasures_after_a_restore(services, upstream
         count = count_outcomes(gateway, "skipped")
         create_completion(gateway, "The merger of Acme", routing={"client": "Acme"})
         wait_until(lambda: count_outcomes(gateway, "skipped") > count)
-        wait_until(lambda: b"Acme" not in (gateway.data_directory / "usage/usage.sqlite3").read_bytes())
+        wait_until(lambda: not any(total.client == "Acme" for total in list_monthly_totals(gateway.data_directory)))
+    assert not any(b"Acme" in path.read_bytes() for path in gateway.data_directory.glob("firm.sqlite*"))
     assert not any(b"Acme" in body and json.loads(body)["model"] == "judge" for _, body in upstream.requests)
 
 

@@ -11,7 +11,6 @@ import pytest
 
 from fedrouter import Router
 from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.cluster import wait_until
 from tests.support.gateway import (
     clear_shared_memory,
@@ -28,6 +27,7 @@ from tests.support.mock_upstream import (
     reply_with_error,
     reply_with_events,
 )
+from tests.support.usage import find_usage_record
 
 pytestmark = pytest.mark.skipif("LITELLM_PROGRAM" not in os.environ, reason="LITELLM_PROGRAM is not set")
 MESSAGES = [{"role": "user", "content": MARKER}]

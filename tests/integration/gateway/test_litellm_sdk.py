@@ -8,6 +8,7 @@ import os
 import threading
 import time
 from types import SimpleNamespace
+from unittest import mock
 
 import httpx
 import pytest
@@ -23,7 +24,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.integrations.litellm_plugin import RoutingPlugin, get_decision
 from fedrouter.integrations.rules.stalls import INITIAL_STALL_SECONDS
-from fedrouter.integrations.usage.store import find_usage_record, read_spend
+from fedrouter.integrations.usage.recorder import UsageRecorder
 from tests.support.gateway import clear_shared_memory, create_model_list, read_feedback_rows
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import (
@@ -39,6 +40,7 @@ from tests.support.mock_upstream import (
     reply_with_events,
     reply_with_json,
 )
+from tests.support.usage import find_usage_record, sum_costs
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
 pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
@@ -682,10 +684,12 @@ def test_translated_stream_that_breaks_off_counts_its_prompt(create_router, send
 
 def test_selection_without_a_request_is_refused_and_starts_no_attempt(create_router, runner, node):
     router, _ = create_router()
-    open_cost = read_spend(node.data_directory, time.time()).open_cost
-    with pytest.raises(litellm.BadRequestError, match="lacks the request"):
+    with (
+        mock.patch.object(UsageRecorder, "start_call") as start_call,
+        pytest.raises(litellm.BadRequestError, match="lacks the request"),
+    ):
         runner.run(router.select("auto", {}))
-    assert read_spend(node.data_directory, time.time()).open_cost <= open_cost
+    start_call.assert_not_called()
     assert runner.run(router.select("backup", {}))["model_name"] == "backup"
 
 
@@ -756,11 +760,11 @@ def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create
 
 def test_batch_with_one_metadata_dictionary_records_every_answer(create_router, runner, upstream, services, node):
     router, _ = create_router(model_settings={services.models[0]: PRICES})
-    costs = [read_spend(node.data_directory, time.time()).recorded_cost]
+    costs = [sum_costs(node.data_directory)]
     for models in (["auto"], ["auto", "auto", "backup", "auto"]):
         replies = runner.run(router.abatch_completion(models, MESSAGES, metadata={"fedrouter": {"client": "Acme"}}))
         assert not any(isinstance(reply, Exception) for reply in replies)
-        costs.append(read_spend(node.data_directory, time.time()).recorded_cost)
+        costs.append(sum_costs(node.data_directory))
     assert costs[1] > costs[0] and costs[2] - costs[1] == pytest.approx(3 * (costs[1] - costs[0]))
 
 

@@ -4,11 +4,9 @@ import asyncio
 import json
 import re
 import socket
-import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing
 
 import openai
 import psutil
@@ -16,10 +14,12 @@ import pytest
 
 from fedrouter.cluster.info import load_cluster_info
 from fedrouter.embedders import EmbedderSettings, create_embedder
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.integrations.usage.budget import get_month
+from fedrouter.formats.usage import get_month
+from fedrouter.integrations.usage.reading import read_logged_records
 from fedrouter.integrations.usage.report import create_report
-from fedrouter.integrations.usage.store import find_usage_record
 from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import create_completion, format_toml, run_federation, run_gateway
@@ -31,6 +31,7 @@ from tests.support.mock_upstream import (
     reply_with_events,
     reply_with_json,
 )
+from tests.support.usage import find_usage_record
 
 
 def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, services, tmp_path):
@@ -95,7 +96,7 @@ def test_next_request_is_refused_once_another_worker_has_spent_the_budget(start_
         replies = [
             gateway.http.post("/v1/chat/completions", json=body, headers={"connection": "close"}) for _ in range(8)
         ]
-    assert [reply.status_code for reply in replies] == [200] * 5 + [402] * 3
+    assert [reply.status_code for reply in replies] == [200] * 4 + [402] * 4
 
 
 def test_burst_waits_for_the_calls_that_spend_the_budget(start_gateway, upstream, services):
@@ -112,11 +113,11 @@ def test_burst_waits_for_the_calls_that_spend_the_budget(start_gateway, upstream
         ThreadPoolExecutor(20) as executor,
     ):
         statuses = executor.map(lambda _: gateway.http.post("/v1/chat/completions", json=body).status_code, range(20))
-        assert sorted(statuses) == [200] * 4 + [402] * 16
+        assert sorted(statuses) == [200] * 3 + [402] * 17
 
 
 @pytest.mark.parametrize("fields", [{}, {"max_tokens": 8000}])
-def test_long_concurrent_answers_end_within_one_answer_of_the_budget(start_gateway, upstream, services, fields):
+def test_long_concurrent_answers_stay_within_the_budget(start_gateway, upstream, services, fields):
     async def reply_at_length(request, fields):
         await asyncio.sleep(0.3)
         reply = create_chat_answer("mock")[0] | {"usage": {"prompt_tokens": 3, "completion_tokens": 8000}}
@@ -128,17 +129,15 @@ def test_long_concurrent_answers_end_within_one_answer_of_the_budget(start_gatew
     body = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}], **fields}
     with start_gateway(upstreams, monthly_budget=3) as gateway, ThreadPoolExecutor(20) as executor:
         statuses = executor.map(lambda _: gateway.http.post("/v1/chat/completions", json=body).status_code, range(20))
-        assert sorted(statuses) == [200] * 4 + [402] * 16
+        assert sorted(statuses) == [200] * 3 + [402] * 17
 
 
 def test_feedback_with_a_cost_needs_no_usage_record(gateway, upstream):
     feedback = {"decision_id": create_completion(gateway).fedrouter["decision_id"], "quality": 1}
 
-    def delete_usage():
-        with closing(sqlite3.connect(gateway.data_directory / "usage" / "usage.sqlite3", 60)) as connection, connection:
-            return not list(gateway.data_directory.glob("usage/*.spool")) and connection.execute("DELETE FROM requests")
-
-    wait_until(delete_usage)
+    wait_until(lambda: not read_logged_records(gateway.data_directory))
+    with FirmStore(None, gateway.data_directory) as store:
+        store.run(usage.delete_expired_rows, time.time() + usage.RETENTION_SECONDS + 1)
     assert "cost is needed" in gateway.http.post("/v1/feedback", json=feedback).text
     assert gateway.http.post("/v1/feedback", json=feedback | {"cost": 0.01}).status_code == 200
 
@@ -191,4 +190,4 @@ def test_chat_call_with_a_web_search_is_an_estimate(gateway, upstream, services)
     reply["choices"][0]["message"]["annotations"] = [{"type": "url_citation", "url_citation": citation}]
     upstream.handlers[services.models[0]] = reply_with_json(reply)
     decision_id = create_completion(gateway, web_search_options={}).fedrouter["decision_id"]
-    assert find_usage_record(gateway.data_directory, get_short_decision_id(decision_id), 10).is_estimate
+    assert find_usage_record(gateway.data_directory, get_short_decision_id(decision_id)).is_estimate

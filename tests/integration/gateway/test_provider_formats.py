@@ -11,10 +11,9 @@ from anthropic.types import ErrorResponse
 from openai.types.responses import ResponseErrorEvent
 
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.usage import get_month
 from fedrouter.integrations.gateway.stream_writer import MAX_HEAD_DELAY_SECONDS
-from fedrouter.integrations.usage.budget import get_month
 from fedrouter.integrations.usage.report import create_report
-from fedrouter.integrations.usage.store import find_usage_record
 from tests.support.gateway import create_completion
 from tests.support.mock_upstream import (
     DONE_EVENT,
@@ -29,6 +28,7 @@ from tests.support.mock_upstream import (
     reply_with_events,
     reply_with_json,
 )
+from tests.support.usage import find_usage_record
 
 QUESTION = {"role": "user", "content": "Draft a lease"}
 PATHS = ("chat/completions", "responses", "messages")

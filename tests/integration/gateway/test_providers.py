@@ -1,10 +1,8 @@
 """Providers that fail, hang or refuse, and what all workers learn from it."""
 
 import asyncio
-import contextlib
 import json
 import os
-import sqlite3
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -27,6 +25,7 @@ from tests.support.mock_upstream import (
     reply_with_error,
     reply_with_events,
 )
+from tests.support.usage import list_monthly_totals
 
 TOOLS = [{"type": "function", "function": {"name": "search"}}]
 
@@ -243,14 +242,14 @@ def test_erasure_of_a_decision_covers_all_attempts_of_its_request(start_gateway,
         command = "client", "erase", "--data-directory", gateway.data_directory, "--query-id", decision_id, "--json"
         for arguments in (["--dry-run"], []):
             report = json.loads(run_command(*command, *arguments).stdout)
-            assert (report["audit_record_count"], report["usage_record_count"]) == (3, 1)
+            assert (report["audit_record_count"], report["usage_record_count"]) == (3, 3)
     decision_ids = [f"{stream_id}-{first_sequence + index}" for index in range(5)]
     assert all(find_record(gateway.data_directory, value).query.any() for value in decision_ids[::4])
     for value in decision_ids[1:4]:
         with pytest.raises(NotFoundError, match="erased"):
             find_record(gateway.data_directory, value)
-    with contextlib.closing(sqlite3.connect(gateway.data_directory / "usage/usage.sqlite3")) as connection:
-        totals = connection.execute("SELECT client, model, request_count FROM totals ORDER BY 1").fetchall()
+    answers = [total for total in list_monthly_totals(gateway.data_directory) if total.outcome == "answer"]
+    totals = sorted((total.client, total.model, total.call_count) for total in answers)
     assert totals == [("", services.models[2], 1), ("Acme", services.models[0], 2)]
 
 
@@ -287,4 +286,4 @@ def test_erasure_of_a_decision_keeps_the_answers_of_simultaneous_equal_requests(
         decision_ids = [reply.fedrouter["decision_id"] for reply in replies if reply.fedrouter["failed_models"]]
         command = "client", "erase", "--data-directory", gateway.data_directory, "--json", "--query-id"
         reports = [json.loads(run_command(*command, value).stdout) for value in decision_ids]
-    assert [(report["audit_record_count"], report["usage_record_count"]) for report in reports] == [(2, 1)] * 3
+    assert [(report["audit_record_count"], report["usage_record_count"]) for report in reports] == [(2, 2)] * 3

@@ -10,12 +10,12 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog, create_erasure_entry, resolve_links
 from fedrouter.formats.files import BLEND_FILE_NAME
 from fedrouter.formats.identifiers import Identifier, get_short_decision_id, list_untyped_digests
-from fedrouter.integrations.usage.erasure import UsageLabels
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import DIRECTORY_NAME, open_usage_store
+from fedrouter.formats.usage import UsageRecord
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore
@@ -23,6 +23,7 @@ from tests.support.client_logs import MODELS, create_rows, find_withheld_queries
 from tests.support.logs import create_text_frame, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import TablePublisher
 from tests.support.samples import create_table_data
+from tests.support.usage import write_records
 
 # The untyped digests of the client 102 and the matter 103 are equal.
 LABELS = [("102", "first"), ("Acme; Beta", "103"), ("Gamma", "third")]
@@ -62,11 +63,12 @@ def fill_blend(directory):
 
 
 def fill_usage(directory):
-    (directory / DIRECTORY_NAME).mkdir()
-    with open_usage_store(directory) as store:
-        for query_id, labels in zip(QUERY_IDS, LABELS, strict=False):
-            store.insert_records([UsageRecord(query_id, int(time.time()), "small", *labels, 10, 0, 10, 1.0, False)])
-    return lambda: UsageLabels(directory), QUERY_IDS
+    records = [
+        UsageRecord(query_id, int(time.time()), "small", *labels, 10, 0, 10, 1.0, False)
+        for query_id, labels in zip(QUERY_IDS, LABELS, strict=False)
+    ]
+    write_records(store := FirmStore(None, directory), directory, records)
+    return lambda: UsageLabels(store), QUERY_IDS
 
 
 def fill_node(directory, store_class):
@@ -101,7 +103,9 @@ def filled_store(request, tmp_path):
 
 
 def read_files(directory):
-    return {path: path.read_bytes() for path in directory.rglob("*") if path.is_file()}
+    return {
+        path: path.read_bytes() for path in directory.rglob("*") if path.is_file() and not path.name.endswith("-shm")
+    }
 
 
 def list_remaining_records(open_store, query_ids):

@@ -6,6 +6,7 @@ import os
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from types import SimpleNamespace
 from unittest import mock
 
@@ -25,8 +26,7 @@ from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.integrations.usage.spool import SpoolFile
-from fedrouter.integrations.usage.store import read_spend
+from fedrouter.integrations.usage import call_log
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.state.block_list import change_blocked_models
@@ -34,6 +34,7 @@ from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
 from tests.support.routing import TablePublisher, create_embeddings, read_feedback_rows, stall_function
 from tests.support.samples import change_table
+from tests.support.usage import stop_store, sum_costs
 from tests.unit.router.conftest import open_router, publisher  # noqa: F401
 
 # ruff: noqa: F811
@@ -256,12 +257,19 @@ def test_answer_ends_only_after_its_record_is_flushed(tmp_path, monkeypatch):
         publisher.publish_table(1, models=["a"], embedder=get_test_spec())
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
+            text_router.usage.start_syncing()
+            asyncio.run(text_router.flush_records())
             monkeypatch.setattr(
                 os, "fsync", lambda number: flushed_paths.append(os.readlink(f"/proc/self/fd/{number}"))
             )
             asyncio.run(answer_request())
-    for ending in (".spool", "/usage", "/conversations.v1"):
-        assert any(path.endswith(ending) for path in flushed_paths)
+            assert any(path.endswith(call_log.LOG_SUFFIX) for path in flushed_paths)
+            with call_log.open_logs(tmp_path / "data") as (files,):
+                entries = [entry for entry in files.read_entries() if entry.sequence]
+    assert [(len(entry.turns), entry.record and entry.record.outcome) for entry in entries] == [
+        (1, None),
+        (0, "answer"),
+    ]
 
 
 def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
@@ -285,7 +293,7 @@ def test_stalled_flush_blocks_no_answer_and_loses_no_usage(tmp_path):
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
             asyncio.run(answer_requests())
             text_router.usage.close()
-    assert read_spend(tmp_path / "data", time.time()).recorded_cost == pytest.approx(sum(costs))
+    assert sum_costs(tmp_path / "data") == pytest.approx(sum(costs))
 
 
 def test_stalled_write_blocks_no_answer_and_loses_no_usage(tmp_path, monkeypatch):
@@ -296,22 +304,22 @@ def test_stalled_write_blocks_no_answer_and_loses_no_usage(tmp_path, monkeypatch
             costs.append(routing.record_usage(attempt, Answer(CHAT_API)).cost)
             await text_router.flush_records()
 
-    def append_after_disk(file, entry, append_entry=SpoolFile.append_entry):
-        if file.directory.is_relative_to(tmp_path / "data"):
+    def write_after_disk(file, *arguments, write_content=call_log.write_content):
+        if Path(os.readlink(f"/proc/self/fd/{file.fileno()}")).is_relative_to(tmp_path / "data"):
             disk.wait_for_write()
-        return append_entry(file, entry)
+        return write_content(file, *arguments)
 
     costs, disk = [], SimpleNamespace(wait_for_write=lambda: None)
-    monkeypatch.setattr(SpoolFile, "append_entry", append_after_disk)
+    monkeypatch.setattr(call_log, "write_content", write_after_disk)
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         publisher.publish_table(1, models=["a"], embedder=get_test_spec())
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
-            with stall_function(disk, "wait_for_write"):
+            with stall_function(disk, "wait_for_write"), stop_store(router.store):
                 asyncio.run(answer_requests())
-                assert read_spend(tmp_path / "data", time.time()) == (pytest.approx(sum(costs)), 0)
+                assert sum_costs(tmp_path / "data") == pytest.approx(sum(costs))
             text_router.usage.close()
-    assert read_spend(tmp_path / "data", time.time()) == (pytest.approx(sum(costs)), 0)
+    assert sum_costs(tmp_path / "data") == pytest.approx(sum(costs))
 
 
 def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):
@@ -355,8 +363,9 @@ def test_idle_process_restores_its_deleted_conversations(tmp_path):
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
             idle_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
             idle_router.usage.start_syncing()
-            idle_router.conversations.record_turn({7}, "a", 10, time.monotonic())
+            idle_router.conversations.record_turn({7: 10}, (), "a")
             get_map_path(router.data_directory, "conversations").unlink()
             new_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
-            assert wait_until(lambda: new_router.find_previous_turn([7]), timeout_seconds=20).model == "a"
+            turn = wait_until(lambda: asyncio.run(new_router.conversations.find_turn([7], False)), timeout_seconds=20)
+            assert turn.model == "a"
             idle_router.usage.close()

@@ -1,52 +1,47 @@
-"""The usage record, its erasure, the report and the budget controller."""
+"""The usage record: its local log, its tables in the firm store, its erasure and the report."""
 
 import asyncio
 import contextlib
 import csv
-import errno
 import io
 import multiprocessing
 import os
 import shutil
 import signal
-import sqlite3
 import time
-from concurrent.futures import ThreadPoolExecutor, wait
-from datetime import UTC, datetime
 from pathlib import Path
+from unittest import mock
 
 import msgspec
 import pytest
 from msgspec.structs import replace
 
-from benchmarks.gateway.budget import create_traffic, run_month
-from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.errors import InvalidInputError
+from fedrouter.firm_store import erasures, usage
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.pricing import Prices
+from fedrouter.formats.usage import UsageRecord, get_day, get_month
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
 from fedrouter.integrations.shared_memory import get_map_path
-from fedrouter.integrations.usage import spool
-from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, get_month, update_budget_state
+from fedrouter.integrations.usage import call_log
+from fedrouter.integrations.usage.call_log import LOG_SUFFIX, LogEntry
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
-from fedrouter.integrations.usage.erasure import UsageLabels
+from fedrouter.integrations.usage.reading import find_record, list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import (
-    UsageStore,
-    find_usage_record,
-    open_usage_store,
-    read_spend,
-)
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import open_erasure_log
-from fedrouter.router.state.locks import open_private_file
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
+from tests.support.usage import FEBRUARY, age_heartbeats, create_record, stop_store, sum_costs, write_records
 
-FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
+pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
+
+FIXTURES = Path(__file__).parents[2] / "fixtures"
 RECORDS = [
     UsageRecord("d-0", FEBRUARY - 1, "small", "Acme", "lease", 1000, 0, 100, 8.0, False),
     UsageRecord("d-1", FEBRUARY, "small", "Acme", "lease", 1000, 500, 100, 0.25, False),
@@ -55,360 +50,313 @@ RECORDS = [
 ]
 
 
-def write_records(directory, records):
-    recorder = UsageRecorder(directory, None)
-    recorder.prices = {"large": Prices(1000, 100, 5000)}
-    recorder.start_syncing()
-    for record in records:
-        recorder.append_record(record)
-    recorder.close()
+@pytest.fixture(autouse=True)
+def _keep_records(monkeypatch):
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY)
 
 
-@pytest.fixture(params=["new", "usage-v1", "usage-v2"])
-def directory(request, tmp_path):
-    """Each fixture has the first three records in its database, and the last in a spool file."""
-    if request.param == "new":
-        write_records(tmp_path, RECORDS)
+@pytest.fixture(params=["new", "usage-v1", "local-store"])
+def directory(request, firm_store, tmp_path):
+    """The fixture of release 0.3 has the first three records in its database, and the last in a spool file."""
+    if request.param == "usage-v1":
+        shutil.copytree(FIXTURES / request.param, tmp_path / "usage")
     else:
-        shutil.copytree(Path(__file__).parents[2] / "fixtures" / request.param, tmp_path / "usage")
+        with FirmStore(None, tmp_path) as local_store:
+            write_records(firm_store if request.param == "new" else local_store, tmp_path, RECORDS)
     return tmp_path
 
 
-def test_report_sums_one_month(directory):
-    report = create_report(directory, "2027-2", "large")
+@pytest.fixture
+def recorder(firm_store, tmp_path):
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path, "node-a")) as recorder:
+        yield recorder
+
+
+def run_until_killed(recorder, function):
+    def run_worker():
+        function()
+        asyncio.run(recorder.wait_until_logged())
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    (worker := multiprocessing.get_context("fork").Process(target=run_worker)).start()
+    worker.join()
+    assert worker.exitcode == -signal.SIGKILL
+
+
+def read_files(directory):
+    """Another process reads them, because closing a file would release this one's SQLite locks."""
+    with multiprocessing.get_context("fork").Pool(1) as pool:
+        return b"".join(pool.map(Path.read_bytes, [path for path in directory.rglob("*") if path.is_file()]))
+
+
+def test_report_sums_one_month(directory, store_url):
+    def get_report(*arguments):
+        return create_report(directory, *arguments, store_url=store_url)
+
+    report = get_report("2027-2", "large")
     assert [(row.model, row.request_count, row.cost) for row in report.models] == [("large", 1, 3), ("small", 2, 0.75)]
     assert {row.client: row.saving for row in report.clients} == pytest.approx({"=<b>Beta": 0, "": 1, "Acme": 0.8})
     assert (report.total.cost, report.total.estimated_count) == (3.75, 1)
     assert next(csv.DictReader(io.StringIO(report.format_csv())))["client"] == "'=<b>Beta"
     assert "=&lt;b&gt;Beta" in report.render_page()
     # "small" has no prices. Its requests have as many tokens as the one of "large".
-    assert create_report(directory, "2027-02", "small").total.saving == pytest.approx(0.75 - 3)
-    assert create_report(directory, "2026-01").rows == []
+    assert get_report("2027-02", "small").total.saving == pytest.approx(0.75 - 3)
+    assert get_report("2026-01").rows == []
     for month, model, expected_message in (("February", None, "YYYY-MM"), ("2027-02", "other", "'large', 'small'")):
         with pytest.raises(InvalidInputError, match=expected_message):
-            create_report(directory, month, model)
+            get_report(month, model)
 
 
-def test_source_of_a_cost_is_stored_beside_earlier_records(directory, monkeypatch):
-    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY)
+def test_migration_counts_once_although_a_backup_returns(firm_store, tmp_path):
+    for _ in range(2):
+        shutil.copytree(FIXTURES / "usage-v1", tmp_path / "usage", dirs_exist_ok=True)
+        ship_logs(firm_store, tmp_path)
+        assert not list(tmp_path.glob("usage/*"))
+        assert firm_store.run(usage.get_spend, "2027-02") == {"firm": 3.75}
+    assert [find_record(firm_store, None, record.decision_id) for record in RECORDS] == RECORDS
+
+
+def test_log_of_this_release_opens(firm_store, tmp_path):
+    """A killed process left two finished calls, one of them graded, and an open one."""
+    shutil.copytree(FIXTURES / "usage-v2", tmp_path / "usage")
+    ship_logs(firm_store, tmp_path)
+    assert firm_store.run(usage.get_spend, "2027-02") == {"firm": 3.75, "user:ann": 0.25, "team:tax": 0.25}
+    assert [find_record(firm_store, None, key).quality for key in ("d-1", "d-2")] == [0.5, None]
+    assert find_record(firm_store, None, "d-3").outcome == "unanswered"
+
+
+def test_source_of_a_cost_is_stored_beside_earlier_records(directory, firm_store):
     record = replace(RECORDS[1], decision_id="d-4", cost_source="list_price", price_version=2**41, price_factor=0.25)
-    write_records(directory, [record])
-    assert not list(directory.glob("usage/*.spool"))
-    assert [find_usage_record(directory, decision_id) for decision_id in ("d-1", "d-4")] == [RECORDS[1], record]
+    write_records(firm_store, directory, [record])
+    assert not list(directory.glob(f"usage/*{LOG_SUFFIX}"))
+    ship_logs(firm_store, directory)
+    assert [find_record(firm_store, None, decision_id) for decision_id in ("d-1", "d-4")] == [RECORDS[1], record]
+
+
+def test_totals_keep_callers_providers_and_the_latest_grade(recorder, firm_store, store_url, tmp_path):
+    answer = create_record("d-0", 2.0, client="Acme", user="a\0nn", team="tax", key="k1", provider="p", trial_group=3)
+    for record in (answer, answer, create_record("d-1", 0.0, client="Acme", outcome="refused", provider="q")):
+        recorder.append_record(record)
+    recorder.append_record(create_record("d-2", 0.0, outcome="unsent", provider="r"))
+    for quality in (0.25, 0.75, 0.75):
+        recorder.append_grade(answer, quality)
+    recorder.close()
+    month, day = get_month(answer.time), get_day(answer.time)
+    totals = {
+        (total.period, total.outcome, total.client, total.provider, total.trial_group): (
+            total.call_count, total.cost, total.grade_count, total.quality_sum
+        )
+        for total in list_totals(firm_store, None, [month, day])
+    }  # fmt: skip
+    assert totals == {
+        (month, "answer", "Acme", "p", 0): (1, 2, 1, 0.75),
+        (month, "refused", "Acme", "q", 0): (1, 0, 0, 0),
+        (day, "answer", "", "", 3): (1, 2, 1, 0.75),
+        (day, "refused", "", "", 0): (1, 0, 0, 0),
+    }
+    assert firm_store.run(usage.get_spend, month) == dict.fromkeys(("firm", "user:a\ufffdnn", "team:tax", "key:k1"), 2)
+    (row,) = csv.DictReader(io.StringIO(create_report(tmp_path, month, store_url=store_url).format_csv()))
+    assert (row["user"], row["request_count"]) == ("a\ufffdnn", "1")
 
 
 def test_saving_uses_what_the_provider_charged_for_the_baseline(tmp_path):
     # At its list prices, "large" costs 3 for these tokens.
     costs = [("large", "Acme", 1.0), ("large", "Beta", 2.0), ("small", "Gamma", 0.25)]
-    write_records(
-        tmp_path,
-        [UsageRecord(client, FEBRUARY, model, client, "", 2000, 0, 200, cost, False) for model, client, cost in costs],
-    )
+    records = [UsageRecord(name, FEBRUARY, model, name, "", 2000, 0, 200, cost, False) for model, name, cost in costs]
+    write_records(FirmStore(None, tmp_path), tmp_path, records)
     savings = {row.client: row.saving for row in create_report(tmp_path, "2027-02", "large").clients}
     assert savings == {"Acme": 0, "Beta": 0, "Gamma": 1.25}
 
 
-def test_erasure_leaves_no_label_and_keeps_the_total(directory):
-    store, entry = UsageLabels(directory), create_erasure_entry({"client": ["acme"], "query_id": ["d-1"]})
-    matches = store.find_records(entry)
+def test_erasure_leaves_no_label_and_keeps_the_total(directory, firm_store, store_url):
+    ship_logs(firm_store, directory)
+    labels, entry = UsageLabels(firm_store), create_erasure_entry({"client": ["acme"], "query_id": ["d-1"]})
+    matches = labels.find_records(entry)
     assert (matches.record_count, len(matches.decision_digests)) == (2, 2)
-    assert [store.redact_records(entry) for _ in range(2)] == [2, 0]
-    assert {row.client: row.cost for row in create_report(directory, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
-    content = b"".join(path.read_bytes() for path in directory.glob("usage/*"))
-    assert b"Beta" in content and b"Acme" not in content and b"lease" not in content
+    assert [labels.redact_records(entry) for _ in range(2)] == [2, 0]
+    report = create_report(directory, "2027-02", store_url=store_url)
+    assert {row.client: row.cost for row in report.clients} == {"=<b>Beta": 3, "": 0.75}
+    content = read_files(directory)
+    assert (b"Beta" in content) != firm_store.is_shared and b"Acme" not in content and b"lease" not in content
 
 
-def test_answer_that_ends_after_an_erasure_loses_its_labels(tmp_path):
-    open_erasure_log(tmp_path).append_entries([create_erasure_entry({"client": ["ACME"]})])
-    write_records(tmp_path, RECORDS)
-    assert {row.client: row.cost for row in create_report(tmp_path, "2027-02").clients} == {"=<b>Beta": 3, "": 0.75}
-    content = b"".join(path.read_bytes() for path in tmp_path.glob("usage/*"))
-    assert b"Acme" not in content and b"lease" not in content
+def test_erasure_reaches_the_totals_of_expired_records(firm_store, tmp_path):
+    write_records(firm_store, tmp_path, RECORDS)
+    firm_store.run(usage.delete_expired_rows, FEBRUARY + usage.RETENTION_SECONDS)
+    assert UsageLabels(firm_store).redact_records(create_erasure_entry({"matter": ["lease"]})) == 2
+    assert [(total.client, total.cost) for total in list_totals(firm_store, None, ["2027-01"])] == [("", 8)]
 
 
-def test_running_recorder_applies_an_erasure_that_only_the_log_has(directory):
-    (recorder := UsageRecorder(directory, None)).start_syncing()
-    (log := open_erasure_log(directory)).append_entries([create_erasure_entry({"matter": ["lease"]})])
-    wait_until(lambda: not log.list_incomplete_entries("usage"))
-    recorder.close()
-    assert b"Acme" not in b"".join(path.read_bytes() for path in directory.glob("usage/*"))
+def test_answer_that_ends_after_an_erasure_loses_its_labels(firm_store, store_url, tmp_path):
+    firm_store.run(erasures.add_erasures, [create_erasure_entry({"client": ["ACME"]})])
+    write_records(firm_store, tmp_path, RECORDS)
+    report = create_report(tmp_path, "2027-02", store_url=store_url)
+    assert {row.client: row.cost for row in report.clients} == {"=<b>Beta": 3, "": 0.75}
+    assert b"Acme" not in (content := read_files(tmp_path)) and b"lease" not in content
 
 
-def test_open_spool_with_a_torn_line_counts_each_record_once(tmp_path):
-    recorder = UsageRecorder(tmp_path, None)
+def test_open_call_loses_its_labels_in_the_log(recorder, tmp_path):
+    recorder.start_call(RECORDS[1])
+    asyncio.run(recorder.wait_until_logged())
+    (path,) = tmp_path.glob(f"usage/*{LOG_SUFFIX}")
+    assert b"Acme" in path.read_bytes()
+    open_erasure_log(tmp_path).append_entries([create_erasure_entry({"matter": ["lease"]})])
+    wait_until(lambda: b"Acme" not in path.read_bytes())
+    assert b"d-1" in path.read_bytes()
+
+
+def test_live_log_with_a_torn_line_counts_each_record_once(recorder, firm_store, store_url, tmp_path):
+    recorder.start_call(replace(RECORDS[1], decision_id="open", cost=9.0))
     for count, record in enumerate(RECORDS[1:], 1):
         recorder.append_record(record)
-        assert find_usage_record(tmp_path, record.decision_id) == record
-        assert create_report(tmp_path, "2027-02").total.request_count == count
-    with next(tmp_path.glob("usage/*.spool")).open("ab") as file:
-        file.write(b'\n["d-4",17')
-    assert create_report(tmp_path, "2027-02").total.cost == 3.75
+        asyncio.run(recorder.flush_records())
+        assert find_record(firm_store, tmp_path, record.decision_id) == record
+        assert create_report(tmp_path, "2027-02", store_url=store_url).total.request_count == count
+    with next(tmp_path.glob(f"usage/*{LOG_SUFFIX}")).open("ab") as file:
+        file.write(b'\n[9,["d-4",17')
+    assert sum_costs(tmp_path, store_url) == 3.75
 
 
-def test_flushed_record_survives_the_zeros_of_a_later_unflushed_write(tmp_path):
-    """The line has no line feed at its end, as release 0.3.0 wrote it too."""
+@pytest.mark.parametrize("suffix", [".v1.spool", LOG_SUFFIX])
+def test_flushed_record_survives_the_zeros_of_a_later_unflushed_write(tmp_path, suffix):
+    entry = LogEntry(1, RECORDS[1]) if suffix == LOG_SUFFIX else msgspec.structs.astuple(RECORDS[1])[:10]
     (tmp_path / "usage").mkdir()
-    (tmp_path / f"usage/killed{spool.SPOOL_SUFFIX}").write_bytes(b"\n" + msgspec.json.encode(RECORDS[1]) + bytes(90))
+    (tmp_path / f"usage/killed{suffix}").write_bytes(b"\n" + msgspec.json.encode(entry) + bytes(90))
     assert create_report(tmp_path, "2027-02").total.cost == 0.25
 
 
-def test_record_waits_in_memory_while_it_cannot_be_written(tmp_path):
-    recorder = UsageRecorder(tmp_path, None)
-    shutil.rmtree(tmp_path / "usage")
+def test_record_reaches_the_store_while_no_log_can_be_written(recorder, firm_store, tmp_path):
     (tmp_path / "usage").touch()
     recorder.append_record(RECORDS[1])
-    (tmp_path / "usage").unlink()
-    recorder.start_syncing()
-    recorder.close()
-    assert create_report(tmp_path, "2027-02").total.cost == 0.25
+    asyncio.run(recorder.flush_records())
+    assert wait_until(lambda: find_record(firm_store, None, "d-1")) == RECORDS[1]
 
 
-def test_record_from_a_clock_step_expires_no_request(tmp_path):
-    record = replace(RECORDS[1], time=int(time.time()))
-    write_records(tmp_path, [record])
-    write_records(tmp_path, [replace(RECORDS[2], time=record.time + 33 * 86_400)])
-    assert find_usage_record(tmp_path, record.decision_id) == record
+@pytest.mark.replicated
+def test_flush_waits_for_a_shared_store_and_concurrent_ones_share_a_commit(postgres_database_url, tmp_path):
+    async def finish_call(index):
+        recorder.append_record(create_record(f"d-{index}", 1.0))
+        await recorder.flush_records()
 
+    async def finish_calls():
+        await asyncio.gather(*map(finish_call, range(500)))
 
-def test_requests_expire_after_31_days_and_totals_stay(directory, monkeypatch):
-    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 31 * 86_400)
-    write_records(directory, [UsageRecord("d-4", FEBRUARY + 31 * 86_400, "small", "", "", 1, 0, 1, 1.0, False)])
-    assert [find_usage_record(directory, decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
-    assert create_report(directory, "2027-01").total.cost == 8
-
-
-def test_first_request_of_an_idle_process_finds_the_budget_spent(tmp_path):
-    recorder = UsageRecorder(tmp_path, 1)
-    write_records(tmp_path, [UsageRecord("d-0", int(time.time()), "small", "", "", 1, 0, 1, 2.0, False)])
-    recorder.start_syncing()
-    assert recorder.budget_cost_weight == MAX_COST_WEIGHT
-    recorder.close()
-
-
-@pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
-def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(tmp_path, monkeypatch):
-    def raise_disk_full(*arguments):
-        raise OSError(errno.ENOSPC, "No space left on device")
-
-    def run_worker():
+    with FirmStore(postgres_database_url) as store, contextlib.closing(UsageRecorder(store, tmp_path)) as recorder:
         recorder.start_syncing()
-        recorder.append_record(record)
+        with mock.patch.object(store, "run", wraps=store.run) as run:
+            asyncio.run(finish_calls())
+        assert sum_costs(None, postgres_database_url) == 500
+        assert run.call_count < 50
+
+
+@pytest.mark.parametrize("max_pending_count", [1000, 3])
+def test_records_of_an_outage_reach_the_store_once(recorder, firm_store, store_url, monkeypatch, max_pending_count):
+    def lose_reply(target, *arguments, run=firm_store.run):
+        run(target, *arguments)
+        raise StoreUnavailableError("the reply was lost")
+
+    monkeypatch.setattr("fedrouter.integrations.usage.writer._MAX_PENDING_COUNT", max_pending_count)
+    writer = recorder.start_syncing()
+    for start, outage in enumerate((mock.patch.object(firm_store, "run", lose_reply), stop_store(firm_store))):
+        with outage:
+            for index in range(start, 20, 2):
+                recorder.append_record(create_record(f"d-{index}", 2.0**index))
+                asyncio.run(recorder.flush_records())
+            wait_until(lambda: writer.is_offline)
+    wait_until(lambda: not writer.is_offline)
+    assert list(firm_store.run(usage.get_spend, get_month(time.time())).values()) == [2**20 - 1]
+
+
+def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(recorder, firm_store, store_url, tmp_path):
+    def make_calls():
+        recorder.append_record(record := create_record("d-0", 2.0))
         recorder.start_call(estimate := replace(record, decision_id="d-1", is_estimate=True))
         recorder.start_answer(estimate)
         recorder.start_call(replace(record, decision_id="d-2"))
         recorder.end_call("d-2", may_be_billed=False)
-        os.kill(os.getpid(), signal.SIGKILL)
+
+    def open_file(path, open_private_file=call_log.open_private_file):
+        return fail_writing() if tmp_path in path.parents else open_private_file(path)
 
     volatile_directory = get_map_path(tmp_path, "usage")
-    recorder, record = (
-        UsageRecorder(tmp_path, 3),
-        UsageRecord("d-0", int(time.time()), "a", "", "", 1, 0, 1, 2.0, False),
-    )
-    with monkeypatch.context() as patch:
-        patch.setattr(UsageStore, "insert_records", raise_disk_full)
-        patch.setattr(
-            spool,
-            "open_private_file",
-            lambda path: raise_disk_full() if tmp_path in path.parents else open_private_file(path),
-        )
-        (worker := multiprocessing.get_context("fork").Process(target=run_worker)).start()
-        worker.join()
-        assert UsageRecorder(tmp_path, 3).budget_cost_weight == MAX_COST_WEIGHT
-    for directory in (shutil.copytree(tmp_path, tmp_path / "copy"), tmp_path):
-        content = (directory / "usage/usage.sqlite3").read_bytes()
-        total = create_report(directory, get_month(record.time)).total
-        assert (total.request_count, total.estimated_count, total.cost) == (2, 1, 4)
-        assert (directory / "usage/usage.sqlite3").read_bytes() == content
-    UsageRecorder(tmp_path, 3)
+    with stop_store(firm_store), mock.patch.object(call_log, "open_private_file", open_file):
+        run_until_killed(recorder, make_calls)
+    total = create_report(tmp_path, month := get_month(time.time()), store_url=store_url).total
+    assert (total.request_count, total.estimated_count, total.cost) == (2, 1, 4)
+    assert firm_store.run(usage.get_spend, month) == {}, "The report must not write."
+    recorder.set_firm_budget(3)
+    recorder.start_syncing()
+    wait_until(lambda: recorder.budget_cost_weight == MAX_COST_WEIGHT)
     volatile_directory.rmdir()
 
 
-def test_open_call_outlasts_the_rotation_of_its_spool_file(tmp_path):
-    recorder = UsageRecorder(tmp_path, None)
+def test_open_call_outlasts_the_compaction_of_its_log(recorder, store_url, tmp_path):
+    def make_calls():
+        recorder.start_call(replace(RECORDS[1], cost=9.0))
+        recorder.append_record(RECORDS[2])
+        asyncio.run(recorder.wait_until_logged())
+        (path,) = tmp_path.glob(f"usage/*{LOG_SUFFIX}")
+        wait_until(lambda: b"d-2" not in path.read_bytes())
+        assert sum_costs(tmp_path, store_url) == 3
+
+    run_until_killed(recorder, make_calls)
+    assert sum_costs(tmp_path, store_url) == 12
+
+
+@pytest.mark.parametrize("disk", ["kept", "old", "lost"])
+def test_lost_or_old_log_is_a_gap(recorder, firm_store, store_url, tmp_path, disk):
+    def make_calls():
+        recorder.start_call(create_record("d-0", 9.0))
+        asyncio.run(recorder.wait_until_logged())
+        shutil.copytree(tmp_path / "usage", tmp_path / "backup")
+        recorder.end_call("d-0", may_be_billed=False)
+        recorder.append_record(create_record("d-1", 1.0))
+        asyncio.run(recorder.wait_until_logged())
+        recorder.append_record(create_record("d-2", 2.0))
+        recorder.start_syncing().commit_now()
+
+    recorder.set_firm_budget(1000)
+    run_until_killed(recorder, make_calls)
+    if disk != "kept":
+        shutil.rmtree(tmp_path / "usage")
+        (tmp_path / "backup").rename(tmp_path / "usage") if disk == "old" else (tmp_path / "usage").mkdir()
+    ship_logs(firm_store, tmp_path)
+    age_heartbeats(firm_store)
+    report = create_report(tmp_path, get_month(time.time()), store_url=store_url)
+    assert report.total.cost == 3
+    assert [(gap.node, 0 < gap.lease <= 10) for gap in report.gaps] == [("node-a", True)] * (disk != "kept")
+    assert ("Gap: a worker on node-a" in report.describe_total()[-1]) == (disk != "kept")
+
+
+def test_record_from_a_clock_step_expires_no_request(firm_store, tmp_path):
+    write_records(firm_store, tmp_path, [RECORDS[1]])
+    write_records(firm_store, tmp_path, [replace(RECORDS[2], time=FEBRUARY + 33 * 86_400)])
+    assert find_record(firm_store, tmp_path, "d-1") == RECORDS[1]
+
+
+def test_requests_expire_after_31_days_without_a_new_request_and_totals_stay(directory, firm_store, monkeypatch):
+    ship_logs(firm_store, directory)
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 31 * 86_400)
+    with contextlib.closing(UsageRecorder(firm_store, directory)) as recorder:
+        recorder.start_syncing()
+    assert [find_record(firm_store, directory, decision_id) for decision_id in ("d-0", "d-1")] == [None, RECORDS[1]]
+    assert [total.cost for total in list_totals(firm_store, None, ["2027-01"])] == [8]
+
+
+def test_request_with_a_future_time_does_not_keep_later_requests(recorder, firm_store, tmp_path, monkeypatch):
+    monkeypatch.setattr(usage, "EXPIRY_ROW_COUNT", 1000)
+    write_records(firm_store, tmp_path, [replace(RECORDS[0], time=FEBRUARY + 365 * 86_400)])
+    write_records(firm_store, tmp_path, [replace(RECORDS[1], decision_id=f"e-{index}") for index in range(1500)])
+    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
     recorder.start_syncing()
-    recorder.start_call(replace(RECORDS[1], cost=9.0))
-    (path,) = wait_until(lambda: len(paths := list(tmp_path.glob("usage/*.spool"))) == 1 and paths)
-    wait_until(lambda: not path.exists())
-    recorder.close()
-    assert read_spend(tmp_path, FEBRUARY) == (0, 9)
-    recorder.append_record(RECORDS[1])
-    assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
-    assert create_report(tmp_path, "2027-02").total.cost == 0.25
-    assert read_spend(tmp_path, FEBRUARY) == (0.25, 0)
-
-
-def test_wait_for_a_call_that_never_ends_times_out(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0.3, raising=False)
-    paused_recorder, recorder = UsageRecorder(tmp_path, 1), UsageRecorder(tmp_path, 1)
-    paused_recorder.start_call(RECORDS[0])
-    with pytest.raises(RetryLaterError, match="calls in progress"):
-        asyncio.run(asyncio.wait_for(recorder.wait_for_budget(), 20))
-    monkeypatch.undo()
-    paused_recorder.end_call(RECORDS[0].decision_id, may_be_billed=False)
-    assert asyncio.run(recorder.wait_for_budget())
-
-
-def test_locked_database_admits_only_a_share_of_the_remaining_budget(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
-    recorder, record = UsageRecorder(tmp_path, 10), replace(RECORDS[1], time=int(time.time()))
-    (tmp_path / "usage/spend-snapshot.v1.json").unlink()
-    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
-        connection.execute("BEGIN EXCLUSIVE")
-        assert asyncio.run(recorder.wait_for_budget())
-        recorder.append_record(record)
-        with pytest.raises(RetryLaterError, match="unreadable"):
-            asyncio.run(recorder.wait_for_budget())
-    assert asyncio.run(recorder.wait_for_budget())
-
-
-def test_spent_budget_raises_the_weight_while_the_database_is_locked(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
-    record = replace(RECORDS[1], time=int(time.time()))
-    recorder = UsageRecorder(tmp_path, record.cost / 2)
-    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
-        connection.execute("BEGIN EXCLUSIVE")
-        recorder.append_record(record)
-        recorder._sync_store()
-        assert recorder.budget_cost_weight == MAX_COST_WEIGHT
-
-
-def test_locked_database_admits_requests_until_all_processes_have_spent_the_budget(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
-    records = (replace(RECORDS[1], decision_id=f"d-{index}", time=int(time.time()), cost=1.0) for index in range(6))
-    recorders = [UsageRecorder(tmp_path, 6) for _ in range(2)]
-    for recorder in recorders:
-        recorder.append_record(next(records))
-    recorders[0]._sync_store()  # The other's record is now both in the database and in its spool file.
-    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
-        connection.execute("BEGIN EXCLUSIVE")
-        for recorder in [*recorders, *[UsageRecorder(tmp_path, 6)] * 2]:
-            assert asyncio.run(recorder.wait_for_budget())
-            recorder.append_record(next(records))
-        assert read_spend(tmp_path, time.time()) == (6, 0)
-        assert not asyncio.run(recorders[0].wait_for_budget())
-
-
-@pytest.mark.parametrize("has_directory", [False, True])
-def test_budget_applies_if_a_full_disk_has_no_space_for_the_database(tmp_path, monkeypatch, has_directory):
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
-    if not has_directory:
-        monkeypatch.setattr("fedrouter.integrations.usage.recorder.create_private_directory", fail_writing)
-    monkeypatch.setattr(sqlite3, "connect", lambda *arguments, **keywords: fail_writing())
-    recorder = UsageRecorder(tmp_path, RECORDS[1].cost)
-    assert asyncio.run(recorder.wait_for_budget())
-    recorder.append_record(replace(RECORDS[1], time=int(time.time())))
-    assert not asyncio.run(recorder.wait_for_budget())
-
-
-def test_admission_counts_a_call_that_is_being_spooled(tmp_path, monkeypatch):
-    def append_after_admission(file, entry, append_entry=spool.SpoolFile.append_entry):
-        admissions.append(executor.submit(asyncio.run, recorder.wait_for_budget()))
-        wait(admissions, 0.5)
-        return append_entry(file, entry)
-
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr(spool.SpoolFile, "append_entry", append_after_admission)
-    recorder, admissions = UsageRecorder(tmp_path, 1), []
-    with ThreadPoolExecutor() as executor:
-        recorder.start_call(RECORDS[0])
-    assert isinstance(admissions[0].exception(), RetryLaterError)
-
-
-def test_open_call_counts_when_its_spool_rotates_during_the_read(tmp_path, monkeypatch):
-    def open_after_rotation(path, *arguments, **keywords):
-        monkeypatch.undo()
-        recorder._sync_store()
-        return path.open(*arguments, **keywords)
-
-    (recorder := UsageRecorder(tmp_path, None)).start_call(RECORDS[0])
-    monkeypatch.setattr(Path, "open", open_after_rotation)
-    assert [call.cost for call in spool.read_spools([tmp_path / "usage"]).open_calls] == [8]
-
-
-def test_open_call_counts_while_the_database_is_locked(tmp_path, monkeypatch):
-    monkeypatch.setattr("fedrouter.integrations.usage.recorder._ADMISSION_TIMEOUT_SECONDS", 0)
-    monkeypatch.setattr("fedrouter.integrations.usage.store._READ_TIMEOUT_SECONDS", 0)
-    (recorder := UsageRecorder(tmp_path, 1)).start_call(RECORDS[0])
-    recorder._sync_store()
-    with contextlib.closing(sqlite3.connect(tmp_path / "usage/usage.sqlite3")) as connection:
-        connection.execute("BEGIN EXCLUSIVE")
-        with pytest.raises(RetryLaterError):
-            asyncio.run(recorder.wait_for_budget())
+    wait_until(lambda: [record.decision_id for record in firm_store.run(usage.list_records, "", 2)] == ["d-0"])
 
 
 def test_compaction_and_cache_writes_are_priced():
-    usage = {"input_tokens": 100, "output_tokens": 10}
-    iterations = [{"type": "compaction", "input_tokens": 5000, "output_tokens": 200}, {"type": "message", **usage}]
-    usage |= {"cache_creation_input_tokens": 1000, "cache_creation": {"ephemeral_1h_input_tokens": 600}}
+    counts = {"input_tokens": 100, "output_tokens": 10}
+    iterations = [{"type": "compaction", "input_tokens": 5000, "output_tokens": 200}, {"type": "message", **counts}]
+    counts |= {"cache_creation_input_tokens": 1000, "cache_creation": {"ephemeral_1h_input_tokens": 600}}
     answer = Answer(MESSAGES_API)
-    assert answer.read_reply({"content": [{}], "usage": usage | {"iterations": iterations}})
+    assert answer.read_reply({"content": [{}], "usage": counts | {"iterations": iterations}})
     expected_cost = 5100 + 400 * 1.25 + 600 * 2 + 210 * 4
     assert compute_usage(answer, Tariff(Prices(1e6, 0, 4e6)), 0, 0)[:5] == (6100, 0, 210, expected_cost, False)
-
-
-def test_spent_budget_selects_the_cheapest_model_until_the_month_ends():
-    state = update_budget_state(BudgetState(), 100, FEBRUARY - 1, 5000, 100)
-    assert state.get_cost_weight(100) == MAX_COST_WEIGHT
-    assert update_budget_state(state, 100, FEBRUARY, 0, 0).get_cost_weight(100) == 0
-
-
-def test_month_ends_within_its_budget():
-    traffic = create_traffic(seed=0, request_count=10_000, drift=0.5)
-    best_quality, budget = traffic.route_rows(slice(None), 10)
-    quality, spend = run_month(traffic, float(budget), ControllerSettings())
-    assert traffic.route_rows(slice(None), 0)[1] > 2 * budget
-    assert spend <= budget and quality >= 0.97 * best_quality
-
-
-def test_tight_budget_holds_when_traffic_exceeds_the_early_rate():
-    """benchmarks/alternatives/budget_high_gain.py exceeds this budget."""
-    traffic = create_traffic(seed=667, request_count=3000, drift=1)
-    budget = float(traffic.route_rows(slice(None), 100)[1])
-    assert run_month(traffic, budget, ControllerSettings())[1] <= 1.002 * budget
-
-
-def test_budget_far_above_the_spend_has_weight_zero():
-    state = BudgetState()
-    for count in range(100):
-        state = update_budget_state(state, 1e6, FEBRUARY + count, count, 0.01 * count)
-        assert state.get_cost_weight(1e6) == 0
-
-
-@pytest.mark.parametrize(
-    ("budget", "now", "request_count", "spend"), [(200, FEBRUARY - 1, 99, 99), (100, FEBRUARY, 0, 0)]
-)
-def test_higher_budget_or_new_month_resets_the_integrator(budget, now, request_count, spend):
-    state, initial_weight = BudgetState(), ControllerSettings().initial_relative_weight
-    for count in range(100):
-        state = update_budget_state(state, 100, FEBRUARY - 200 + count, count, count)
-    assert state.relative_weight > 2 * initial_weight
-    assert update_budget_state(state, budget, now, request_count, spend).relative_weight == initial_weight
-
-
-def test_request_with_a_future_time_does_not_keep_later_requests(tmp_path, monkeypatch):
-    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
-    write_records(tmp_path, [replace(RECORDS[0], time=FEBRUARY + 365 * 86_400)])
-    write_records(tmp_path, [replace(RECORDS[0], decision_id=f"e-{index}", time=FEBRUARY) for index in range(1500)])
-    for index in range(2):
-        write_records(tmp_path, [replace(RECORDS[0], decision_id=f"f-{index}", time=FEBRUARY + 40 * 86_400)])
-    assert find_usage_record(tmp_path, "e-1499") is None
-
-
-def test_requests_expire_without_a_new_request(directory, monkeypatch):
-    monkeypatch.setattr(RETENTION_CLOCK, "get_time", lambda: FEBRUARY + 40 * 86_400)
-    UsageRecorder(directory, None).close()
-    assert find_usage_record(directory, "d-0") is None
-
-
-def test_budget_weight_follows_idle_days(tmp_path):
-    def get_weight(day):
-        with open_usage_store(tmp_path) as store:
-            return store.update_budget(15, FEBRUARY + day * 86_400).get_cost_weight(15)
-
-    write_records(tmp_path, [])
-    assert get_weight(0) == 0
-    records = [UsageRecord(f"d-{index}", FEBRUARY, "small", "", "", 1, 0, 1, 0.0075, False) for index in range(100)]
-    write_records(tmp_path, records)
-    assert get_weight(0) > 100
-    assert get_weight(20) == 0

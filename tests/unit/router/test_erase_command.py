@@ -21,6 +21,7 @@ from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.embedders.cache import read_cached_embeddings
 from fedrouter.errors import NotFoundError
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace, parse_model_pool
 from fedrouter.formats.identifiers import (
@@ -29,8 +30,8 @@ from fedrouter.formats.identifiers import (
     list_untyped_digests,
 )
 from fedrouter.formats.migrations.label_pairs import MULTIPLE_LABELS_HASH
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import DIRECTORY_NAME, get_month, open_usage_store
+from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.usage.call_log import DIRECTORY_NAME
 from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
 from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.reference import quantize_embeddings
@@ -42,6 +43,7 @@ from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
 from tests.support.logs import create_frame, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import fail_writing, read_feedback_rows
+from tests.support.usage import list_monthly_totals, write_records
 
 EMBEDDING = create_rows(1).embedding[0]
 
@@ -93,8 +95,8 @@ def test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash(op
     for client, matter in (("102", "120"), ("109", "103")):
         decision_id = router.route(EMBEDDING, client=client, matter=matter).decision_id
         router.record_feedback(decision_id, 1, 0.01)
-        with open_usage_store(directory) as store:
-            store.insert_records([UsageRecord(decision_id, now, "small", client, matter, 10, 0, 10, 1.0, False)])
+        record = UsageRecord(decision_id, now, "small", client, matter, 10, 0, 10, 1.0, False)
+        write_records(router.store, directory, [record])
     report = json.loads(run_command("client", "erase", "--data-directory", directory, "--client=102", "--json").stdout)
     assert [report[f"{name}_count"] for name in ("feedback_row", "audit_record", "usage_record")] == [1, 1, 1]
     assert [row["matter"] for row in read_feedback_rows(directory)] == ["103"]
@@ -230,12 +232,13 @@ def test_unlabeled_records_are_found_after_changes_of_the_embedder(open_router, 
 def test_usage_records_lose_their_labels(tmp_path):
     for name in (DIRECTORY_NAME, "audit"):
         (tmp_path / name).mkdir()
-    with open_usage_store(tmp_path) as store:
-        store.insert_records([UsageRecord(name, 0, "a", "Acme", name, 1, 0, 1, 0.5, False) for name in ("m-3", "M-4")])
+    with FirmStore(None, tmp_path) as store:
+        write_records(
+            store, tmp_path, [UsageRecord(name, 0, "a", "Acme", name, 1, 0, 1, 0.5, False) for name in ("m-3", "M-4")]
+        )
     report = erase_matter(tmp_path)
     assert (report["usage_record_count"], report["unmatched_identifier_count"]) == (1, 0)
-    with open_usage_store(tmp_path) as store:
-        assert sorted(total.matter for total in store.list_totals(get_month(0))) == ["", "M-4"]
+    assert sorted(total.matter for total in list_monthly_totals(tmp_path)) == ["", "M-4"]
 
 
 def test_another_user_finds_the_cache_of_the_log_config(tmp_path, monkeypatch):

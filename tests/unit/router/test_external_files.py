@@ -9,7 +9,6 @@ import pytest
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.integrations import shared_memory
-from fedrouter.integrations.rules.shared_map import SharedMap
 from fedrouter.router.in_process import Router
 from fedrouter.router.state import block_list
 from tests.support.cluster import wait_until
@@ -126,19 +125,6 @@ def test_data_directories_get_their_own_maps_on_a_full_disk(tmp_path, volatile_d
         patch.setattr(shared_memory, "write_file_atomically", fail_writing)
         paths = [shared_memory.get_map_path(directory, "circuits") for directory in directories]
     assert paths[1] != paths[0] == shared_memory.get_map_path(directories[0], "circuits")
-
-
-def test_durable_entries_that_a_full_disk_has_refused_are_written_later(tmp_path, monkeypatch):
-    shared_map = SharedMap(buffer := shared_memory.FileBuffer(tmp_path, "conversations"))
-    keys = 1, 2, 1 + 2**32  # The first and the last share a bucket.
-    with monkeypatch.context() as patch:
-        patch.setattr(os, "pwrite", fail_writing)
-        for key in keys:
-            shared_map.set_value(key, key, 1)
-        buffer.retry_writes()
-    buffer.retry_writes()
-    new_map = SharedMap(shared_memory.FileBuffer(tmp_path, "conversations"))
-    assert [new_map.get_entry(key) for key in keys] == [(key, 1) for key in keys]
 
 
 def test_circuits_reserve_their_space_at_the_start(tmp_path, volatile_directory):

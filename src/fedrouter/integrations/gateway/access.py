@@ -11,10 +11,10 @@ from typing import Literal, NamedTuple
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, RetryLaterError
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.keys import GatewayKey, Limits, Role, compute_key_digest
+from fedrouter.formats.usage import Caller
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter, list_rate_limits
-from fedrouter.integrations.usage.records import Caller
 
 _SYNC_INTERVAL_SECONDS = 0.5
 # The role of the gateway's token, which may do everything.

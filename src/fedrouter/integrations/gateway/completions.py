@@ -10,6 +10,7 @@ import msgspec
 
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, convert_exception, encode_reply
@@ -40,7 +41,6 @@ from fedrouter.integrations.rules.provider_errors import (
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.integrations.usage.spool import UsageRecord
 
 _WATCH_INTERVAL_SECONDS = 0.1
 # Per interval, so that a backlog leaves time for new requests.
@@ -143,7 +143,7 @@ class CompletionService:
 
     def _start_routing(self, request: ModelRequest, grant: Grant) -> RoutedRequest:
         options = request.options if request.model == AUTO_MODEL else narrow_models(request.options, (request.model,))
-        routing = RoutedRequest(self._router, request.api, request.fields, options, request.header_lines)
+        routing = RoutedRequest(self._router, request.api, request.fields, options, request.header_lines, grant.caller)
         routing.allowed_providers = self.config.client_rules.find_providers(options.client)
         return routing
 
@@ -184,7 +184,7 @@ class CompletionService:
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
                 call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time))
             except BaseException:
-                exchange.routing.end_attempt(attempt, may_be_billed=False)
+                exchange.routing.end_attempt(attempt, may_be_billed=False, is_sent=False)
                 raise
             self._calls[call] = None
             try:
@@ -313,8 +313,8 @@ class CompletionService:
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
         self._calls.pop(call, None)
-        may_be_billed &= call.upstream.has_connected()
-        call.exchange.routing.end_attempt(call.attempt, may_be_billed, call.upstream.answer)
+        is_sent = call.upstream.has_connected()
+        call.exchange.routing.end_attempt(call.attempt, may_be_billed and is_sent, call.upstream.answer, is_sent)
         call.upstream.close()
         duration_seconds = self._router.clock.get_time() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)

@@ -131,7 +131,7 @@ class GatewayServer:
         config = self._reloader.active
         text_router = TextRouter(router, self.embedder, config.settings.upstreams, config.settings)
         text_router.usage.start_syncing()
-        access = AccessControl(router.store, self._data_directory, self._token, lambda budgets: None)
+        access = AccessControl(router.store, self._data_directory, self._token, text_router.usage.set_budgets)
         completions = CompletionService(text_router, config, self._metrics, access.rate_limiter)
         completions.grader = judge = Judge(text_router, self._settings, self._metrics)
         apply_config(config)

@@ -25,6 +25,7 @@ from fedrouter.formats.identifiers import (
     split_label,
 )
 from fedrouter.formats.messages import FederationStatus
+from fedrouter.formats.usage import UsageRecord, compute_decision_digest
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.integrations.gateway.completions import FinishedExchange
 from fedrouter.integrations.gateway.endpoints import Upstream
@@ -42,8 +43,7 @@ from fedrouter.integrations.rules.providers import select_endpoints
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import compute_usage
-from fedrouter.integrations.usage.spool import UsageRecord
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, compute_decision_digest
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import ErasureCopies
 from fedrouter.router.messages import Feedback
@@ -115,7 +115,7 @@ class Judge:
             if self._can_grade(exchange) and (callers := await asyncio.to_thread(self._select_callers, exchange)):
                 await self._grade_exchange(exchange, callers)
                 outcome = GradeOutcome.GRADED
-        except TextWithheldError:
+        except (TextWithheldError, BudgetExhaustedError):
             pass
         except (FedRouterError, UpstreamError) as error:
             _logger.warning("judge failed", extra={"decision_id": exchange.usage.decision_id, "cause": str(error)})
@@ -194,7 +194,7 @@ class Judge:
         if (quality := grades.parse_grade("".join(reply.text_parts))) is None:
             raise InvalidInputError(f"the reply of model={model} does not end with a score from 0 to 1")
         feedback = Feedback(exchange.decision.decision_id, quality, usage.cost, grader=grades.format_grader(model))
-        await self._router.node.record_feedback_async(self._router.add_usage(feedback, usage))
+        await self._router.record_grade(self._router.add_usage(feedback, usage), usage)
 
     async def _call_judge(
         self, exchange: FinishedExchange, caller: ModelCaller, messages: list[dict[str, Any]], record_id: str
@@ -209,21 +209,24 @@ class Judge:
 
         def create_record(answer: Answer) -> UsageRecord:
             record = replace(
-                exchange.usage, decision_id=record_id, model=model + OVERHEAD_SUFFIX, provider=caller.upstream.provider
+                exchange.usage, decision_id=record_id, model=model, outcome="judge", provider=caller.upstream.provider
             )
             fields = compute_usage(answer, tariff, input_tokens, self._last_stated_cost or 0.0)._asdict()
             return replace(record, time=int(time.time()), **fields)
 
-        if not await self._router.usage.wait_for_budget():
-            raise TextWithheldError
-        self._router.usage.start_call(estimate := create_record(Answer(CHAT_API)))
+        estimate = create_record(Answer(CHAT_API))
+        amount = estimate.cost + (tariff.prices.compute_base_cost(0, 0, grades.MAX_GRADE_TOKENS) if tariff else 0.0)
+        self._router.usage.start_call(
+            estimate, await self._router.usage.reserve_budget(estimate.get_caller(), amount), amount
+        )
         try:
+            await self._router.usage.wait_until_logged()
             reply = await caller.fetch_answer(messages, functools.partial(self._may_call, exchange, caller.upstream))
         except BaseException as error:
             may_be_billed = (
                 error.may_be_billed if isinstance(error, UpstreamError) else isinstance(error, asyncio.CancelledError)
             )
-            self._router.usage.end_call(estimate.decision_id, may_be_billed)
+            self._router.usage.end_call(estimate.decision_id, may_be_billed, is_sent=isinstance(error, UpstreamError))
             raise
         self._router.usage.append_record(create_record(reply))
         self._has_reply, self._last_stated_cost = True, reply.usage.cost or self._last_stated_cost

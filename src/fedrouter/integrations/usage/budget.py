@@ -1,10 +1,11 @@
 """Steers `cost_weight` so that a calendar month (UTC) ends within its budget. See journal/budget.md."""
 
 import math
-from datetime import UTC, datetime, timedelta
+from datetime import datetime, timedelta
 
 import msgspec
 
+from fedrouter.formats.usage import get_month
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 
 _DAY_SECONDS = 86_400.0
@@ -48,10 +49,6 @@ class BudgetState(msgspec.Struct, frozen=True):
     def get_cost_weight(self, budget: float) -> float:
         """A spent budget gives the largest weight, which selects the cheapest model."""
         return self.cost_weight if self.spend < budget else MAX_COST_WEIGHT
-
-
-def get_month(unix_seconds: float) -> str:
-    return datetime.fromtimestamp(unix_seconds, UTC).strftime("%Y-%m")
 
 
 def get_month_end(unix_seconds: float) -> float:

@@ -1,50 +1,42 @@
-"""The usage record as a store of the erasure log. An erased request loses both labels, and keeps its cost."""
+"""The usage in a data directory's files, which the firm store does not have yet, as a store of the erasure log."""
 
 from pathlib import Path
 
-from fedrouter.formats.erasure_log import ErasableStore, ErasedSet, ErasureEntry, StoreMatches
-from fedrouter.formats.identifiers import Identifier, parse_labels
-from fedrouter.integrations.usage.store import DIRECTORY_NAME, compute_decision_digest, open_usage_store
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import SHARED_MARKER_NAME, STORE_FILE_NAME, FirmStore
+from fedrouter.firm_store.usage_erasure import UsageLabels, match_records
+from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, StoreMatches
+from fedrouter.integrations.usage.call_log import DIRECTORY_NAME
+from fedrouter.integrations.usage.migration import read_earlier_records
+from fedrouter.integrations.usage.reading import read_logged_records, ship_logs
 
 
-class UsageLabels:
-    """Implements ErasableStore. The database holds labels as text, because the report prints them."""
+class UsageFiles:
+    """Implements ErasableStore. A running writer removes the labels from its own log within a second."""
 
     name = "usage"
 
-    def __init__(self, data_directory: Path) -> None:
-        self._data_directory = data_directory
+    def __init__(self, store: FirmStore, data_directory: Path) -> None:
+        self._store, self._data_directory = store, data_directory
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
-        return self._erase_labels(entry, is_dry_run=True)
+        records = [*read_earlier_records(self._data_directory), *read_logged_records(self._data_directory)]
+        records_by_id = {record.decision_id: record for record in records if record.outcome != "unsent"}
+        if records_by_id and (self._store.is_shared or (self._data_directory / STORE_FILE_NAME).exists()):
+            for record in self._store.run(usage.find_records, records_by_id):
+                del records_by_id[record.decision_id]
+        return match_records(entry, [(key, record.client, record.matter) for key, record in records_by_id.items()])
 
     def redact_records(self, entry: ErasureEntry) -> int:
-        return self._erase_labels(entry, is_dry_run=False).record_count
-
-    def _erase_labels(self, entry: ErasureEntry, is_dry_run: bool) -> StoreMatches:
-        if not (self._data_directory / DIRECTORY_NAME).exists():
-            return StoreMatches()
-        erased_set = ErasedSet([entry])
-        with open_usage_store(self._data_directory, is_read_only=is_dry_run) as store:
-            counts = store.count_labeled_requests()
-            # An untyped digest may be another kind's, whose labels would be lost for good.
-            labels = [pair for pair in counts if not entry.identifiers.isdisjoint(parse_labels(*pair).identifiers)]
-            linked_ids, other_ids = store.list_decision_ids(labels), []
-            if not is_dry_run:
-                store.remove_labels(labels)
-            if id_digests := erased_set.get_digests("query_id"):
-                other_ids = store.list_decision_ids(list(counts.keys() - labels))
-                other_ids = [value for value in other_ids if compute_decision_digest(value) in id_digests]
-            if not is_dry_run:
-                store.remove_request_labels(other_ids)
-        digests = frozenset(map(compute_decision_digest, (*linked_ids, *other_ids)))
-        identifiers = {identifier for pair in labels for identifier in parse_labels(*pair).identifiers}
-        identifiers.update(Identifier("query_id", digest) for digest in digests)
-        return StoreMatches(
-            sum(map(counts.__getitem__, labels)) + len(other_ids), entry.identifiers & identifiers, digests
-        )
+        record_count = self.find_records(entry).record_count
+        ship_logs(self._store, self._data_directory)
+        UsageLabels(self._store).redact_records(entry)
+        return record_count
 
 
 def list_erasable_stores(data_directory: Path) -> list[ErasableStore]:
     """Return what a gateway or the plug-in stores beside its node's files. Calibration writes only feedback."""
-    return [UsageLabels(data_directory)]
+    if not (data_directory / DIRECTORY_NAME).exists() or (data_directory / SHARED_MARKER_NAME).exists():
+        return []
+    store = FirmStore(None, data_directory)
+    return [*[UsageLabels(store)] * (data_directory / STORE_FILE_NAME).exists(), UsageFiles(store, data_directory)]

@@ -1,266 +1,293 @@
-"""One process's writer of the usage record, and its view of the budget."""
+"""Records one process's calls, and admits them under the monthly budgets."""
 
 import asyncio
 import atexit
 import contextlib
-import functools
 import logging
+import math
 import os
 import threading
 import time
-from collections import deque
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from pathlib import Path
-from typing import TypeVar
 
+import msgspec
 from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
-from fedrouter.formats.erasure_log import ErasedSet
-from fedrouter.formats.files import create_private_directory
+from fedrouter.firm_store import leases, usage
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.pricing import Prices
-from fedrouter.integrations.disk_timeout import write_with_timeout
-from fedrouter.integrations.shared_call import SharedCall
-from fedrouter.integrations.usage.erasure import list_erasable_stores
-from fedrouter.integrations.usage.spool import CallEnd, CallStart, SpoolEntry, SpoolFile, UsageRecord
-from fedrouter.integrations.usage.store import (
-    DIRECTORY_NAME,
-    LOCK_TIMEOUT_SECONDS,
-    OVERHEAD_SUFFIX,
-    Spend,
-    list_spool_directories,
-    open_usage_store,
-    read_spend,
-    remove_erased_labels,
-)
+from fedrouter.formats.usage import FIRM_SCOPE, Caller, Turn, UsageRecord, get_month
+from fedrouter.integrations.usage.budget import BudgetState, update_budget_state
+from fedrouter.integrations.usage.call_log import open_logs
+from fedrouter.integrations.usage.leases import Reservation, Verdict
+from fedrouter.integrations.usage.migration import migrate_records, migrate_spend
+from fedrouter.integrations.usage.shipping import ship_log
+from fedrouter.integrations.usage.writer import Writer
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.retention_clock import get_retention_time
 
-_Result = TypeVar("_Result")
-
 SYNC_INTERVAL_SECONDS = 1.0
-# A longer wait for the database's lock would delay a worker's start and the weight of a spent budget.
-_SYNC_TIMEOUT_SECONDS = 1.0
-# If no spool file can be written, this many records wait in memory.
-_MAX_UNWRITTEN_COUNT = 500_000
-_EXPIRY_INTERVAL_SECONDS = 600.0
-_ADMISSION_INTERVAL_SECONDS = 0.1
+_EXPIRY_INTERVAL_SECONDS = 60.0
+# The plan also changes while no request arrives.
+_MAX_BUDGET_AGE_SECONDS = 600
+_FIRST_SYNC_TIMEOUT_SECONDS = 2.0
+_ADMISSION_INTERVAL_SECONDS = 0.05
 _ADMISSION_TIMEOUT_SECONDS = 60.0
-# While the spend is unreadable, each process may use this share of the budget that remained at its last read.
-_UNCHECKED_BUDGET_SHARE = 1 / 128
 
 _logger = logging.getLogger(__name__)
 
 
+class BudgetExhaustedError(FedRouterError):
+    """A monthly budget that is a ceiling has too little left for the call."""
+
+    code = "budget_spent"
+    http_status = 402
+
+
 class UsageRecorder:
-    """It is thread-safe. `budget_cost_weight` is the lowest weight that keeps `monthly_budget`, or 0 without one."""
+    """It is thread-safe. `budget_cost_weight` is the lowest weight that keeps the firm's budget, or 0 without one.
 
-    _thread: threading.Thread | None
+    `highest_costs` has the dearest answer of each model in this process.
+    """
 
-    def __init__(self, data_directory: Path, monthly_budget: float | None) -> None:
-        self._data_directory, self._monthly_budget = data_directory, monthly_budget
+    def __init__(self, store: FirmStore, data_directory: Path, node_name: str = "") -> None:
+        self._store, self._data_directory, self._node_name = store, data_directory, node_name
         self._erasure_log = open_erasure_log(data_directory)
-        self._applied_erasures: ErasedSet | None = None
+        self._firm_budget: float | None = None
+        self._firm_limits: Mapping[str, float] = {}
+        self._other_limits: Mapping[str, float] = {}
+        self._active_writer: Writer | None = None
+        self._process_id, self._start_mutex = os.getpid(), threading.Lock()
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
         self.highest_costs: dict[str, float] = {}
         self.periodic_callback: Callable[[], object] = lambda: None  # Called by the syncing thread.
-        self._reset_process_state()
-        self._sync_store()
 
-    def start_syncing(self) -> None:
-        """Call this with each request, because a forked worker has none of its parent's threads."""
+    def set_firm_budget(self, monthly_budget: float | None, is_ceiling: bool = True) -> None:
+        self._firm_budget = monthly_budget
+        self._firm_limits = {FIRM_SCOPE: monthly_budget} if monthly_budget is not None and is_ceiling else {}
+        self.set_budgets(self._other_limits)
+
+    def set_budgets(self, limits: Mapping[str, float]) -> None:
+        """Replace the ceilings of the scopes other than the firm's, in USD for each month."""
+        self._other_limits = dict(limits)
+        if (writer := self._active_writer) is not None and self._process_id == os.getpid():
+            with writer.mutex:
+                writer.leases.set_limits({**self._other_limits, **self._firm_limits})
+
+    def has_budget(self) -> bool:
+        return bool(self._firm_limits or self._other_limits)
+
+    def start_syncing(self) -> Writer:
+        """Every method calls this, because a forked worker has none of its parent's threads."""
         if self._process_id != os.getpid():
-            for spool in (*self._spools, *self._rotated_spools):
-                spool.close()
-            self._reset_process_state()
-        with self._start_mutex:
-            if self._thread is None or not self._thread.is_alive():
-                if self._monthly_budget is not None:
-                    self._sync_store()  # Other processes may have spent the budget since the constructor ran.
-                self._thread = threading.Thread(target=self._sync_periodically, name="fedrouter-usage", daemon=True)
-                self._thread.start()
-                atexit.register(self.close)
+            if self._active_writer is not None:
+                self._active_writer.abandon_files()
+            self._active_writer, self._process_id, self._start_mutex = None, os.getpid(), threading.Lock()
+        return self._active_writer or self._start_writer()
 
-    def start_call(self, estimate: UsageRecord, reserved_cost: float = 0.0) -> None:
-        """Call this before the request is sent. If this process dies meanwhile, `estimate` counts as overhead."""
-        with self._mutex:
-            self._added_cost += estimate.cost
-            self._reserved_cost += (reserved_cost := max(reserved_cost, estimate.cost))
-            self._open_call(CallStart(_convert_to_overhead(estimate), reserved_cost))
+    async def reserve_budget(self, caller: Caller, amount: float) -> Reservation | None:
+        """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
+
+        This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
+        """
+        if not self.has_budget():
+            return None
+        writer, start_time = self.start_syncing(), time.monotonic()
+        with writer.mutex:
+            reservation = writer.leases.create_reservation(get_month(time.time()), caller.list_scopes(), amount)
+        try:
+            for attempt_index in range(2**31):
+                with writer.mutex:
+                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), writer.is_offline)
+                if verdict is Verdict.GRANTED:
+                    break
+                self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
+                if attempt_index % 2 or writer.is_offline:
+                    await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
+                else:
+                    await writer.wait_for_commit(writer.start_commit())
+        except BaseException:
+            self.release_budget(reservation)
+            raise
+        return reservation
+
+    def release_budget(self, reservation: Reservation | None) -> None:
+        if reservation is not None:
+            with (writer := self.start_syncing()).mutex:
+                writer.leases.release_reservation(reservation)
+
+    def start_call(self, estimate: UsageRecord, reservation: Reservation | None = None, amount: float = 0.0) -> None:
+        """Call this and `wait_until_logged` before the request is sent. `amount` replaces that of `reservation`.
+
+        If this process dies meanwhile, `estimate` counts as an unanswered call.
+        """
+        with (writer := self.start_syncing()).mutex:
+            if reservation is not None:
+                writer.leases.resize_reservation(reservation, max(amount, estimate.cost))
+                self._reservations[estimate.decision_id] = reservation
+            writer.append_record(estimate.mark_unanswered(), is_open=True)
 
     def start_answer(self, estimate: UsageRecord) -> None:
         """Call this before a stream's first content is forwarded. From then on, `estimate` counts as a request."""
-        with self._mutex:
-            if (start := self._open_calls.get(estimate.decision_id)) is not None:
-                self._open_call(replace(start, estimate=estimate))
+        with (writer := self.start_syncing()).mutex:
+            if estimate.decision_id in writer.open_entries:
+                writer.append_record(estimate, is_open=True)
 
-    def end_call(self, decision_id: str, may_be_billed: bool, reported: UsageRecord | None = None) -> None:
+    def end_call(
+        self, decision_id: str, may_be_billed: bool, reported: UsageRecord | None = None, is_sent: bool = False
+    ) -> None:
         """End a call without an answer, unless it has already ended. `reported` replaces its estimate."""
-        with self._mutex:
-            if (start := self._open_calls.pop(decision_id, None)) is None:
-                return
-            record = replace(_convert_to_overhead(reported or start.estimate), time=int(time.time()))
-            self._write_entry(record if may_be_billed else CallEnd(decision_id))
+        if (entry := self.start_syncing().open_entries.get(decision_id)) is not None and entry.record is not None:
+            record = replace(reported or entry.record, time=int(time.time()))
+            self.append_record(record.mark_unanswered() if may_be_billed else record.mark_unbilled(is_sent))
 
     def append_record(self, record: UsageRecord) -> None:
-        """The record survives the death of this process at once, and a power loss after `flush_records`."""
-        with self._mutex:
-            start = self._open_calls.pop(record.decision_id, None)
-            self._added_cost += max(record.cost - (start.estimate.cost if start else 0.0), 0.0)
-            self._reserved_cost += max(record.cost - (start.reserved_cost if start else 0.0), 0.0)
-            self.highest_costs[record.model] = max(record.cost, self.highest_costs.get(record.model, 0.0))
-            self._write_entry(record)
+        """The record is durable after `flush_records`."""
+        with (writer := self.start_syncing()).mutex:
+            writer.append_record(record)
+            self._recorded_cost += record.cost
+            if record.outcome == "answer" and record.cost > self.highest_costs.get(record.model, 0.0):
+                self.highest_costs[record.model] = record.cost
+            if writer.leases.limits:
+                writer.leases.add_cost(get_month(record.time), record.get_caller().list_scopes(), record.cost)
+            if (reservation := self._reservations.pop(record.decision_id, None)) is not None:
+                writer.leases.release_reservation(reservation)
+        if writer.leases.is_urgent and not writer.is_offline:
+            writer.start_commit()
 
-    def flush_records(self) -> None:
-        with self._mutex:
-            spools = [*self._rotated_spools, *self._spools]
-        for spool in spools:
-            spool.flush()
+    def append_grade(self, record: UsageRecord, quality: float) -> None:
+        """Add a grade to the totals of the answer that `record` describes, in place of any earlier one."""
+        with (writer := self.start_syncing()).mutex:
+            writer.append_record(replace(record, quality=quality))
 
-    async def wait_for_budget(self) -> bool:
-        """Return whether any budget is left. Wait while the calls in progress can spend it.
+    def append_turns(self, logged_turns: Sequence[Turn], other_turns: Sequence[Turn]) -> None:
+        with (writer := self.start_syncing()).mutex:
+            writer.append_turns(logged_turns, other_turns)
 
-        The caller must call `start_call` before it yields to the event loop.
-        """
-        deadline = time.monotonic() + _ADMISSION_TIMEOUT_SECONDS
-        while (budget := self._monthly_budget) is not None:
-            spend, reserved_cost = await self._spend_call.get_result()
-            if spend is None:
-                if self._added_cost < self._max_unchecked_cost:
-                    break
-            elif spend.recorded_cost >= budget:
-                return False
-            elif spend.recorded_cost + spend.open_cost + self._reserved_cost - reserved_cost < budget:
-                break
-            if time.monotonic() >= deadline:
-                cause = "calls in progress may spend the rest" if spend else "the usage record is locked or unreadable"
-                raise RetryLaterError(
-                    f"monthly_budget={budget} admitted no request within {_ADMISSION_TIMEOUT_SECONDS:g} s: {cause}",
-                    "budget_reserved" if spend else "usage_failed",
-                )
-            await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
-        return True
+    async def wait_until_logged(self) -> None:
+        await self.start_syncing().wait_until_logged()
+
+    async def flush_records(self) -> None:
+        """Wait until a shared store has all entries so far, or else the local log. No failure of either raises."""
+        writer = self.start_syncing()
+        if not self._store.is_shared or writer.is_offline or not await writer.wait_for_commit(writer.start_commit()):
+            await writer.wait_until_logged()
 
     def close(self) -> None:
-        self._stop_event.set()
-        if self._thread is not None and self._process_id == os.getpid():
-            self._thread.join()
+        """A later call starts another writer."""
+        if self._process_id == os.getpid():
+            with self._start_mutex:
+                if (writer := self._active_writer) is not None:
+                    self._stop_event.set()
+                    self._thread.join()
+                    writer.close()
+                    self._active_writer = None
+                    atexit.unregister(self.close)
 
-    def _reset_process_state(self) -> None:
-        self._process_id = os.getpid()
-        # The last of `_spools` is being written. `_rotated_spools` are deleted once the database has their records.
-        self._spools: list[SpoolFile] = []
-        self._rotated_spools: list[SpoolFile] = []
-        self._open_calls: dict[str, CallStart] = {}
-        # The sum of the estimates of this process's calls, and of the costs beyond them. Likewise for reservations.
-        self._added_cost = self._reserved_cost = 0.0
-        self._max_unchecked_cost = 0.0  # The limit of `_added_cost` while the spend is unreadable.
-        self._unwritten_records: deque[UsageRecord] = deque(maxlen=_MAX_UNWRITTEN_COUNT)
-        self._mutex, self._start_mutex, self._stop_event = threading.Lock(), threading.Lock(), threading.Event()
-        self._thread, self._expiry_time = None, 0.0
-        self._error_log_time = time.monotonic() + LOCK_TIMEOUT_SECONDS  # A shorter lock is no error.
-        self._spend_call = SharedCall(self._read_spend)
+    def _start_writer(self) -> Writer:
+        with self._start_mutex:
+            if self._active_writer is None:
+                writer = Writer(self._store, self._data_directory, self._node_name)
+                writer.leases.set_limits({**self._other_limits, **self._firm_limits})
+                self._reservations: dict[str, Reservation] = {}
+                # The cost of this process's records, and that at which the firm's budget is spent in a given month.
+                self._recorded_cost, self._spent_point = 0.0, ("", math.inf)
+                self._stop_event, first_sync_event = threading.Event(), threading.Event()
+                self._thread = threading.Thread(
+                    target=self._sync_periodically, args=(writer, first_sync_event), name="fedrouter-usage", daemon=True
+                )
+                self._thread.start()
+                atexit.register(self.close)
+                # The first request needs the budget's weight, and the conversations in a dead writer's log.
+                first_sync_event.wait(_FIRST_SYNC_TIMEOUT_SECONDS)
+                self._active_writer = writer
+            return self._active_writer
 
-    def _read_spend(self) -> tuple[Spend | None, float]:
-        """Return the month's spend, or None if it is unreadable, and `_reserved_cost` before the read."""
-        with self._mutex:  # Otherwise it could include a call that is not yet in a spool file.
-            added_cost, reserved_cost = self._added_cost, self._reserved_cost
-        with contextlib.suppress(FedRouterError):
-            spend = read_spend(self._data_directory, time.time())
-            remaining_budget = (self._monthly_budget or 0.0) - sum(spend)
-            self._max_unchecked_cost = added_cost + _UNCHECKED_BUDGET_SHARE * remaining_budget
-            return spend, reserved_cost
-        return None, reserved_cost
+    def _check_admission(self, writer: Writer, reservation: Reservation, has_asked: bool, seconds: float) -> None:
+        scope = reservation.scope
+        budget = f"monthly_budget={writer.leases.limits.get(scope)}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
+        if reservation.verdict is Verdict.SPENT:
+            raise BudgetExhaustedError(f"{budget} is spent")
+        if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:
+            is_offline = writer.is_offline or not writer.may_lease
+            cause = "the firm store cannot renew its lease" if is_offline else "calls in progress may spend the rest"
+            raise RetryLaterError(
+                f"{budget} admitted no request within {_ADMISSION_TIMEOUT_SECONDS:g} s: {cause}",
+                "usage_failed" if is_offline else "budget_reserved",
+            )
 
-    def _open_call(self, start: CallStart) -> None:
-        self._open_calls[start.estimate.decision_id] = start
-        self._write_entry(start)
+    def _sync_periodically(self, writer: Writer, first_sync_event: threading.Event) -> None:
+        stored_prices, expiry_time, has_failed = None, 0.0, False
+        while True:
+            try:
+                self._check_spent_point()
+                self._recover_logs(writer)
+                writer.commit_now()
+                self._update_weight()
+                if (prices := self.prices) != stored_prices:
+                    self._store.run(usage.update_prices, prices)
+                    stored_prices = prices
+                if time.monotonic() >= expiry_time:
+                    has_more = self._store.run(usage.delete_expired_rows, get_retention_time(self._data_directory))
+                    expiry_time = time.monotonic() + (not has_more) * _EXPIRY_INTERVAL_SECONDS
+                has_failed = False
+            except (FedRouterError, OSError) as error:
+                if not has_failed:
+                    _logger.error("usage cannot be recorded", extra={"error": str(error)})
+                has_failed = True
+                writer.start_commit(should_renew=True)
+            with contextlib.suppress(FedRouterError, OSError):
+                writer.compact_log(self._erasure_log.get_erased_set())
+            with contextlib.suppress(FedRouterError, OSError):
+                self.periodic_callback()
+            first_sync_event.set()
+            if self._stop_event.is_set():
+                return
+            self._stop_event.wait(SYNC_INTERVAL_SECONDS)
 
-    def _write_entry(self, entry: SpoolEntry) -> None:
-        if self._spools and self._append_entry(entry):
-            return
-        for directory in list_spool_directories(self._data_directory):
-            if all(spool.directory != directory for spool in self._spools):
-                with contextlib.suppress(OSError):
-                    self._spools.append(self._run_write(directory, functools.partial(SpoolFile, directory)))
-                    if self._append_entry(entry):
-                        return
-        if isinstance(entry, UsageRecord):
-            self._unwritten_records.append(entry)
+    def _recover_logs(self, writer: Writer) -> None:
+        needs_migration = not writer.may_lease and migrate_spend(self._store, self._data_directory)
+        with open_logs(self._data_directory) as logs:
+            for files in logs:
+                if files.is_dead:
+                    ship_log(self._store, files)
+        if needs_migration:
+            threading.Thread(target=self._migrate_records, name="fedrouter-migration", daemon=True).start()
+        writer.may_lease = True
 
-    def _append_entry(self, entry: SpoolEntry) -> bool:
-        spool = self._spools[-1]
-        with contextlib.suppress(TimeoutError):
-            return self._run_write(spool.directory, functools.partial(spool.append_entry, entry))
-        return False
-
-    def _run_write(self, directory: Path, write: Callable[[], _Result]) -> _Result:
-        """Memory-backed storage cannot stall, and takes the entries while the disk does."""
-        return write_with_timeout(write) if directory.name == DIRECTORY_NAME else write()
-
-    def _sync_periodically(self) -> None:
-        is_stopped = False
-        while not is_stopped:
-            is_stopped = self._stop_event.wait(SYNC_INTERVAL_SECONDS)
-            self.periodic_callback()
-            if not is_stopped:
-                self._finish_erasures()
-            has_entries = self._spools or self._rotated_spools or self._unwritten_records
-            if has_entries or self._monthly_budget is not None or time.monotonic() >= self._expiry_time:
-                self._sync_store(LOCK_TIMEOUT_SECONDS if is_stopped else _SYNC_TIMEOUT_SECONDS)
-
-    def _finish_erasures(self) -> None:
-        """Apply what a killed command has left, or a client has delivered. The node logs a damaged erasure log."""
-        with contextlib.suppress(FedRouterError, OSError):
-            if (erased_set := self._erasure_log.get_erased_set()) and erased_set is not self._applied_erasures:
-                self._erasure_log.finish_entries(list_erasable_stores(self._data_directory))
-                self._applied_erasures = erased_set
-
-    def _rotate_spools(self) -> None:
-        """The new file starts with the open calls."""
-        erased_set = self._erasure_log.get_erased_set()
-        with self._mutex:
-            if not self._rotated_spools:
-                self._rotated_spools, self._spools = self._spools, []
-                for start in self._open_calls.values():
-                    self._write_entry(replace(start, estimate=remove_erased_labels(start.estimate, erased_set)))
-
-    def _sync_store(self, timeout_seconds: float = _SYNC_TIMEOUT_SECONDS) -> None:
-        with self._mutex:
-            records = list(self._unwritten_records)
-            self._unwritten_records.clear()
-        budget = self._monthly_budget
+    def _migrate_records(self) -> None:
+        """After a failure, the next start or reader repeats this."""
         try:
-            create_private_directory(self._data_directory / DIRECTORY_NAME)
-            self._rotate_spools()
-            with open_usage_store(self._data_directory, timeout_seconds=timeout_seconds) as store:
-                if records:
-                    store.insert_records(records)
-                store.update_prices(self.prices)
-                if time.monotonic() >= self._expiry_time:
-                    is_complete = not store.delete_expired_requests(get_retention_time(self._data_directory))
-                    self._expiry_time = time.monotonic() + is_complete * _EXPIRY_INTERVAL_SECONDS
-                if budget is not None:
-                    self.budget_cost_weight = store.update_budget(budget, time.time()).get_cost_weight(budget)
-            for spool in list(self._spools):
-                spool.flush()
-            for spool in self._rotated_spools:
-                spool.delete()
-            self._rotated_spools, self._error_log_time = [], time.monotonic() + LOCK_TIMEOUT_SECONDS
-            if budget is not None:
-                self._read_spend()  # Keeps `_max_unchecked_cost` current in an idle process.
+            migrate_records(self._store, self._data_directory)
         except (FedRouterError, OSError) as error:
-            self._unwritten_records += records
-            is_locked = getattr(error.__cause__, "sqlite_errorname", None) == "SQLITE_BUSY"
-            if not is_locked or time.monotonic() >= self._error_log_time:
-                self._error_log_time = time.monotonic() + LOCK_TIMEOUT_SECONDS
-                _logger.error("usage cannot be recorded", extra={"error": str(error)})
-            if budget is not None and (spend := self._read_spend()[0]) is not None:
-                weight = self.budget_cost_weight if self.budget_cost_weight < MAX_COST_WEIGHT else 0.0
-                self.budget_cost_weight = MAX_COST_WEIGHT if spend.recorded_cost >= budget else weight
+            _logger.error("usage records cannot be migrated", extra={"error": str(error)})
 
+    def _check_spent_point(self) -> None:
+        """Without the store, the weight only follows whether this process has spent what remained."""
+        if self._spent_point[0] == get_month(time.time()) and self._recorded_cost >= self._spent_point[1]:
+            self.budget_cost_weight = MAX_COST_WEIGHT
+        elif self.budget_cost_weight == MAX_COST_WEIGHT:
+            self.budget_cost_weight = 0.0
 
-def _convert_to_overhead(record: UsageRecord) -> UsageRecord:
-    return replace(record, model=record.model.removesuffix(OVERHEAD_SUFFIX) + OVERHEAD_SUFFIX)
+    def _update_weight(self) -> None:
+        """Advance the controller, whose state all processes share."""
+        budget, now, recorded_cost, state = self._firm_budget, time.time(), self._recorded_cost, BudgetState()
+        if budget is None:
+            self.budget_cost_weight, self._spent_point = 0.0, ("", math.inf)
+            return
+
+        def update_state(content: str, call_count: int, spend: float) -> str:
+            nonlocal state
+            state = msgspec.json.decode(content, type=BudgetState)
+            is_changed = (get_month(now), call_count, budget) != (state.month, state.request_count, state.budget)
+            if is_changed or now > state.update_time + _MAX_BUDGET_AGE_SECONDS:
+                state = update_budget_state(state, budget, now, call_count, spend)
+            return msgspec.json.encode(state).decode()
+
+        self._store.run(leases.update_controller, get_month(now), update_state)
+        self.budget_cost_weight = state.get_cost_weight(budget)
+        self._spent_point = state.month, recorded_cost + budget - state.spend

@@ -1,39 +1,55 @@
-"""A month's spend by model, client and matter, and the estimated saving against one model."""
+"""A month's spend by model, client, matter and user, and the estimated saving against one model."""
 
 import csv
 import io
 from collections import defaultdict
 from collections.abc import Sequence
-from datetime import datetime
+from datetime import UTC, datetime
 from importlib import resources
+from pathlib import Path
 
 import jinja2
 import msgspec
-from msgspec.structs import replace
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, NotFoundError
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage import Gap
+from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.pricing import Prices
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, UsageTotal, open_usage_store
+from fedrouter.integrations.usage.call_log import list_directories
+from fedrouter.integrations.usage.reading import list_gaps, list_totals
 
-_LABEL_NAMES = ("model", "client", "matter")
-_SUM_NAMES = UsageTotal.__struct_fields__[len(_LABEL_NAMES) :]
+_LABEL_NAMES = ("model", "client", "matter", "user")
+_SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
 # For a model without prices, whose rate comes from its own requests.
 _RELATIVE_PRICES = Prices(input_price=1.0, cached_input_price=1.0, output_price=4.0)
+_BILLED_OUTCOMES = ("answer", "unanswered", "judge")
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
-class ReportRow(UsageTotal, frozen=True):
+class ReportRow(msgspec.Struct, frozen=True):
     """`saving` is what the tokens of the row's answers would have cost on the baseline model, less `cost`.
 
     A judge's call, or a call without an answer, counts in every sum but `request_count`.
     """
 
+    model: str
+    client: str
+    matter: str
+    request_count: int
+    estimated_count: int
+    input_tokens: int
+    cached_tokens: int
+    output_tokens: int
+    cost: float
     saving: float | None
+    user: str
 
 
 class SpendReport(msgspec.Struct, frozen=True):
-    """`rows` has one entry for each model, client and matter. All lists are in descending order of cost."""
+    """`rows` has one entry for each model, client, matter and user. All rows are in descending order of cost."""
 
     month: str
     baseline_model: str | None
@@ -41,7 +57,9 @@ class SpendReport(msgspec.Struct, frozen=True):
     models: list[ReportRow]
     clients: list[ReportRow]
     matters: list[ReportRow]
+    users: list[ReportRow]
     rows: list[ReportRow]
+    gaps: list[Gap]
 
     def describe_total(self) -> list[str]:
         total = self.total
@@ -56,14 +74,21 @@ class SpendReport(msgspec.Struct, frozen=True):
                 f"The cost of {total.estimated_count:,} calls is an estimate, because the model lacks a price that "
                 "applies, or the provider's usage was missing or inconsistent."
             )
+        for gap in self.gaps:
+            lease = f" Its lease of {_format_dollars(gap.lease)} counts as spent." if gap.lease else ""
+            sentences.append(
+                f"Gap: a worker on {gap.node or 'an unnamed node'} has not reached the store since "
+                f"{datetime.fromtimestamp(gap.time, UTC):%Y-%m-%d %H:%M:%S}, so its later calls are missing.{lease}"
+            )
         return sentences
 
     def format_tables(self) -> dict[str, list[dict[str, str]]]:
         """Return the cells that the text and the page show, by title and column."""
         groups = ("By model", self.models, ("model",)), ("By client", self.clients, ("client",))
+        by_user = "By user", self.users * any(row.user for row in self.users), ("user",)
         return {
             title: [_format_cells(row, label_names) for row in rows]
-            for title, rows, label_names in (*groups, ("By matter", self.matters, ("client", "matter")))
+            for title, rows, label_names in (*groups, ("By matter", self.matters, ("client", "matter")), by_user)
             if rows
         }
 
@@ -80,24 +105,32 @@ class SpendReport(msgspec.Struct, frozen=True):
         return template.render(report=self, label_names=_LABEL_NAMES)
 
 
-def create_report(data_directory: PathLike, month: str, baseline_model: str | None = None) -> SpendReport:
+def create_report(
+    data_directory: PathLike | None, month: str, baseline_model: str | None = None, store_url: str | None = None
+) -> SpendReport:
+    """With `store_url`, the report covers the whole firm, and `data_directory` only adds what the store lacks."""
     try:
         month = datetime.strptime(month, "%Y-%m").strftime("%Y-%m")
     except ValueError:
         raise InvalidInputError(f"month={month!r}, expected YYYY-MM") from None
-    with open_usage_store(data_directory, is_read_only=True) as store:
-        totals, prices_by_model = store.list_totals(month), store.get_prices()
+    directory = None if data_directory is None else Path(data_directory)
+    with FirmStore(store_url, directory) as store:
+        if directory and not store.is_shared and not any(map(Path.is_dir, list_directories(directory))):
+            raise NotFoundError(f"data_directory={str(directory)!r} has no usage record of a gateway or plug-in")
+        totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]
+        prices_by_model, gaps = store.run(usage.get_prices), list_gaps(store, directory, month)
     prices = None if baseline_model is None else _estimate_paid_prices(totals, baseline_model, prices_by_model)
     rows = [_create_row(total, baseline_model, prices) for total in totals]
-    groupings = (("model",), ("client",), ("client", "matter"), _LABEL_NAMES)
-    groups = (_group_rows(rows, label_names) for label_names in groupings)
-    return SpendReport(month, baseline_model, _sum_rows(("", "", ""), rows), *groups)
+    groupings = (("model",), ("client",), ("client", "matter"), ("user",), _LABEL_NAMES)
+    models, clients, matters, users, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
+    total = _sum_rows(("",) * len(_LABEL_NAMES), rows)
+    return SpendReport(month, baseline_model, total, models, clients, matters, users, finest_rows, gaps)
 
 
 def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_model: dict[str, Prices]) -> Prices:
     """Scale the prices of `model` to what its own requests cost, which the provider may have reported."""
     prices = prices_by_model.get(model, _RELATIVE_PRICES)
-    totals = [total for total in totals if not total.model.endswith(OVERHEAD_SUFFIX)]
+    totals = [total for total in totals if total.outcome == "answer"]
     own_totals = [total for total in totals if total.model == model]
     if listed_cost := sum(_compute_cost(total, prices) for total in own_totals):
         factor = sum(total.cost for total in own_totals) / listed_cost
@@ -114,11 +147,12 @@ def _compute_cost(total: UsageTotal, prices: Prices) -> float:
 
 def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:
     """With the baseline model alone, there would have been no overhead."""
-    if total.model.endswith(OVERHEAD_SUFFIX):
-        total, saving = replace(total, model=total.model.removesuffix(OVERHEAD_SUFFIX), request_count=0), -total.cost
-    else:
+    request_count, saving = 0, -total.cost
+    if total.outcome == "answer":
+        request_count = total.call_count
         saving = 0.0 if prices is None or total.model == baseline_model else _compute_cost(total, prices) - total.cost
-    return ReportRow(**msgspec.structs.asdict(total), saving=None if prices is None else saving)
+    fields = {name: getattr(total, name) for name in (*_LABEL_NAMES, *_SUM_NAMES)}
+    return ReportRow(**fields, request_count=request_count, saving=None if prices is None else saving)
 
 
 def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[ReportRow]:
@@ -129,7 +163,7 @@ def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[R
 
 
 def _sum_rows(labels: tuple[str, ...], rows: Sequence[ReportRow]) -> ReportRow:
-    sums = {name: sum(getattr(row, name) for row in rows) for name in _SUM_NAMES}
+    sums = {name: sum(getattr(row, name) for row in rows) for name in ("request_count", *_SUM_NAMES)}
     savings = [row.saving for row in rows if row.saving is not None]
     sums["saving"] = sum(savings) if savings else None
     return msgspec.convert(dict(zip(_LABEL_NAMES, labels, strict=True)) | sums, ReportRow)

@@ -2,6 +2,7 @@
 
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import apply_stored_erasures, load_erasures
+from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import ErasableStore
 from fedrouter.router.erasure.blends import BlendFilter
 from fedrouter.router.erasure.records import AuditStore
@@ -11,7 +12,8 @@ from fedrouter.router.shared_store.blend import StoredBlend
 
 def list_stored_records(store: FirmStore, blend_filter: BlendFilter | None = None) -> list[ErasableStore]:
     """A lone node's audit log and blend are files only, because its store is on the same disk."""
-    return [StoredBlend(store, blend_filter), AuditStore(StoredSegments(store))] if store.is_shared else []
+    shared_records: list[ErasableStore] = [StoredBlend(store, blend_filter), AuditStore(StoredSegments(store))]
+    return [*shared_records * store.is_shared, UsageLabels(store)]
 
 
 def finish_store_erasures(store: FirmStore) -> None:

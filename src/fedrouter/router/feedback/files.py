@@ -2,10 +2,12 @@
 
 import contextlib
 import functools
+import math
 import os
 import sqlite3
 import threading
 import time
+from collections.abc import Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from io import FileIO
 from pathlib import Path
@@ -62,15 +64,36 @@ def list_feedback_files(data_directory: Path) -> list[Path]:
     return sorted((data_directory / "feedback").glob("*.jsonl"))
 
 
-def _is_erased(row: FeedbackRow, erased_set: ErasedSet) -> bool:
+def select_new_rows(
+    rows: Sequence[FeedbackRow | StoredEvaluation], stored_rows: Mapping[str, StoredEvaluation],
+    erased_sets: Sequence[ErasedSet], errors: dict[int, FedRouterError],
+) -> dict[str, int]:  # fmt: skip
+    """Return the indices of the rows to store, by key. `errors` gets those of the refused rows."""
+    indices: dict[str, int] = {}
+    erased_sets = list(filter(None, erased_sets))
+    for index, row in enumerate(rows):
+        key = row.get_key()
+        if erased_sets and any(_is_erased(row, erased_set) for erased_set in erased_sets):
+            errors[index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
+        elif (stored_row := rows[indices[key]] if key in indices else stored_rows.get(key)) is None:
+            indices[key] = index
+        elif not _is_repeat(row, stored_row):
+            errors[index] = ConflictError(
+                f"decision_id={row.query_id} already has other feedback for model={row.model}"
+            )
+    return indices
+
+
+def _is_erased(row: FeedbackRow | StoredEvaluation, erased_set: ErasedSet) -> bool:
     is_id_erased = hash_identifier("query_id", row.query_id) in erased_set.get_digests("query_id")
     return is_id_erased or erased_set.has_labels(parse_labels(row.client, row.matter))
 
 
-def _is_repeat(row: FeedbackRow, stored_row: StoredEvaluation | FeedbackRow) -> bool:
+def _is_repeat(row: FeedbackRow | StoredEvaluation, stored_row: StoredEvaluation | FeedbackRow) -> bool:
     """Return whether `row` adds nothing to `stored_row`. A dropped label would hide the row from an erasure."""
     return (
-        (row.quality, row.cost) == (stored_row.quality, stored_row.cost)
+        row.quality == stored_row.quality
+        and math.isclose(row.cost, stored_row.cost, rel_tol=1e-12)  # SQLite can round a usage record's last digit.
         and get_label_value("client", row.client) in (0, get_label_value("client", stored_row.client))
         and get_label_value("matter", row.matter) in (0, get_label_value("matter", stored_row.matter))
         and row.input_tokens in (None, stored_row.input_tokens)
@@ -84,6 +107,10 @@ def has_recent_feedback(data_directory: Path) -> bool:
         return os.path.getmtime(f"{data_directory}/feedback-index") > time.time() - FEEDBACK_WINDOW_SECONDS
     except OSError:
         return False
+
+
+def mark_recent_feedback(data_directory: Path) -> None:
+    os.utime(create_private_directory(data_directory / "feedback-index"))
 
 
 class FeedbackFiles:
@@ -109,6 +136,11 @@ class FeedbackFiles:
                 _delete_index(index_path)
                 return self._append_new_rows(file, path, _open_index(index_path), rows)
 
+    def read_lines(self) -> Iterator[bytes]:
+        for path in list_feedback_files(self._directory.parent):
+            with path.open("rb") as file:
+                yield from file
+
     def _append_new_rows(
         self, file: FileIO, path: str, index: FeedbackIndex, rows: list[FeedbackRow]
     ) -> dict[int, FedRouterError]:
@@ -118,22 +150,13 @@ class FeedbackFiles:
         if (size := index.size) == 0:
             self._delete_expired_files(Path(path))
             sync_directory(self._directory)
-        keys = [row.get_key() for row in rows]
-        stored_rows: dict[str, StoredEvaluation | FeedbackRow] = dict(index.find_rows(file, keys))
-        # Read under the file's lock, which an erasure takes after it has appended its entry.
-        erased_set = self._erasure_log.get_erased_set()
-        content, offsets = bytearray(), {}
-        errors: dict[int, FedRouterError] = {}
-        for row_index, (key, row) in enumerate(zip(keys, rows, strict=True)):
-            if erased_set and _is_erased(row, erased_set):
-                errors[row_index] = NotFoundError(f"the query of decision_id={row.query_id} was erased", "erased")
-            elif (stored_row := stored_rows.get(key)) is None:
-                stored_rows[key], offsets[key] = row, size + len(content)
-                _encode_into(row, content, -1)
-                content += b"\n"
-            elif not _is_repeat(row, stored_row):
-                message = f"decision_id={row.query_id} already has other feedback for model={row.model}"
-                errors[row_index] = ConflictError(message)
+        content, offsets, errors = bytearray(), {}, dict[int, FedRouterError]()
+        stored_rows = index.find_rows(file, [row.get_key() for row in rows])
+        # The erasures are read under the file's lock, which an erasure takes after it has appended its entry.
+        for key, row_index in select_new_rows(rows, stored_rows, [self._erasure_log.get_erased_set()], errors).items():
+            offsets[key] = size + len(content)
+            _encode_into(rows[row_index], content, -1)
+            content += b"\n"
         record_clock_offset(self._directory.parent, os.path.basename(path))
         append_content(file, size, memoryview(content))
         index.add_offsets(file, offsets, size + len(content))

@@ -79,7 +79,7 @@ class FeedbackIndex:
                 offsets = {}
                 for line in lines:
                     if line.endswith(b"\n"):
-                        if row := _parse_row(line):
+                        if row := parse_row(line):
                             offsets[row.get_key()] = size
                         size += len(line)
                 self.add_offsets(file, offsets, size)
@@ -92,7 +92,7 @@ class FeedbackIndex:
         statement = "SELECT offset FROM json_each(?) AS entry CROSS JOIN offsets ON offsets.key = entry.value"
         offsets = [offset for (offset,) in self._connection.execute(statement, [_encode_json(keys)])]
         offsets += [self._recent_offsets[key] for key in keys if key in self._recent_offsets]
-        rows = (_parse_row(os.pread(file.fileno(), _MAX_ROW_SIZE, offset).partition(b"\n")[0]) for offset in offsets)
+        rows = (parse_row(os.pread(file.fileno(), _MAX_ROW_SIZE, offset).partition(b"\n")[0]) for offset in offsets)
         return {row.get_key(): row for row in rows if row}
 
     def add_offsets(self, file: FileIO, offsets: dict[str, int], size: int) -> None:
@@ -119,7 +119,7 @@ def _encode_json(value: object) -> str:
     return msgspec.json.encode(value).decode()
 
 
-def _parse_row(line: bytes) -> StoredEvaluation | None:
+def parse_row(line: bytes) -> StoredEvaluation | None:
     """Return None for an erased or damaged row. `client check` reports the damaged ones."""
     try:
         return _decode_evaluation(line)

@@ -16,6 +16,7 @@ from fedrouter.errors import (
     NotFoundError,
     RetryLaterError,
 )
+from fedrouter.firm_store.grades import load_decision_keys
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
@@ -23,8 +24,9 @@ from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.router.audit.label_sets import get_label_value, parse_label
 from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
-from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow
+from fedrouter.router.feedback.files import FeedbackRow
 from fedrouter.router.feedback.keys import choose_key, load_keys
+from fedrouter.router.feedback.stored import open_feedback
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.migration.decision_keys import derive_earlier_keys
 from fedrouter.router.settings import NodeSettings
@@ -41,7 +43,8 @@ class FeedbackLog:
 
     def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
         self._data_directory, self._loader = settings.data_directory, loader
-        self._files = FeedbackFiles(settings.data_directory, settings.feedback_retention_days)
+        self._files, self._firm_store = open_feedback(settings), settings.store
+        self._shared_keys: list[bytes] | FedRouterError | None = None  # They are read at most once for each group.
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
         self._secret = settings.feedback_secret
         self._keys = [choose_key(settings)] if self._secret else []
@@ -50,6 +53,7 @@ class FeedbackLog:
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
         """Return once the rows are durable. A repeat changes nothing, and other values are a conflict."""
         outcomes: list[FeedbackOutcome] = []
+        self._shared_keys = None if self._firm_store.is_shared else []
         entries_by_file: dict[tuple[date, int], list[tuple[int, FeedbackRow, bytes]]] = {}
         for index, feedback in enumerate(group):
             try:
@@ -69,7 +73,7 @@ class FeedbackLog:
                 row.embedding = pybase64.b64encode_as_string(embedding)
             try:
                 errors = self._files.append_rows(str(day), list(rows))
-            except (InvalidInputError, OSError, sqlite3.DatabaseError) as error:
+            except (FedRouterError, OSError, sqlite3.DatabaseError) as error:
                 failure = RetryLaterError(f"feedback cannot be written: {error}", "feedback_failed")
                 errors = dict.fromkeys(range(len(rows)), failure)
             for row_index, row_error in errors.items():
@@ -103,7 +107,17 @@ class FeedbackLog:
             return record
         earlier_keys = derive_earlier_keys(self._secret) if self._secret else []
         self._keys = list(dict.fromkeys(self._keys + earlier_keys + load_keys(self._data_directory)))
-        return decrypt_token(self._keys, stream_id, sequence, token)
+        if record := decrypt_token(self._keys, stream_id, sequence, token):
+            return record
+        if self._shared_keys is None:
+            try:
+                self._shared_keys = self._firm_store.run(load_decision_keys)
+            except FedRouterError as error:
+                self._shared_keys = error
+        if isinstance(self._shared_keys, FedRouterError):
+            raise self._shared_keys
+        self._keys = list(dict.fromkeys(self._keys + self._shared_keys))
+        return decrypt_token(self._shared_keys, stream_id, sequence, token)
 
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""

@@ -1,5 +1,7 @@
 """What is recorded of a call to a provider."""
 
+import functools
+from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -100,3 +102,16 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
 def compute_decision_digest(record_id: str) -> int:
     """`record_id` can have a suffix, such as `-judge`."""
     return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
+
+
+def get_day(unix_seconds: float) -> str:
+    return _format_day(int(unix_seconds // 86_400))
+
+
+def get_month(unix_seconds: float) -> str:
+    return get_day(unix_seconds)[:7]
+
+
+@functools.lru_cache(64)
+def _format_day(day_index: int) -> str:
+    return str(datetime.fromtimestamp(86_400 * day_index, UTC).date())

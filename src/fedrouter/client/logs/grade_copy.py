@@ -1,0 +1,56 @@
+"""The client's copy of the grades in a shared firm store. Every reader of the firm's log includes it."""
+
+import logging
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.firm_store import grades
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
+
+_REVISIONS_NAME = "revisions.v1.json"
+
+_logger = logging.getLogger(__name__)
+
+
+def get_copy_directory(state_directory: Path) -> Path:
+    """Like a node's data directory, it has the rows in `feedback/`."""
+    return state_directory / "store-grades"
+
+
+def update_grade_copy(store: FirmStore, state_directory: Path) -> None:
+    """Fetch the chunks that have changed. Each is one file, so a reader skips the others too.
+
+    While the store is down, an earlier copy serves. Without one, the ledger would take the grades for deleted.
+    """
+    if not store.is_shared:
+        return
+    create_private_directory(state_directory)
+    directory = create_private_directory(get_copy_directory(state_directory))
+    with lock_directory(directory):
+        try:
+            _fetch_chunks(store, directory)
+        except StoreUnavailableError as error:
+            if not (directory / _REVISIONS_NAME).exists():
+                raise
+            _logger.warning("new grades cannot be read from the firm store", extra={"error": str(error)})
+
+
+def _fetch_chunks(store: FirmStore, directory: Path) -> None:
+    try:
+        old_revisions = msgspec.json.decode((directory / _REVISIONS_NAME).read_bytes(), type=dict[int, str])
+    except (FileNotFoundError, msgspec.DecodeError):
+        old_revisions = {}
+    revisions, file_directory = store.run(grades.list_chunks), create_private_directory(directory / "feedback")
+    paths = {chunk: file_directory / f"{chunk:08}.jsonl" for chunk in revisions}
+    existing_paths = set(file_directory.iterdir())
+    for chunk, path in paths.items():
+        if revisions[chunk] != old_revisions.get(chunk) or path not in existing_paths:
+            write_file_atomically(
+                path, "".join(f"{row}\n" for row in store.run(grades.read_chunk, chunk).values()).encode()
+            )
+    for path in existing_paths.difference(paths.values()):
+        path.unlink()
+    if revisions != old_revisions or not revisions:
+        write_file_atomically(directory / _REVISIONS_NAME, msgspec.json.encode(revisions))

@@ -1,0 +1,46 @@
+"""Which model answered a request, under the keys that its conversation's next request repeats."""
+
+from collections.abc import Collection, Sequence
+
+from sqlalchemy import BigInteger, Column, Connection, Double, Table, Text, delete, select
+
+from fedrouter.firm_store import bulk
+from fedrouter.firm_store.topic import Topic
+from fedrouter.formats.usage import Turn
+
+TOPIC = Topic("conversations")
+# A request waits for the lookup, and can do without it.
+LOOKUP_TIMEOUT_SECONDS = 1.5
+
+turns = Table(
+    "conversation_turns",
+    TOPIC.metadata,
+    Column("key", BigInteger, primary_key=True, autoincrement=False),
+    Column("model", Text, nullable=False),
+    Column("token_count", BigInteger, nullable=False),
+    Column("tag", BigInteger, nullable=False),
+    Column("time", Double, nullable=False),
+    Column("expiry_time", BigInteger, nullable=False, index=True),
+)
+# A recovered log, or one that has waited for the store, can be older than the row.
+_REPLACE_OLDER = (
+    bulk.format_upsert(turns, bulk.format_replacements(turns.c.keys()[1:]))
+    + f" WHERE excluded.time >= {turns.name}.time"
+)
+
+
+@TOPIC.procedure("shared")
+def add_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
+    turns_by_key = {turn.key: turn for turn in new_turns}
+    bulk.insert_rows(connection, turns, [turns_by_key[key] for key in sorted(turns_by_key)], _REPLACE_OLDER)
+
+
+@TOPIC.procedure("read", LOOKUP_TIMEOUT_SECONDS)
+def find_turns(connection: Connection, keys: Collection[int]) -> dict[int, Turn]:
+    rows = connection.execute(select(turns).where(bulk.is_in(connection, turns.c.key, keys)))
+    return {row[0]: Turn(*row) for row in rows.all()}
+
+
+def delete_expired_turns(connection: Connection, now: float, max_count: int) -> int:
+    keys = select(turns.c.key).where(turns.c.expiry_time < int(now)).limit(max_count).with_for_update(skip_locked=True)
+    return connection.execute(delete(turns).where(turns.c.key.in_(keys))).rowcount

@@ -1,0 +1,100 @@
+"""Grades, as rows of the feedback log, and the keys of decision IDs. Only a shared store holds them.
+
+Rows are appended in *chunks*. A chunk gets a new random revision with each change, so a reader fetches only those.
+"""
+
+import secrets
+import time
+from collections.abc import Callable, Collection, Mapping
+
+from sqlalchemy import BigInteger, Column, Connection, Delete, Index, Table, Text, delete, select, update
+
+from fedrouter.firm_store import bulk, erasures
+from fedrouter.firm_store.erasure_filter import get_erased_set
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
+from fedrouter.formats.erasure_log import ErasedSet
+
+TOPIC = Topic("grades", dependencies=(erasures.TOPIC,))
+CHUNK_ROW_COUNT = 1024
+
+_grades = Table(
+    "grades",
+    TOPIC.metadata,
+    Column("key", Text, primary_key=True),
+    *(Column(name, BigInteger, nullable=False) for name in ("chunk", "position", "write_time")),
+    Column("content", Text, nullable=False),
+    Index("grades_order", "chunk", "position"),
+    Index("grades_write_time", "write_time"),
+)
+# `size` includes the deleted rows.
+_chunks = Table(
+    "grade_chunks",
+    TOPIC.metadata,
+    Column("chunk", BigInteger, primary_key=True, autoincrement=False),
+    Column("size", BigInteger, nullable=False),
+    Column("revision", Text, nullable=False),
+)
+_keys = Table("decision_keys", TOPIC.metadata, Column("key", Text, primary_key=True))
+_LAST_CHUNK = select(_chunks.c.chunk, _chunks.c.size).order_by(_chunks.c.chunk.desc()).limit(1)
+_SET_CHUNK = bulk.format_upsert(_chunks, bulk.format_replacements(("size", "revision")))
+
+
+@TOPIC.procedure("exclusive")
+def add_grades(
+    connection: Connection,
+    keys: Collection[str],
+    select_rows: Callable[[Mapping[str, str], ErasedSet], Mapping[str, str]],
+) -> None:
+    """`select_rows` gets the stored rows with `keys` and the erasures. It returns the rows to add, by key."""
+    statement = select(_grades.c.key, _grades.c.content).where(bulk.is_in(connection, _grades.c.key, keys))
+    if new_rows := select_rows(
+        {row[0]: row[1] for row in connection.execute(statement).all()}, get_erased_set(connection)
+    ):
+        chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
+        chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
+        rows = [(key, chunk, size + index, int(time.time()), new_rows[key]) for index, key in enumerate(new_rows)]
+        bulk.insert_rows(connection, _grades, rows, "")
+        bulk.insert_rows(connection, _chunks, [(chunk, size + len(rows), secrets.token_hex(8))], _SET_CHUNK)
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def list_chunks(connection: Connection) -> dict[int, str]:
+    """Return the revisions, in order. The lock waits for a writer that has not seen the latest erasure."""
+    statement = select(_chunks.c.chunk, _chunks.c.revision).order_by(_chunks.c.chunk)
+    return {row[0]: row[1] for row in connection.execute(statement).all()}
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def read_chunk(connection: Connection, chunk: int) -> dict[str, str]:
+    """Return its rows by key, in order."""
+    statement = select(_grades.c.key, _grades.c.content).where(_grades.c.chunk == chunk).order_by(_grades.c.position)
+    return {row[0]: row[1] for row in connection.execute(statement).all()}
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def delete_grades(connection: Connection, keys: Collection[str]) -> int:
+    return _delete_rows(connection, delete(_grades).where(bulk.is_in(connection, _grades.c.key, keys)))
+
+
+@TOPIC.procedure("exclusive")
+def delete_expired_grades(connection: Connection, expiry_time: float) -> int:
+    """Delete a bounded number of the rows that were written before `expiry_time`, and return it."""
+    keys = select(_grades.c.key).where(_grades.c.write_time < int(expiry_time)).limit(CHUNK_ROW_COUNT)
+    return _delete_rows(connection, delete(_grades).where(_grades.c.key.in_(keys)))
+
+
+@TOPIC.procedure("shared")
+def add_decision_keys(connection: Connection, keys: Collection[bytes]) -> None:
+    bulk.insert_rows(connection, _keys, sorted([key.hex()] for key in keys), "ON CONFLICT DO NOTHING")
+
+
+@TOPIC.procedure("read")
+def load_decision_keys(connection: Connection) -> list[bytes]:
+    return [bytes.fromhex(key) for key in connection.scalars(select(_keys))]
+
+
+def _delete_rows(connection: Connection, statement: Delete) -> int:
+    chunks = connection.scalars(statement.returning(_grades.c.chunk)).all()
+    is_changed = bulk.is_in(connection, _chunks.c.chunk, set(chunks))
+    connection.execute(update(_chunks).where(is_changed).values(revision=secrets.token_hex(8)))
+    return len(chunks)

@@ -1,0 +1,92 @@
+"""Budget leases, in the last columns of `usage_spend`. See journal/budget-leases.md.
+
+A lease is a `cap`: the total that its writer may have spent in one scope and month. A writer claims the higher of its
+cap and its cost. Caps change under this topic's lock, for which the commits of usage records do not wait.
+`open_count` and `waiting_count` are the writer's calls in progress, and its requests that wait for the scope.
+"""
+
+from collections.abc import Callable, Collection, Mapping, Sequence
+from typing import NamedTuple
+
+from sqlalchemy import ColumnElement, Connection, case, func, select
+
+from fedrouter.firm_store import bulk, usage
+from fedrouter.firm_store.topic import Topic
+from fedrouter.firm_store.usage import IS_LIVE, spend, writers
+from fedrouter.formats.usage import FIRM_SCOPE
+
+TOPIC = Topic("leases", dependencies=(usage.TOPIC,))
+
+AccountKey = tuple[str, str]  # The month and the scope.
+
+
+class ScopeState(NamedTuple):
+    """What the store has for one scope and month. The `other_` fields cover the other writers.
+
+    `other_held` is the unspent part of the live writers' claims. A lost writer's whole claim counts as spent.
+    """
+
+    own_cost: float = 0.0
+    highest_cost: float = 0.0
+    other_claims: float = 0.0
+    other_held: float = 0.0
+    other_open_count: int = 0
+    other_waiting_count: int = 0
+
+
+class LeaseRow(NamedTuple):
+    month: str
+    scope: str
+    cap: float
+    open_count: int
+    waiting_count: int
+
+
+_SET_LEASES = bulk.format_upsert(spend, bulk.format_replacements(LeaseRow._fields[2:]))
+_SPEND_BY_WRITER = spend.outerjoin(writers, spend.c.writer_id == writers.c.writer_id)
+_CONTENDED_KEYS = select(spend.c.month, spend.c.scope).select_from(_SPEND_BY_WRITER)
+_CONTENDED_KEYS = _CONTENDED_KEYS.where((spend.c.waiting_count > 0) & IS_LIVE)
+_LIVE_WRITER_COUNT = select(func.count()).select_from(writers).where(IS_LIVE)
+
+
+@TOPIC.procedure("exclusive")
+def renew_leases(
+    connection: Connection, writer_id: str, list_due_keys: Callable[[Collection[AccountKey]], Collection[AccountKey]],
+    decide_leases: Callable[[Mapping[AccountKey, ScopeState], int], Sequence[LeaseRow]],
+) -> None:  # fmt: skip
+    """`list_due_keys` gets the scopes for which a writer waits. `decide_leases` also gets the number of writers."""
+    keys = list_due_keys([(month, scope) for month, scope in connection.execute(_CONTENDED_KEYS)])
+    states = _read_states(connection, writer_id, keys) if keys else {}
+    if rows := decide_leases(states, connection.execute(_LIVE_WRITER_COUNT).scalar() or 1):
+        names = (*LeaseRow._fields, "writer_id")
+        bulk.insert_rows(connection, spend, sorted((*row, writer_id) for row in rows), _SET_LEASES, names)
+
+
+@TOPIC.procedure("exclusive")
+def update_controller(connection: Connection, month: str, update_state: Callable[[str, int, float], str]) -> None:
+    """Call `update_state` with the budget controller's state as JSON, and the firm's call count and cost."""
+    sums = select(func.sum(spend.c.call_count), func.sum(spend.c.cost))
+    call_count, cost = connection.execute(sums.where((spend.c.month == month) & (spend.c.scope == FIRM_SCOPE))).one()
+    content = usage.get_document(connection, "budget") or "{}"
+    if (new_content := update_state(content, int(call_count or 0), cost or 0.0)) != content:
+        usage.set_document(connection, "budget", new_content)
+
+
+def _read_states(connection: Connection, writer_id: str, keys: Collection[AccountKey]) -> dict[AccountKey, ScopeState]:
+    def sum_where(condition: ColumnElement[bool], value: ColumnElement[float]) -> ColumnElement[float]:
+        return func.sum(case((condition, value), else_=0))
+
+    is_other, held = (
+        spend.c.writer_id != writer_id,
+        case((spend.c.cap > spend.c.cost, spend.c.cap - spend.c.cost), else_=0),
+    )
+    statement = select(
+        spend.c.month, spend.c.scope, sum_where(~is_other, spend.c.cost), func.max(spend.c.highest_cost),
+        sum_where(is_other, spend.c.cost + held),
+        *(sum_where(is_other & IS_LIVE, value) for value in (held, spend.c.open_count, spend.c.waiting_count)),
+    )  # fmt: skip
+    months, scopes = map(set, zip(*keys, strict=True))
+    is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)
+    statement = statement.select_from(_SPEND_BY_WRITER).where(is_selected).group_by(spend.c.month, spend.c.scope)
+    states = {(row[0], row[1]): ScopeState(*row[2:]) for row in connection.execute(statement)}
+    return {key: states.get(key, ScopeState()) for key in keys}

@@ -1,0 +1,295 @@
+"""Usage: each call for 31 days, their totals for good, and each writer's spend by scope.
+
+A *writer* is one process of a gateway or plug-in. It may send a record any number of times, because only the first
+insert of a decision ID adds to the sums. See journal/usage-in-the-store.md.
+"""
+
+import collections
+import zlib
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
+
+import msgspec
+from msgspec.structs import astuple, replace
+from sqlalchemy import (
+    BigInteger,
+    Boolean,
+    Column,
+    ColumnElement,
+    Connection,
+    Double,
+    Index,
+    Table,
+    Text,
+    cast,
+    delete,
+    extract,
+    func,
+    select,
+    update,
+)
+
+from fedrouter.firm_store import bulk, conversations, erasures
+from fedrouter.firm_store.erasure_filter import get_erased_set
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
+from fedrouter.formats.pricing import Prices
+from fedrouter.formats.usage import Turn, UsageRecord, get_month
+
+TOPIC = Topic("usage", dependencies=(conversations.TOPIC, erasures.TOPIC))
+
+# For this long, feedback needs no cost.
+RETENTION_SECONDS = 31 * 86_400
+# A writer that has been silent for this long counts as lost, until it is heard again or its log is recovered.
+SILENCE_SECONDS = 6
+EXPIRY_ROW_COUNT = 10_000
+_SHARD_COUNT = 8
+_PRICES_PREFIX = "prices "
+_COLUMN_TYPES: dict[object, type[Any]] = {
+    **dict.fromkeys((int, int | None), BigInteger),
+    **dict.fromkeys((float, float | None), Double),
+    bool: Boolean,
+}
+
+
+def _define_columns(struct_type: type[msgspec.Struct]) -> list[Column[Any]]:
+    return [
+        Column(field.name, _COLUMN_TYPES.get(field.type, Text), primary_key=field.name == "decision_id")
+        for field in msgspec.structs.fields(struct_type)
+    ]
+
+
+records = Table("usage_records", TOPIC.metadata, *_define_columns(UsageRecord), Index("usage_records_time", "time"))
+# The labels can exceed the size of an index entry, so their digest is the key.
+totals = Table(
+    "usage_totals",
+    TOPIC.metadata,
+    Column("total_id", Text, primary_key=True),
+    *_define_columns(UsageTotal),
+    Index("usage_totals_period", "period"),
+)
+# Only a row's own writer changes it while that lives. `firm_store/leases.py` explains the last three columns.
+spend = Table(
+    "usage_spend",
+    TOPIC.metadata,
+    *(Column(name, Text, primary_key=True) for name in ("month", "scope", "writer_id")),
+    Column("call_count", BigInteger, server_default="0"),
+    *(Column(name, Double, server_default="0") for name in ("cost", "highest_cost", "cap")),
+    *(Column(name, BigInteger, server_default="0") for name in ("open_count", "waiting_count")),
+    Index("usage_spend_waiting", "waiting_count"),
+)
+# The store has all finished entries of a writer's log up to `sequence`, and the log has at least that one.
+writers = Table(
+    "usage_writers",
+    TOPIC.metadata,
+    Column("writer_id", Text, primary_key=True),
+    Column("node", Text, nullable=False),
+    Column("sequence", BigInteger, nullable=False),
+    Column("heartbeat_time", BigInteger, nullable=False, index=True),
+    Column("is_closed", Boolean, nullable=False),
+)
+documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primary_key=True), Column("content", Text))
+
+# The store's clock, so that writers' clocks need not agree.
+_NOW = cast(extract("epoch", func.now()), BigInteger)
+IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (writers.c.heartbeat_time >= _NOW - SILENCE_SECONDS)
+_ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
+_ADD_SPEND = bulk.format_upsert(
+    spend, [*bulk.format_additions(spend, ("call_count", "cost")), bulk.format_maximum(spend, "highest_cost")]
+)
+_HEARTBEAT = (
+    "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, false) "
+    + bulk.format_upsert(
+        writers, [bulk.format_maximum(writers, "sequence"), *bulk.format_replacements(("heartbeat_time", "is_closed"))]
+    )
+).format
+_HEARTBEATS = {
+    "postgresql": _HEARTBEAT("%s", "extract(epoch FROM now())"),
+    "sqlite": _HEARTBEAT("?", "strftime('%s', 'now')"),
+}
+
+
+class Gap(msgspec.Struct, frozen=True):
+    """A writer on `node` has not been heard since `time`, and the store may lack its later calls.
+
+    `lease` is what it may have spent beyond its records under the firm's budget, in USD.
+    """
+
+    writer_id: str
+    node: str
+    time: int
+    lease: float
+
+
+class Batch(NamedTuple):
+    """A record with a `quality` is a grade."""
+
+    writer_id: str
+    records: Sequence[UsageRecord]
+    turns: Sequence[Turn]
+
+
+@TOPIC.procedure("shared")
+def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: int) -> None:
+    connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence))
+    add_batch(connection, batch)
+
+
+@TOPIC.procedure("shared")
+def add_batch(connection: Connection, batch: Batch) -> None:
+    """Of several records with one ID, the first counts."""
+    if batch.turns:
+        conversations.add_turns(connection, batch.turns)
+    if not batch.records:
+        return
+    new_records = insert_records(connection, batch.records)
+    add_spend(connection, batch.writer_id, new_totals := sum_records(new_records), new_records)
+    if grades := {record.decision_id: record.quality for record in batch.records if record.quality is not None}:
+        new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
+    add_totals(connection, new_totals, zlib.crc32(batch.writer_id.encode()) % _SHARD_COUNT)
+
+
+@TOPIC.procedure("shared")
+def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> list[UsageRecord]:
+    """Return those that were new, as stored. This adds to no sum."""
+    records_by_id = _index_records(connection, batch)
+    # One order for all writers prevents deadlocks.
+    rows = [records_by_id[key] for key in sorted(records_by_id)]
+    result = bulk.insert_rows(connection, records, rows, "ON CONFLICT DO NOTHING RETURNING decision_id")
+    return [records_by_id[key] for key in result.scalars().all()]
+
+
+def _index_records(connection: Connection, batch: Sequence[UsageRecord]) -> dict[str, UsageRecord]:
+    """Return the first record with each ID, without erased labels."""
+    if any(record.client or record.matter for record in batch) and (erased_set := get_erased_set(connection)):
+        batch = [record.remove_erased_labels(erased_set) for record in batch]
+    return {record.decision_id: record for record in reversed(batch)}
+
+
+def add_totals(connection: Connection, additions: Sequence[UsageTotal], shard: int = 0) -> None:
+    """No two `additions` have the same keys."""
+    if rows := sorted((total.compute_id(shard), *astuple(total)) for total in additions):
+        bulk.insert_rows(connection, totals, rows, _ADD_TOTALS)
+
+
+def add_spend(
+    connection: Connection, writer_id: str, additions: Iterable[UsageTotal], new_records: Iterable[UsageRecord] = ()
+) -> None:
+    highest_costs = collections.defaultdict[tuple[str, str, str], float](float)
+    for record in new_records:
+        if record.cost > highest_costs[caller := (record.user, record.team, record.key)]:
+            highest_costs[caller] = record.cost
+    sums: dict[tuple[str, str], tuple[int, float, float]] = {}
+    for total in filter(is_month, additions):
+        caller = total.get_caller()
+        new_count = total.call_count if total.cost or total.outcome == "answer" else 0
+        for scope in caller.list_scopes():
+            count, cost, highest_cost = sums.get((total.period, scope), (0, 0.0, 0.0))
+            sums[total.period, scope] = count + new_count, cost + total.cost, max(highest_cost, highest_costs[caller])
+    if rows := sorted((*key, writer_id, *values) for key, values in sums.items()):
+        bulk.insert_rows(connection, spend, rows, _ADD_SPEND, spend.c.keys()[:6])
+
+
+def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list[UsageTotal]:
+    """Return the changes of the totals."""
+    statement = select(records).where(bulk.is_in(connection, records.c.decision_id, grades))
+    rows = connection.execute(statement.order_by(records.c.decision_id).with_for_update())
+    old_records = [record for row in rows if (record := UsageRecord(*row)).quality != grades[record.decision_id]]
+    new_records = [replace(record, quality=grades[record.decision_id]) for record in old_records]
+    if new_records:
+        bulk.insert_rows(connection, records, new_records, bulk.format_upsert(records, ["quality = excluded.quality"]))
+    return [*sum_records(new_records), *(total.negate() for total in sum_records(old_records))]
+
+
+@TOPIC.procedure("read")
+def get_writer_state(connection: Connection, writer_id: str) -> tuple[int, bool]:
+    """Return its `sequence`, and whether it is closed."""
+    row = connection.execute(select(writers).where(writers.c.writer_id == writer_id)).first()
+    return (0, False) if row is None else (row.sequence, row.is_closed)
+
+
+@TOPIC.procedure("shared")
+def close_writer(connection: Connection, writer_id: str) -> None:
+    """Call this once the store has all of the writer's records. Its leases return."""
+    connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (writer_id, "", 0))
+    connection.execute(update(writers).where(writers.c.writer_id == writer_id).values(is_closed=True))
+    own_rows = spend.c.writer_id == writer_id
+    connection.execute(delete(spend).where(own_rows & (spend.c.call_count == 0)))
+    connection.execute(update(spend).where(own_rows).values(cap=0, open_count=0, waiting_count=0))
+
+
+@TOPIC.procedure("shared")
+def delete_expired_rows(connection: Connection, now: float) -> bool:
+    """Delete a bounded number, so that the transaction stays short. Return whether any may be left."""
+    expired_ids = select(records.c.decision_id).where(records.c.time < int(now) - RETENTION_SECONDS)
+    expired_ids = expired_ids.limit(EXPIRY_ROW_COUNT).with_for_update(skip_locked=True)
+    row_count = connection.execute(delete(records).where(records.c.decision_id.in_(expired_ids))).rowcount
+    return max(row_count, conversations.delete_expired_turns(connection, now, EXPIRY_ROW_COUNT)) == EXPIRY_ROW_COUNT
+
+
+@TOPIC.procedure("read")
+def find_records(connection: Connection, decision_ids: Collection[str]) -> list[UsageRecord]:
+    statement = select(records).where(bulk.is_in(connection, records.c.decision_id, decision_ids))
+    return [UsageRecord(*row) for row in connection.execute(statement)]
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def list_records(connection: Connection, after_id: str, max_count: int) -> list[UsageRecord]:
+    statement = select(records).where(records.c.decision_id > after_id).order_by(records.c.decision_id)
+    return [UsageRecord(*row) for row in connection.execute(statement.limit(max_count))]
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def list_totals(
+    connection: Connection, periods: Collection[str] | None, local_records: Sequence[UsageRecord] = ()
+) -> list[UsageTotal]:
+    """Add those of `local_records` that the store lacks. None selects all periods."""
+    statement = select(*(totals.c[name] for name in (*KEY_NAMES, *SUM_NAMES)))
+    if periods is not None:
+        statement = statement.where(bulk.is_in(connection, totals.c.period, periods))
+    missing_records = _index_records(connection, local_records)
+    while True:
+        stored_ids = {record.decision_id for record in find_records(connection, missing_records)}
+        result = [UsageTotal(*row) for row in connection.execute(statement).all()]
+        # In PostgreSQL, each statement sees the commits before it.
+        if len(find_records(connection, missing_records)) == len(stored_ids):
+            break
+    additions = sum_records(record for key, record in missing_records.items() if key not in stored_ids)
+    return merge_totals([*result, *(total for total in additions if periods is None or total.period in periods)])
+
+
+@TOPIC.procedure("read")
+def get_spend(connection: Connection, month: str) -> dict[str, float]:
+    """Return the recorded USD by scope."""
+    statement = select(spend.c.scope, func.sum(spend.c.cost)).where(spend.c.month == month).group_by(spend.c.scope)
+    return {row[0]: row[1] for row in connection.execute(statement).all()}
+
+
+@TOPIC.procedure("read")
+def list_gaps(connection: Connection, month: str) -> list[Gap]:
+    is_firm_row = (spend.c.writer_id == writers.c.writer_id) & (spend.c.month == month) & (spend.c.scope == "firm")
+    columns = writers.c.writer_id, writers.c.node, writers.c.heartbeat_time, spend.c.cap - spend.c.cost
+    statement = select(*columns).outerjoin(spend, is_firm_row).where(~writers.c.is_closed & ~IS_LIVE)
+    rows = connection.execute(statement.order_by(writers.c.heartbeat_time))
+    return [Gap(*row[:3], max(row[3] or 0.0, 0.0)) for row in rows if get_month(row[2]) == month]
+
+
+@TOPIC.procedure("read")
+def get_prices(connection: Connection) -> dict[str, Prices]:
+    rows = connection.execute(select(documents).where(documents.c.name.startswith(_PRICES_PREFIX)))
+    return {name.removeprefix(_PRICES_PREFIX): msgspec.json.decode(content, type=Prices) for name, content in rows}
+
+
+@TOPIC.procedure("shared")
+def update_prices(connection: Connection, prices: Mapping[str, Prices]) -> None:
+    for model in sorted(prices):
+        set_document(connection, _PRICES_PREFIX + model, msgspec.json.encode(prices[model]).decode())
+
+
+def get_document(connection: Connection, name: str) -> str | None:
+    return connection.execute(select(documents.c.content).where(documents.c.name == name)).scalar()
+
+
+def set_document(connection: Connection, name: str, content: str) -> None:
+    statement = create_insert(connection, documents).values(name=name, content=content)
+    connection.execute(statement.on_conflict_do_update(index_elements=["name"], set_={"content": content}))

@@ -1,0 +1,130 @@
+"""The usage tables as a store of the erasure log. An erased request loses both labels, and keeps its cost."""
+
+from collections.abc import Sequence
+
+from sqlalchemy import ColumnElement, Connection, Table, delete, select, update
+
+from fedrouter.firm_store import bulk
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS
+from fedrouter.firm_store.usage import TOPIC, add_totals, find_records, records, totals
+from fedrouter.firm_store.usage_totals import UsageTotal, is_month, merge_totals, sum_records
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
+from fedrouter.formats.identifiers import Identifier, parse_labels
+from fedrouter.formats.usage import compute_decision_digest
+
+_PAGE_ROW_COUNT, _CHANGE_ROW_COUNT = 50_000, 5000
+
+LabeledRow = tuple[str, str, str]  # The decision ID, the client and the matter.
+
+
+class UsageLabels:
+    """Implements ErasableStore. The tables hold labels as text, because the report prints them.
+
+    The records are searched page by page without a lock, so that commits wait only for the changes.
+    """
+
+    name = "usage"
+
+    def __init__(self, store: FirmStore) -> None:
+        self._store = store
+
+    def find_records(self, entry: ErasureEntry) -> StoreMatches:
+        """The totals also count the records that have expired."""
+        rows = self._find_rows(entry)
+        labeled_totals, matches = self._store.run(_find_totals, entry), match_records(entry, rows)
+        labels = {(total.client, total.matter) for total in labeled_totals}
+        identifiers = matches.identifiers.union(*(parse_labels(*pair).identifiers for pair in labels))
+        record_count = sum(total.call_count for total in labeled_totals) + sum(row[1:] not in labels for row in rows)
+        return StoreMatches(record_count, entry.identifiers & identifiers, matches.decision_digests)
+
+    def redact_records(self, entry: ErasureEntry) -> int:
+        self._store.run(_wait_for_writers)
+        decision_ids = [row[0] for row in self._find_rows(entry)]
+        pages = (
+            decision_ids[start : start + _CHANGE_ROW_COUNT] for start in range(0, len(decision_ids), _CHANGE_ROW_COUNT)
+        )
+        record_count = sum(self._store.run(_remove_record_labels, page) for page in pages)
+        return record_count + self._store.run(_remove_total_labels, entry)
+
+    def _find_rows(self, entry: ErasureEntry) -> list[LabeledRow]:
+        rows, last_id = list[LabeledRow](), ""
+        while page := self._store.run(_list_labeled_rows, last_id):
+            rows, last_id = rows + _select_rows(entry, page), page[-1][0]
+        return rows
+
+
+def match_records(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> StoreMatches:
+    rows = _select_rows(entry, rows)
+    digests = frozenset(compute_decision_digest(row[0]) for row in rows)
+    identifiers = {identifier for pair in {row[1:] for row in rows} for identifier in parse_labels(*pair).identifiers}
+    identifiers.update(Identifier("query_id", digest) for digest in digests)
+    return StoreMatches(len(rows), entry.identifiers & identifiers, digests)
+
+
+def _select_rows(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> list[LabeledRow]:
+    id_digests = ErasedSet([entry]).get_digests("query_id")
+    labels = {pair for pair in {row[1:] for row in rows} if _is_erased(entry, *pair)}
+    return [
+        row
+        for row in rows
+        if row[1:] in labels or (id_digests and any(row[1:]) and compute_decision_digest(row[0]) in id_digests)
+    ]
+
+
+def _is_erased(entry: ErasureEntry, client: str, matter: str) -> bool:
+    """An untyped digest may be another kind's, whose labels would be lost for good."""
+    return not entry.identifiers.isdisjoint(parse_labels(client, matter).identifiers)
+
+
+def _has_labels(table: Table) -> ColumnElement[bool]:
+    return (table.c.client != "") | (table.c.matter != "")
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _wait_for_writers(connection: Connection) -> None:
+    """A later commit of records knows the erasure."""
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def _list_labeled_rows(connection: Connection, after_id: str) -> list[LabeledRow]:
+    statement = select(records.c.decision_id, records.c.client, records.c.matter).order_by(records.c.decision_id)
+    statement = statement.where((records.c.decision_id > after_id) & _has_labels(records))
+    return [(row[0], row[1], row[2]) for row in connection.execute(statement.limit(_PAGE_ROW_COUNT)).all()]
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def _find_totals(connection: Connection, entry: ErasureEntry) -> list[UsageTotal]:
+    pairs = connection.execute(select(totals.c.client, totals.c.matter).where(_has_labels(totals)).distinct())
+    labels = {(client, matter) for client, matter in pairs.all() if _is_erased(entry, client, matter)}
+    is_selected = bulk.is_in(connection, totals.c.client, {client for client, _ in labels})
+    is_selected &= bulk.is_in(connection, totals.c.matter, {matter for _, matter in labels})
+    rows = connection.execute(select(totals).where(is_selected))
+    return [UsageTotal(*row[1:]) for row in rows if (row.client, row.matter) in labels]
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _remove_record_labels(connection: Connection, decision_ids: list[str]) -> int:
+    """Also move these records to the totals without labels."""
+    old_records = [record for record in find_records(connection, decision_ids) if record.client or record.matter]
+    statement = update(records).where(bulk.is_in(connection, records.c.decision_id, decision_ids))
+    connection.execute(statement.values(client="", matter="").execution_options(is_erasure=True))
+    _move_totals(connection, list(filter(is_month, sum_records(old_records))))
+    return len(old_records)
+
+
+@TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def _remove_total_labels(connection: Connection, entry: ErasureEntry) -> int:
+    """These are left of the records that have expired."""
+    old_totals = _find_totals(connection, entry)
+    _move_totals(connection, old_totals)
+    return sum(total.call_count for total in old_totals)
+
+
+def _move_totals(connection: Connection, old_totals: list[UsageTotal]) -> None:
+    changes = (change for total in old_totals for change in (total.negate(), total.remove_labels()))
+    add_totals(connection, merge_totals(changes))
+    is_selected = bulk.is_in(connection, totals.c.total_id, [total.compute_id(0) for total in old_totals])
+    connection.execute(
+        delete(totals).where(is_selected & (totals.c.call_count <= 0)).execution_options(is_erasure=True)
+    )

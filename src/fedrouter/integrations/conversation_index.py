@@ -1,0 +1,120 @@
+"""Remembers which model answered a request, under keys that the conversation's next request repeats.
+
+One machine's processes share a hash table in memory. The firm store has the keys of providers' IDs, and if it is
+shared, for a day also the keys that depend on a prompt. See journal/conversations.md.
+"""
+
+import contextlib
+import os
+import time
+from collections.abc import Collection, Iterable, Mapping, Sequence
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.firm_store import conversations
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage import RETENTION_SECONDS
+from fedrouter.formats.usage import Turn
+from fedrouter.integrations.rules.conversations import PreviousTurn
+from fedrouter.integrations.rules.shared_map import compute_key
+from fedrouter.integrations.shared_memory import open_shared_map
+from fedrouter.integrations.usage.migration import migrate_conversations
+from fedrouter.integrations.usage.recorder import UsageRecorder
+from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
+
+_HALF_WORD_MASK = 2**32 - 1
+_PROMPT_KEY_SECONDS = 86_400
+# A nonzero tag has a second entry in the hash table, with the same time.
+_TAG_KEY_MASK = compute_key("tag")
+
+
+class _Lookup(msgspec.Struct, gc=False):
+    keys: Sequence[int]
+    turns: Mapping[int, Turn] = {}
+
+
+class ConversationIndex:
+    """Keys are unsigned 64-bit hashes."""
+
+    def __init__(self, store: FirmStore, data_directory: Path, usage: UsageRecorder) -> None:
+        self._store, self._data_directory, self._usage = store, data_directory, usage
+        self._entries = open_shared_map(data_directory, "conversations")
+        self._hashes_by_model: dict[str, int] = {}
+        self._models_by_hash: dict[int, str] = {}
+        self._process_id = 0
+
+    def add_models(self, models: Iterable[str]) -> None:
+        self._hashes_by_model |= {model: compute_key(model) & _HALF_WORD_MASK for model in models}
+        self._models_by_hash = {value: model for model, value in self._hashes_by_model.items()}
+
+    def record_turn(self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0) -> None:
+        """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
+        uptime, now, logged_turns, other_turns = time.monotonic(), time.time(), list[Turn](), list[Turn]()
+        for key, token_count in token_counts.items():
+            token_count = min(token_count, _HALF_WORD_MASK)
+            if tag:
+                self._entries.set_value(key ^ _TAG_KEY_MASK, tag, uptime)
+            self._entries.set_value(key, self._hashes_by_model[model] << 32 | token_count, uptime)
+            if key in id_keys:
+                logged_turns.append(Turn(_to_signed(key), model, token_count, tag, now, int(now) + RETENTION_SECONDS))
+            elif self._store.is_shared:
+                other_turns.append(Turn(_to_signed(key), model, token_count, tag, now, int(now) + _PROMPT_KEY_SECONDS))
+        if logged_turns or other_turns:
+            self._usage.append_turns(logged_turns, other_turns)
+
+    def publish_turns(self) -> None:
+        """Start a commit, because a caller can act on a tool call before its stream has ended."""
+        if self._store.is_shared and not (writer := self._usage.start_syncing()).is_offline:
+            writer.start_commit()
+
+    async def find_turn(self, keys: Sequence[int], has_identifiers: bool) -> PreviousTurn | None:
+        """Return the latest turn under the first of `keys` that has any. Concurrent calls share a query."""
+        local_turns = [self._find_local_turn(key) for key in keys]
+        needs_store = self._store.is_shared or (has_identifiers and not any(local_turns))
+        stored_turns = await self._find_stored_turns(keys) if needs_store else {}
+        for key, turn in zip(keys, local_turns, strict=True):
+            if (stored := stored_turns.get(_to_signed(key))) and stored.model in self._hashes_by_model:
+                age_seconds = time.time() - stored.time
+                if turn is None or age_seconds < turn.age_seconds:
+                    return PreviousTurn(stored.model, stored.token_count, age_seconds, stored.tag)
+            if turn is not None:
+                return turn
+        return None
+
+    def repair_files(self) -> None:
+        """A read restores a deleted table, which a new process needs even while this one gets no request."""
+        self._entries.get_entry(1)
+        migrate_conversations(self._store, self._data_directory, self._hashes_by_model)
+
+    def _find_local_turn(self, key: int) -> PreviousTurn | None:
+        if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):
+            tag, tag_time = self._entries.get_entry(key ^ _TAG_KEY_MASK) or (0, 0.0)
+            return PreviousTurn(
+                model, entry[0] & _HALF_WORD_MASK, time.monotonic() - entry[1], tag * (tag_time == entry[1])
+            )
+        return None
+
+    async def _find_stored_turns(self, keys: Sequence[int]) -> Mapping[int, Turn]:
+        """Without the store, a conversation keeps its model only on the machine of its last turn."""
+        if self._process_id != os.getpid():
+            self._process_id = os.getpid()
+            self._lookups = RecordLog("conversations", self._run_lookups, refusal_tick_count=TIMEOUT_TICK_COUNT)
+        lookup = _Lookup(keys)
+        if not (self._store.is_shared and self._usage.start_syncing().is_offline):
+            with contextlib.suppress(RetryLaterError):
+                await self._lookups.wait_until_finished(self._lookups.append_record(lookup))
+        return lookup.turns
+
+    def _run_lookups(self, lookups: list[_Lookup]) -> None:
+        with contextlib.suppress(FedRouterError):
+            turns = self._store.run(
+                conversations.find_turns, {_to_signed(key) for entry in lookups for key in entry.keys}
+            )
+            for lookup in lookups:
+                lookup.turns = turns
+
+
+def _to_signed(key: int) -> int:
+    return key - (key >> 63 << 64)

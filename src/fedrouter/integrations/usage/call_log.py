@@ -1,0 +1,233 @@
+"""A process's local log of the calls that the firm store may lack. See journal/usage-in-the-store.md.
+
+Each writer has one file of JSON lines in the data directory's `usage/`, and a second in memory-backed storage while the
+disk is full or stalled. It locks them for as long as it lives, so unlocked files are a dead writer's.
+"""
+
+import collections
+import contextlib
+import fcntl
+import os
+import threading
+from collections.abc import Iterator, Sequence
+from io import FileIO
+from pathlib import Path
+
+import msgspec
+
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.files import create_private_directory, sync_directory
+from fedrouter.formats.usage import Turn, UsageRecord
+from fedrouter.integrations.shared_memory import find_volatile_path
+from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.storage.log_files import flush_file, write_content
+from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
+
+DIRECTORY_NAME = "usage"
+LOG_SUFFIX = ".v2.log"
+_MAX_VOLATILE_SIZE = 128 << 20
+
+
+class LogEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """With `is_open`, `record` is the estimate for a call in progress. It counts if no later entry replaces it."""
+
+    sequence: int
+    record: UsageRecord | None = None
+    is_open: bool = False
+    turns: Sequence[Turn] = ()
+
+
+_encode_lines = msgspec.json.Encoder().encode_lines
+_decode_entry = msgspec.json.Decoder(LogEntry).decode
+
+
+class _LogFile:
+    """Each method raises OSError, and then leaves the earlier entries as they were."""
+
+    def __init__(self, path: Path, is_volatile: bool = False) -> None:
+        self._path, self._is_volatile = path, is_volatile
+        self._file: FileIO | None = None
+        self._size = self.last_sequence = 0
+
+    def append_entries(self, entries: Sequence[LogEntry], should_flush: bool = False) -> None:
+        if self._file is None:
+            return self.replace_entries(entries)
+        if self._is_volatile and self._size > _MAX_VOLATILE_SIZE:
+            raise OSError(f"{self._path} has more than {_MAX_VOLATILE_SIZE} bytes")
+        # The first line feed ends a line that a failed write has cut short.
+        write_content(self._file, self._size, memoryview(content := b"\n" + _encode_lines(entries)))
+        if should_flush:
+            flush_file(self._file)
+        self._size, self.last_sequence = self._size + len(content), max(self.last_sequence, entries[-1].sequence)
+
+    def replace_entries(self, entries: Sequence[LogEntry]) -> None:
+        """The new file gets its name only once it is locked."""
+        if self._is_volatile:
+            self._path.parent.mkdir(0o700, exist_ok=True)
+        else:
+            create_private_directory(self._path.parent)
+        file = open_private_file(temporary_path := self._path.with_suffix(".tmp"))
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            write_content(file, 0, memoryview(content := _encode_lines(entries)))
+            if not self._is_volatile:
+                flush_file(file)
+            temporary_path.replace(self._path)
+        except OSError:
+            file.close()
+            temporary_path.unlink(missing_ok=True)
+            raise
+        self.close()
+        self._file, self._size, self.last_sequence = file, len(content), entries[-1].sequence
+        if not self._is_volatile:
+            sync_directory(self._path.parent)
+
+    def delete(self) -> None:
+        if self._file is not None:
+            self._path.unlink(missing_ok=True)
+            self.close()
+
+    def close(self) -> None:
+        file, self._file = self._file, None
+        if file is not None:
+            file.close()
+
+
+class CallLog:
+    """The caller serializes its calls, and gives the entries increasing sequence numbers. No method raises.
+
+    `durable_sequence` is that of the last entry which a power loss cannot take.
+    """
+
+    def __init__(self, data_directory: Path, writer_id: str) -> None:
+        disk_path, *volatile_paths = (path / f"{writer_id}{LOG_SUFFIX}" for path in list_directories(data_directory))
+        self._disk_file = _LogFile(disk_path)
+        self._volatile_file = _LogFile(volatile_paths[0], is_volatile=True) if volatile_paths else None
+        self._volatile_mutex = threading.Lock()
+        # A list is a snapshot, which replaces all earlier entries.
+        self._queue = collections.deque[LogEntry | list[LogEntry]]()
+        self._log = RecordLog[LogEntry | list[LogEntry]](
+            "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
+        )
+        self._position, self.durable_sequence = -1, 0
+
+    def append_entry(self, item: LogEntry | list[LogEntry]) -> None:
+        self._queue.append(item)
+        try:
+            self._position = self._log.append_record(item)
+        except RetryLaterError:
+            self._write_volatile_file([self._queue.pop()])
+
+    async def wait_until_written(self) -> None:
+        """Afterwards, the entries so far survive this process, and all but the open calls survive a power loss."""
+        await self._log.wait_until_finished(self._position)
+
+    def close(self, should_delete: bool) -> None:
+        self._log.close()
+        for file in filter(None, (self._disk_file, self._volatile_file)):
+            with contextlib.suppress(OSError):
+                file.delete() if should_delete else file.close()
+
+    def abandon_files(self) -> None:
+        """A forked child gives up its copies of the parent's locks."""
+        for file in filter(None, (self._disk_file, self._volatile_file)):
+            file.close()
+
+    def _write_group(self, items: list[LogEntry | list[LogEntry]]) -> None:
+        snapshot, entries = _split_group(items)
+        try:
+            should_flush = any(not entry.is_open for entry in entries)
+            if snapshot:
+                self._disk_file.replace_entries(snapshot + entries)
+            else:
+                self._disk_file.append_entries(entries, should_flush)
+        except OSError:
+            self._write_volatile_file(items)
+            raise
+        finally:
+            for _ in items:
+                self._queue.popleft()
+        if snapshot or should_flush:
+            self.durable_sequence = self._disk_file.last_sequence
+        if snapshot and (file := self._volatile_file):
+            with self._volatile_mutex:
+                if file.last_sequence <= snapshot[-1].sequence:
+                    file.delete()
+
+    def _report_stall(self, is_stalled: bool) -> None:
+        if is_stalled:
+            self._write_volatile_file(list(self._queue.copy()))
+
+    def _write_volatile_file(self, items: list[LogEntry | list[LogEntry]]) -> None:
+        """Memory-backed storage cannot stall, so any thread may write there."""
+        snapshot, entries = _split_group(items)
+        with self._volatile_mutex, contextlib.suppress(OSError):
+            if (file := self._volatile_file) and snapshot and file.last_sequence <= snapshot[-1].sequence:
+                file.replace_entries(snapshot + entries)
+            elif file and (snapshot or entries):
+                file.append_entries(snapshot + entries)
+
+
+def _split_group(items: list[LogEntry | list[LogEntry]]) -> tuple[list[LogEntry], list[LogEntry]]:
+    """Return the last snapshot, and the entries after it."""
+    snapshot: list[LogEntry] = []
+    entries: list[LogEntry] = []
+    for item in items:
+        if isinstance(item, list):
+            snapshot, entries = item, []
+        else:
+            entries.append(item)
+    return snapshot, entries
+
+
+class WriterFiles:
+    """One writer's open files. `last_sequence` is the highest that `read_entries` has seen."""
+
+    def __init__(self, writer_id: str, files: list[FileIO]) -> None:
+        self.writer_id, self._files, self.last_sequence = writer_id, files, 0
+        # A file without a link was replaced after it was opened.
+        self.is_dead = all(try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink for file in files)
+
+    def read_entries(self) -> Iterator[LogEntry]:
+        """Yield the finished entries, and then the open calls. Some of those may have ended in the other file."""
+        open_entries: dict[str, LogEntry] = {}
+        for entry in (entry for file in self._files for entry in _read_file(file)):
+            self.last_sequence = max(self.last_sequence, entry.sequence)
+            if entry.record is not None:
+                other = open_entries.pop(entry.record.decision_id, entry)
+                if entry.is_open:
+                    open_entries[entry.record.decision_id] = entry if entry.sequence >= other.sequence else other
+                    continue
+            yield entry
+        yield from open_entries.values()
+
+    def delete_files(self) -> None:
+        for file in self._files:
+            Path(file.name).unlink(missing_ok=True)
+
+
+def _read_file(file: FileIO) -> Iterator[LogEntry]:
+    with open(file.fileno(), "rb", closefd=False) as reader:
+        reader.seek(0)
+        for line in reader:
+            # A full disk or a power loss can cut a line short, or leave zeros in the place of an unflushed write.
+            with contextlib.suppress(ValueError):
+                yield _decode_entry(line.strip(b"\0"))
+
+
+def list_directories(data_directory: Path) -> list[Path]:
+    volatile_path = find_volatile_path(data_directory, DIRECTORY_NAME)
+    return [data_directory / DIRECTORY_NAME, *([volatile_path] if volatile_path else [])]
+
+
+@contextlib.contextmanager
+def open_logs(data_directory: Path | None) -> Iterator[list[WriterFiles]]:
+    """Open the logs before a read of the store: whatever has left them by then is in the store."""
+    files_by_writer = collections.defaultdict(list)
+    with contextlib.ExitStack() as stack:
+        # A snapshot reaches the disk before the volatile file is deleted, so that is opened first.
+        for directory in reversed(list_directories(data_directory) if data_directory else []):
+            for path in directory.glob(f"*{LOG_SUFFIX}"):
+                with contextlib.suppress(FileNotFoundError):
+                    files_by_writer[path.name.removesuffix(LOG_SUFFIX)].append(stack.enter_context(FileIO(path)))
+        yield [WriterFiles(writer_id, files[::-1]) for writer_id, files in files_by_writer.items()]

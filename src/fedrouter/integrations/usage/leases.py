@@ -1,0 +1,234 @@
+"""One writer's leases on the monthly budgets: what it asks of `firm_store/leases.py`, and what it admits.
+
+This module does no I/O, and its caller serializes all calls. See journal/budget-leases.md.
+"""
+
+import enum
+import math
+from collections.abc import Collection, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from fedrouter.firm_store.leases import AccountKey, LeaseRow, ScopeState
+
+# Beside their open calls, all writers together hold this share of what remains. They spend it while the store is down.
+_MIN_HEADROOM_SHARE = 0.01
+# A busy writer holds what it spent in about this time, up to its part of the larger share.
+_DEMAND_SECONDS, _MAX_HEADROOM_SHARE = 60.0, 0.1
+# A budget's last call is admitted if its likely cost exceeds the budget by at most this share.
+_TOLERANCE_SHARE = 0.01
+_ROUNDING_SHARE = 1e-9
+_IDLE_RENEWAL_SECONDS = 30.0
+_REFUSAL_SECONDS = 1.0
+
+
+class Verdict(enum.IntEnum):
+    """A request gets the highest of its scopes' verdicts."""
+
+    GRANTED = 0
+    WAITING = 1
+    SPENT = 2
+
+
+class _Account(msgspec.Struct, eq=False, gc=False):
+    """`spent` includes the records that the store lacks. `is_contended` means that some request waits for the scope."""
+
+    limit: float
+    cap: float = 0.0
+    spent: float = 0.0
+    reserved: float = 0.0
+    open_count: int = 0
+    highest_cost: float = 0.0
+    demand: float = 0.0
+    is_changed: bool = True
+    is_contended: bool = False
+    renewal_time: float = -math.inf
+    next_renewal_time: float = math.inf
+    refusal_end_time: float = -math.inf
+
+
+class Reservation(msgspec.Struct, eq=False, gc=False):
+    """`amount` is what one call can cost at most. `scope` is the one that has caused the `verdict`."""
+
+    accounts: dict[AccountKey, _Account]
+    amount: float
+    verdict: Verdict = Verdict.WAITING
+    scope: str = ""
+    is_held: bool = False
+
+
+class Renewal(NamedTuple):
+    rows: list[LeaseRow]
+    granted: list[Reservation]
+    limits: Mapping[str, float]
+
+
+class Leases:
+    def __init__(self) -> None:
+        self.limits: Mapping[str, float] = {}
+        self._accounts: dict[AccountKey, _Account] = {}
+        self._waiting: dict[Reservation, None] = {}
+        self._month = ""
+        self.is_urgent = False  # Some request waits for the next renewal.
+
+    def set_limits(self, limits: Mapping[str, float]) -> None:
+        self.limits, self._month = dict(limits), ""
+        for (_, scope), account in self._accounts.items():
+            if (limit := limits.get(scope, math.inf)) != account.limit:
+                account.cap = account.cap if limit > account.limit else 0.0
+                account.limit, account.is_changed, account.refusal_end_time = limit, True, -math.inf
+
+    def has_accounts(self) -> bool:
+        return bool(self.limits or self._accounts)
+
+    def create_reservation(self, month: str, scopes: Collection[str], amount: float) -> Reservation:
+        keys = [(month, scope) for scope in scopes if scope in self.limits]
+        return Reservation({key: self._accounts.get(key) or self._add_account(key) for key in keys}, amount)
+
+    def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
+        """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
+
+        Without the store, a call needs only some rest of each lease, because a lease can be below one reservation.
+        """
+        if reservation.verdict is not Verdict.WAITING or reservation.is_held:
+            return reservation.verdict
+        amount, verdict = 0.0 if is_offline else reservation.amount, Verdict.GRANTED
+        for (_, scope), account in reservation.accounts.items():
+            if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
+                verdict, reservation.scope = Verdict.SPENT, scope
+                break
+            if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
+                verdict, reservation.scope = Verdict.WAITING, scope
+        reservation.verdict = verdict
+        if verdict is Verdict.WAITING:
+            self._waiting[reservation], self.is_urgent = None, True
+        else:
+            self._waiting.pop(reservation, None)
+            self._set_held(reservation, verdict is Verdict.GRANTED)
+        return verdict
+
+    def resize_reservation(self, reservation: Reservation, amount: float) -> None:
+        for account in reservation.accounts.values():
+            account.reserved += amount - reservation.amount
+        reservation.amount = amount
+
+    def release_reservation(self, reservation: Reservation) -> None:
+        self._waiting.pop(reservation, None)
+        self._set_held(reservation, False)
+        self.is_urgent |= any(account.is_contended for account in reservation.accounts.values())
+
+    def add_cost(self, month: str, scopes: Collection[str], cost: float) -> None:
+        for account in self.create_reservation(month, scopes, cost).accounts.values():
+            account.spent, account.demand = account.spent + cost, account.demand + cost
+            account.highest_cost, account.is_changed = max(account.highest_cost, cost), True
+
+    def list_due_keys(self, month: str, now: float, contended_keys: Collection[AccountKey]) -> list[AccountKey]:
+        """An idle lease stays as it is until another writer waits for its scope."""
+        if month != self._month:
+            self._accounts = {
+                key: entry for key, entry in self._accounts.items() if key[0] >= month or entry.open_count
+            }
+            self._month = month
+            self.create_reservation(month, self.limits, 0.0)
+        waiting_keys = {key for reservation in self._waiting for key in reservation.accounts}.union(contended_keys)
+        return [
+            key
+            for key, account in self._accounts.items()
+            if account.is_changed or account.is_contended or now >= account.next_renewal_time or key in waiting_keys
+        ]
+
+    def start_renewal(self, states: Mapping[AccountKey, ScopeState], writer_count: int, now: float) -> Renewal:
+        """Call this under the store's lock. A lower cap applies at once, and the rest after `finish_renewal`."""
+        self.is_urgent, granted, waiting_counts = False, [], dict.fromkeys(states, 0)
+        for key, state in states.items():
+            account = self._accounts[key]
+            account.spent = max(account.spent, state.own_cost)
+            account.highest_cost = max(account.highest_cost, state.highest_cost)
+        for reservation in list(self._waiting):
+            if not reservation.accounts.keys() <= states.keys():
+                continue
+            verdicts = {
+                key: _decide_admission(account, states[key], reservation.amount)
+                for key, account in reservation.accounts.items()
+            }
+            key = max(verdicts, key=verdicts.__getitem__)
+            reservation.scope = key[1]
+            if verdicts[key] is Verdict.WAITING:
+                waiting_counts[key] += 1
+                continue
+            del self._waiting[reservation]
+            if verdicts[key] is Verdict.SPENT:
+                reservation.verdict = Verdict.SPENT
+            else:
+                self._set_held(reservation, True)
+                granted.append(reservation)
+        rows = []
+        for key, state in states.items():
+            account = self._accounts[key]
+            cap = _renew_account(account, state, bool(waiting_counts[key]), writer_count, now)
+            rows.append(LeaseRow(*key, cap, account.open_count, waiting_counts[key]))
+        return Renewal(rows, granted, self.limits)
+
+    def finish_renewal(self, renewal: Renewal, is_committed: bool) -> None:
+        for row in renewal.rows:
+            account = self._accounts[row.month, row.scope]
+            if not is_committed:
+                account.is_changed = True
+            elif account.limit >= renewal.limits.get(row.scope, math.inf):
+                account.cap = row.cap
+        for reservation in renewal.granted:
+            if reservation.is_held and is_committed:
+                reservation.verdict = Verdict.GRANTED
+            elif reservation.is_held:
+                self._set_held(reservation, False)
+                self._waiting[reservation] = None
+
+    def _add_account(self, key: AccountKey) -> _Account:
+        account = self._accounts[key] = _Account(self.limits[key[1]])
+        return account
+
+    def _set_held(self, reservation: Reservation, is_held: bool) -> None:
+        if reservation.is_held != is_held:
+            reservation.is_held, sign = is_held, 1 if is_held else -1
+            for account in reservation.accounts.values():
+                account.open_count, account.is_changed = account.open_count + sign, True
+                account.reserved = account.reserved + sign * reservation.amount if account.open_count else 0.0
+                account.demand = max(account.demand, 2 * reservation.amount)
+
+
+def _compute_room(account: _Account, state: ScopeState) -> float:
+    """Return how much this writer may hold beyond its spend."""
+    return account.limit * (1 - _ROUNDING_SHARE) - state.other_claims - account.spent
+
+
+def _decide_admission(account: _Account, state: ScopeState, amount: float) -> Verdict:
+    """A call that no lease can cover runs alone, so at most one call of the whole firm ends above the budget."""
+    room = _compute_room(account, state)
+    if account.reserved + amount < room:
+        return Verdict.GRANTED
+    if room + state.other_held <= 0:
+        return Verdict.SPENT
+    if account.open_count or state.other_open_count:
+        return Verdict.WAITING
+    needed_room = max(min(amount, account.highest_cost) - _TOLERANCE_SHARE * account.limit, 0.0)
+    if needed_room < room:
+        return Verdict.GRANTED
+    return Verdict.WAITING if needed_room < room + state.other_held else Verdict.SPENT
+
+
+def _renew_account(account: _Account, state: ScopeState, is_waiting: bool, writer_count: int, now: float) -> float:
+    """Return the new cap."""
+    room = _compute_room(account, state)
+    share = max(room + state.other_held, 0.0) / writer_count
+    account.demand *= math.exp((account.renewal_time - now) / _DEMAND_SECONDS) if account.renewal_time > 0 else 1.0
+    account.is_contended = is_waiting or bool(state.other_waiting_count) or account.reserved > max(room, 0.0)
+    headroom = min(max(account.demand, _MIN_HEADROOM_SHARE * share), _MAX_HEADROOM_SHARE * share)
+    is_settled = account.demand <= _MIN_HEADROOM_SHARE * share or not share
+    account.renewal_time, account.is_changed = now, False
+    account.next_renewal_time = math.inf if is_settled else now + _IDLE_RENEWAL_SECONDS
+    account.refusal_end_time = -math.inf if share else now + _REFUSAL_SECONDS
+    held = min(account.reserved + (0.0 if account.is_contended else headroom), max(room, 0.0))
+    cap = account.spent + held if account.limit < math.inf else 0.0
+    account.cap = min(account.cap, cap)
+    return cap

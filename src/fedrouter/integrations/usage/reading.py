@@ -1,0 +1,53 @@
+"""Reads usage from the firm store together with a data directory's logs, and moves those into the store."""
+
+from collections.abc import Collection
+from pathlib import Path
+
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage_totals import UsageTotal
+from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.usage.call_log import open_logs
+from fedrouter.integrations.usage.migration import migrate_records
+from fedrouter.integrations.usage.shipping import ship_log
+
+
+def ship_logs(store: FirmStore, data_directory: Path) -> None:
+    """Afterwards the store has every finished call of `data_directory`."""
+    migrate_records(store, data_directory)
+    with open_logs(data_directory) as logs:
+        for files in logs:
+            ship_log(store, files)
+
+
+def list_totals(store: FirmStore, data_directory: Path | None, periods: Collection[str] | None) -> list[UsageTotal]:
+    """Apart from a migration, this writes nothing, so it works on a full disk."""
+    return store.run(usage.list_totals, periods, _read_local_records(store, data_directory))
+
+
+def list_gaps(store: FirmStore, data_directory: Path | None, month: str) -> list[usage.Gap]:
+    """A writer whose log is in `data_directory` is none."""
+    with open_logs(data_directory) as logs:
+        local_ids = {files.writer_id for files in logs}
+    return [gap for gap in store.run(usage.list_gaps, month) if gap.writer_id not in local_ids]
+
+
+def find_record(store: FirmStore, data_directory: Path | None, decision_id: str) -> UsageRecord | None:
+    """Return None for a call that reached no provider. This reads the logs only for a record that the store lacks."""
+    if not (records := store.run(usage.find_records, [decision_id])):
+        records = [record for record in _read_local_records(store, data_directory) if record.decision_id == decision_id]
+        records = records or store.run(usage.find_records, [decision_id])
+    return records[0] if records and records[0].outcome != "unsent" else None
+
+
+def _read_local_records(store: FirmStore, data_directory: Path | None) -> list[UsageRecord]:
+    if data_directory is not None:
+        migrate_records(store, data_directory)
+    return read_logged_records(data_directory)
+
+
+def read_logged_records(data_directory: Path | None) -> list[UsageRecord]:
+    """A dead writer's open calls are among them."""
+    with open_logs(data_directory) as logs:
+        entries = [entry for files in logs for entry in files.read_entries() if files.is_dead or not entry.is_open]
+    return [entry.record for entry in entries if entry.record is not None]

@@ -1,0 +1,203 @@
+"""One process's entries on their way to the local log and the firm store, and the renewal of its leases."""
+
+import collections
+import contextlib
+import itertools
+import logging
+import math
+import threading
+import time
+import uuid
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.firm_store import leases, usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.usage import Turn, UsageRecord, get_month
+from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
+from fedrouter.integrations.usage.leases import Leases, Renewal
+from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, create_batch, ship_log
+from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
+
+_HEARTBEAT_SECONDS = 1.5
+# Beyond this, the oldest entries leave the memory, and are read from the log once the store is back.
+_MAX_PENDING_COUNT = 200_000
+
+_logger = logging.getLogger(__name__)
+
+
+class Writer:
+    """It is thread-safe. A caller of `append_record`, `append_turns` or `leases` holds `mutex`.
+
+    One thread runs the transactions, so all requests that wait at one time share a commit.
+    """
+
+    def __init__(self, store: FirmStore, data_directory: Path, node_name: str) -> None:
+        self._store, self._data_directory, self._node_name = store, data_directory, node_name
+        self.writer_id, self.mutex, self.leases = uuid.uuid4().hex, threading.Lock(), Leases()
+        self.open_entries: dict[str, LogEntry] = {}
+        # Leases need the spend of earlier releases and of dead writers in the store.
+        self.may_lease = self.is_offline = False
+        self._log = CallLog(data_directory, self.writer_id)
+        self._log.append_entry([LogEntry(0)])
+        self._pending_entries = collections.deque[LogEntry]()
+        # These depend on a prompt, so they stay off this machine's disk.
+        self._pending_turns = collections.deque[Turn](maxlen=_MAX_PENDING_COUNT)
+        self._sequence = self._shipped_sequence = 0
+        self._has_dropped_entries = self._is_renewal_due = False
+        self._heartbeat_time = -math.inf
+        self._snapshot_state: object = None
+        self._commits = RecordLog[None]("usage_store", self._commit_group, refusal_tick_count=TIMEOUT_TICK_COUNT)
+        self.wait_until_logged, self.abandon_files = self._log.wait_until_written, self._log.abandon_files
+
+    def append_record(self, record: UsageRecord, is_open: bool = False) -> None:
+        self._sequence += 1
+        self._log.append_entry(entry := LogEntry(self._sequence, record, is_open))
+        if is_open:
+            self.open_entries[record.decision_id] = entry
+            return
+        self.open_entries.pop(record.decision_id, None)
+        self._pending_entries.append(entry)
+        if len(self._pending_entries) > _MAX_PENDING_COUNT:
+            self._pending_entries.popleft()
+            self._has_dropped_entries = True
+
+    def append_turns(self, logged_turns: Sequence[Turn], other_turns: Sequence[Turn]) -> None:
+        self._pending_turns += other_turns
+        if logged_turns:
+            self._sequence += 1
+            self._log.append_entry(entry := LogEntry(self._sequence, turns=logged_turns))
+            self._pending_entries.append(entry)
+
+    def start_commit(self, should_renew: bool = False) -> int:
+        """Return a position for `wait_for_commit`."""
+        self._is_renewal_due |= should_renew
+        try:
+            return self._commits.append_record(None)
+        except RetryLaterError:
+            self.is_offline = True
+            return -1
+
+    async def wait_for_commit(self, position: int) -> bool:
+        """Return whether the store has all that was appended before `start_commit`."""
+        await self._commits.wait_until_finished(position)
+        self.is_offline |= position >= 0 and self._commits.is_refused(position)
+        return not self.is_offline
+
+    def commit_now(self) -> None:
+        """Also renew the leases. This blocks the calling thread until that has ended, or timed out."""
+        with contextlib.suppress(RetryLaterError):
+            self._commits.flush_records(self.start_commit(should_renew=True))
+
+    def compact_log(self, erased_set: ErasedSet) -> None:
+        """Keep only the open calls and what the store lacks, without erased labels."""
+        with self.mutex:
+            state = self._sequence, self._shipped_sequence, erased_set
+            if self.is_offline or self._has_dropped_entries or state == self._snapshot_state:
+                return
+            entries = [*self._pending_entries, *self.open_entries.values()]
+            if erased_set:
+                entries = [
+                    replace(entry, record=entry.record and entry.record.remove_erased_labels(erased_set))
+                    for entry in entries
+                ]
+            self._log.append_entry([*entries, LogEntry(self._sequence)])
+            self._snapshot_state = state
+
+    def close(self) -> None:
+        """The calls that are still open count at their estimates. If the store is down, the log stays for a sibling."""
+        with self.mutex:
+            for entry in list(self.open_entries.values()):
+                assert entry.record is not None
+                self.append_record(entry.record)
+        self.may_lease, is_closed = False, False
+        self.start_commit()
+        self._commits.close()
+        if not self.is_offline and not self._pending_entries:
+            with contextlib.suppress(FedRouterError):
+                self._store.run(usage.close_writer, self.writer_id)
+                is_closed = True
+        self._log.close(should_delete=is_closed)
+
+    def _commit_group(self, _: object) -> None:
+        """A second attempt keeps one broken connection from passing for an outage."""
+        for is_last_attempt in (self.is_offline, True):
+            try:
+                self._ship_entries()
+                if self.may_lease and (self._is_renewal_due or self.leases.is_urgent):
+                    self._renew_leases()
+            except Exception as error:
+                if not is_last_attempt:
+                    continue
+                if not self.is_offline:
+                    _logger.error("usage waits for the firm store", extra={"error": str(error)})
+                self.is_offline = True
+            else:
+                self.is_offline = False
+            return
+
+    def _ship_entries(self) -> None:
+        while self._has_dropped_entries:
+            self._ship_own_log()
+        is_complete = False
+        while not is_complete:
+            with self.mutex:
+                entries = list(itertools.islice(self._pending_entries, MAX_BATCH_SIZE))
+                turns = [self._pending_turns.popleft() for _ in range(min(len(self._pending_turns), MAX_BATCH_SIZE))]
+                is_complete = len(entries) == len(self._pending_entries) and not self._pending_turns
+                sequence = self._sequence if is_complete else self._shipped_sequence
+            if not (
+                entries or turns or self.is_offline or time.monotonic() > self._heartbeat_time + _HEARTBEAT_SECONDS
+            ):
+                return
+            batch, start_time = create_batch(self.writer_id, entries), time.monotonic()
+            batch = batch._replace(turns=sorted([*batch.turns, *turns], key=lambda turn: turn.time))
+            try:
+                self._store.run(usage.add_live_batch, batch, self._node_name, min(sequence, self._log.durable_sequence))
+            except BaseException:
+                with self.mutex:
+                    self._pending_turns.extendleft(reversed(turns))
+                raise
+            with self.mutex:
+                while entries and self._pending_entries and self._pending_entries[0].sequence <= entries[-1].sequence:
+                    self._pending_entries.popleft()
+                self._shipped_sequence, self._heartbeat_time = sequence, start_time
+                is_complete |= self._has_dropped_entries
+
+    def _ship_own_log(self) -> None:
+        self._has_dropped_entries = False
+        try:
+            with open_logs(self._data_directory) as logs:
+                for files in logs:
+                    if files.writer_id == self.writer_id:
+                        ship_log(self._store, files)
+        except BaseException:
+            self._has_dropped_entries = True
+            raise
+
+    def _renew_leases(self) -> None:
+        renewal: Renewal | None = None
+
+        def list_due_keys(contended_keys: Collection[leases.AccountKey]) -> list[leases.AccountKey]:
+            with self.mutex:
+                return self.leases.list_due_keys(get_month(time.time()), time.monotonic(), contended_keys)
+
+        def decide_leases(states: Mapping[leases.AccountKey, leases.ScopeState], count: int) -> list[leases.LeaseRow]:
+            nonlocal renewal
+            with self.mutex:
+                renewal = self.leases.start_renewal(states, count, time.monotonic())
+            return renewal.rows
+
+        self._is_renewal_due = is_committed = False
+        try:
+            if self.leases.has_accounts():
+                self._store.run(leases.renew_leases, self.writer_id, list_due_keys, decide_leases)
+            is_committed = True
+        finally:
+            if renewal is not None:
+                with self.mutex:
+                    self.leases.finish_renewal(renewal, is_committed)

@@ -1,0 +1,65 @@
+"""Writes and reads usage records."""
+
+import time
+from datetime import UTC, datetime
+from unittest import mock
+
+from sqlalchemy import update
+
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.formats.pricing import Prices
+from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.usage.reading import find_record, list_totals, ship_logs
+from fedrouter.integrations.usage.recorder import UsageRecorder
+
+FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
+
+
+def create_record(decision_id, cost, **fields):
+    fields = {"time": int(time.time()), "model": "small", "client": "", "matter": "", **fields}
+    return UsageRecord(
+        decision_id, input_tokens=1, cached_tokens=0, output_tokens=1, cost=cost, is_estimate=False, **fields
+    )
+
+
+def write_records(store, directory, records):
+    recorder = UsageRecorder(store, directory)
+    recorder.prices = {"large": Prices(1000, 100, 5000)}
+    for record in records:
+        recorder.append_record(record)
+    recorder.close()
+
+
+def stop_store(store):
+    return mock.patch.object(store, "run", side_effect=StoreUnavailableError("the store is down"))
+
+
+def age_heartbeats(store):
+    """Let the time pass after which a silent writer counts as lost."""
+    statement = update(usage.writers).values(heartbeat_time=usage.writers.c.heartbeat_time - usage.SILENCE_SECONDS - 1)
+    store.run(usage.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount))
+
+
+def find_usage_record(data_directory, decision_id, store_url=None):
+    with FirmStore(store_url, data_directory) as store:
+        return find_record(store, data_directory, decision_id)
+
+
+def list_monthly_totals(data_directory, store_url=None):
+    with FirmStore(store_url, data_directory) as store:
+        return [total for total in list_totals(store, data_directory, None) if len(total.period) == len("YYYY-MM")]
+
+
+def read_billed_usage(data_directory, store_url=None):
+    """Return a stopped node's records of calls that may be billed, and the number of those in its totals."""
+    outcomes = "answer", "unanswered", "judge"
+    with FirmStore(store_url, data_directory) as store:
+        ship_logs(store, data_directory)
+        records = tuple(record for record in store.run(usage.list_records, "", 2**31) if record.outcome in outcomes)
+    totals = list_monthly_totals(data_directory, store_url)
+    return records, sum(total.call_count for total in totals if total.outcome in outcomes)
+
+
+def sum_costs(data_directory, store_url=None):
+    return sum(total.cost for total in list_monthly_totals(data_directory, store_url))

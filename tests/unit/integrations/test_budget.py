@@ -1,0 +1,256 @@
+"""Budget leases, and the controller of the cost weight."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from sqlalchemy import select
+
+from benchmarks.gateway.budget import create_traffic, run_month
+from fedrouter.errors import RetryLaterError
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.leases import ScopeState
+from fedrouter.formats.usage import Caller, get_month
+from fedrouter.integrations.usage import recorder as recorder_module
+from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.integrations.usage.leases import Leases, Verdict
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
+from fedrouter.policy.decision import MAX_COST_WEIGHT
+from tests.support.cluster import wait_until
+from tests.support.routing import fail_writing
+from tests.support.usage import FEBRUARY, age_heartbeats, create_record, stop_store, write_records
+
+_call_numbers = itertools.count()
+
+
+@pytest.fixture
+def open_recorder(firm_store, tmp_path):
+    def open_recorder(budget, is_ceiling=True, **limits):
+        recorder = stack.enter_context(contextlib.closing(UsageRecorder(firm_store, tmp_path)))
+        recorder.set_firm_budget(budget, is_ceiling)
+        recorder.set_budgets({name.replace("_", ":"): limit for name, limit in limits.items()})
+        recorder.start_syncing()
+        return recorder
+
+    with contextlib.ExitStack() as stack:
+        yield open_recorder
+
+
+async def start_call(recorder, amount, caller=Caller()):  # noqa: B008
+    reservation = await recorder.reserve_budget(caller, amount)
+    recorder.start_call(
+        estimate := create_record(f"d-{next(_call_numbers)}", 0.0, **caller._asdict()), reservation, amount
+    )
+    return estimate.decision_id
+
+
+async def spend_budget(recorder, amount, cost, caller=Caller(), seconds=0.0):  # noqa: B008
+    """Return the number of calls before the first refusal."""
+    with contextlib.suppress(BudgetExhaustedError):
+        for call_count in itertools.count():  # noqa: B007
+            decision_id = await start_call(recorder, amount, caller)
+            await asyncio.sleep(seconds)
+            recorder.append_record(create_record(decision_id, cost, **caller._asdict()))
+            await recorder.flush_records()
+    return call_count
+
+
+@usage.TOPIC.procedure("read")
+def sum_claims(connection):
+    return sum(max(row.cap, row.cost) for row in connection.execute(select(usage.spend)) if row.scope == "firm")
+
+
+def test_budget_holds_over_writers_with_long_concurrent_calls(open_recorder, firm_store):
+    async def spend_concurrently(recorder):
+        return sum(await asyncio.gather(*(spend_budget(recorder, 0.5, 0.0625, seconds=0.02) for _ in range(20))))
+
+    def watch_claims():
+        while not stop_event.wait(0.01):
+            claims.append(firm_store.run(sum_claims))
+
+    recorders, claims, stop_event = [open_recorder(10) for _ in range(3)], [], threading.Event()
+    with ThreadPoolExecutor() as executor:
+        watcher = executor.submit(watch_claims)
+        call_counts = list(executor.map(lambda recorder: asyncio.run(spend_concurrently(recorder)), recorders))
+        stop_event.set()
+        watcher.result()
+    assert sum(call_counts) == 160 and max(claims) <= 10
+
+
+def test_each_scope_has_its_own_budget_and_limits_can_change(open_recorder):
+    recorders = [open_recorder(10, key_a=1, team_tax=3) for _ in range(2)]
+    callers = Caller("ann", "tax", "a"), Caller("bob", "tax", "b"), Caller("eve")
+    counts = [asyncio.run(spend_budget(recorders[index % 2], 1, 0.25, caller)) for index, caller in enumerate(callers)]
+    assert counts == [4, 8, 28]
+    recorders[0].set_firm_budget(None)
+    with pytest.raises(BudgetExhaustedError, match="scope='team:tax'"):
+        asyncio.run(start_call(recorders[0], 1, callers[1]))
+    # The new budget counts what another writer has spent for this user before.
+    recorders[0].set_budgets({"user:bob": 2.5})
+    assert asyncio.run(spend_budget(recorders[0], 1, 0.25, callers[1])) == 2
+
+
+@pytest.mark.parametrize(("budget", "expected_count"), [(4.5, 4), (4.98, 5), (0.5, 1)])
+def test_last_call_is_admitted_if_it_likely_stays_within_one_percent(open_recorder, budget, expected_count):
+    """Nothing predicts the cost of the month's first call."""
+    assert asyncio.run(spend_budget(open_recorder(budget), 1000, 1.0)) == expected_count
+    assert asyncio.run(spend_budget(open_recorder(budget), 1000, 1.0)) == 0
+
+
+def test_wait_for_a_call_that_never_ends_times_out(open_recorder, monkeypatch):
+    paused_recorder, recorder = open_recorder(1), open_recorder(1)
+    decision_id = asyncio.run(start_call(paused_recorder, 8))
+    with monkeypatch.context() as patch, pytest.raises(RetryLaterError, match="calls in progress"):
+        patch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1.5)
+        asyncio.run(start_call(recorder, 0.1))
+    paused_recorder.end_call(decision_id, may_be_billed=False)
+    asyncio.run(start_call(recorder, 0.1))
+
+
+def test_outage_admits_only_the_lease(open_recorder, firm_store, monkeypatch):
+    recorder = open_recorder(100, key_a=1000)
+    with stop_store(firm_store), monkeypatch.context() as patch:
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        patch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+        with pytest.raises(RetryLaterError, match="cannot renew"):
+            asyncio.run(spend_budget(recorder, 5, 0.125, Caller(key="a")))
+        # A process that starts now has no lease.
+        with pytest.raises(RetryLaterError, match="cannot renew"):
+            asyncio.run(start_call(open_recorder(100), 0.125))
+    wait_until(lambda: firm_store.run(usage.get_spend, get_month(time.time())) == {"firm": 1, "key:a": 1})
+    asyncio.run(start_call(recorder, 5))
+
+
+def test_spent_budget_stays_spent_during_an_outage(open_recorder, firm_store):
+    recorder = open_recorder(1)
+    assert asyncio.run(spend_budget(recorder, 1, 0.5)) == 2
+    with stop_store(firm_store):
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        assert asyncio.run(spend_budget(recorder, 1, 0.5)) == 0
+
+
+def test_lease_of_a_lost_writer_counts_as_spent_until_it_is_heard_again(open_recorder, firm_store, monkeypatch):
+    lost_recorder = open_recorder(100)
+    decision_id = asyncio.run(start_call(lost_recorder, 30))
+    with monkeypatch.context() as patch:
+        patch.setattr(lost_recorder.start_syncing(), "_ship_entries", fail_writing)
+        wait_until(lambda: lost_recorder.start_syncing().is_offline)
+        age_heartbeats(firm_store)
+        (gap,) = firm_store.run(usage.list_gaps, get_month(time.time()))
+        assert gap.lease == pytest.approx(40)  # The open call, and the headroom of a busy writer.
+        recorder = open_recorder(100)
+        assert asyncio.run(spend_budget(recorder, 5, 5.0)) == 12
+    lost_recorder.append_record(create_record(decision_id, 10.0))
+    wait_until(lambda: asyncio.run(spend_budget(recorder, 5, 5.0)) == 6)
+
+
+@pytest.mark.parametrize("seed", range(40))
+def test_claims_never_exceed_the_budget_in_a_generated_history(seed):
+    """Renewals fail before or after their commit, and calls start and end while one is in progress."""
+    generator, key, budget = random.Random(seed), ("2027-02", "firm"), 100.0
+    writers, spent, rows = [Leases() for _ in range(3)], [0.0] * 3, [None] * 3
+    reservations, renewals = [], {}
+    for writer in writers:
+        writer.set_limits({"firm": budget})
+
+    def get_state(index):
+        others = [(row, cost) for row, cost in zip(rows, spent, strict=True) if row is not rows[index] and row]
+        held = sum(max(row.cap - cost, 0) for row, cost in others)
+        counts = (sum(row[field] for row, _ in others) for field in (3, 4))
+        return ScopeState(spent[index], 0.5, sum(spent) - spent[index] + held, held, *counts)
+
+    for now in range(1, 6000):
+        writer, action = writers[index := generator.randrange(3)], generator.random()
+        if action < 0.3 and len(reservations) < 30:
+            reservations.append((index, writer.create_reservation(*key[:1], key[1:], generator.uniform(0.5, 3))))
+            writer.request_reservation(reservations[-1][1], now, is_offline=False)
+        elif action < 0.7 and reservations:
+            index, reservation = entry = generator.choice(reservations)
+            verdict = writers[index].request_reservation(reservation, now, is_offline=False)
+            if verdict is Verdict.GRANTED:
+                writers[index].add_cost(key[0], key[1:], cost := generator.uniform(0, 0.5))
+                spent[index] += cost
+            if verdict is not Verdict.WAITING or generator.random() < 0.05:
+                writers[index].release_reservation(reservation)
+                reservations.remove(entry)
+        elif index in renewals:
+            writer.finish_renewal(*renewals.pop(index))
+        else:
+            writer.list_due_keys(key[0], now, [key])
+            renewal, outcome = writer.start_renewal({key: get_state(index)}, 3, now), generator.random()
+            rows[index] = renewal.rows[0] if outcome < 0.9 else rows[index]
+            renewals[index] = renewal, outcome < 0.8
+        assert sum(max(row.cap if row else 0, cost) for row, cost in zip(rows, spent, strict=True)) <= budget + 0.5
+        assert (
+            sum(row.cap - cost for row, cost in zip(rows, spent, strict=True) if row and row.cap > cost)
+            <= max(budget - sum(spent), 0) + 0.5
+        )
+    assert 0.99 * budget <= sum(spent) <= 1.005 * budget
+
+
+def test_first_request_of_an_idle_process_finds_the_budget_spent(open_recorder, firm_store, tmp_path):
+    write_records(firm_store, tmp_path, [create_record("d-0", 2.0)])
+    assert open_recorder(1, is_ceiling=False).budget_cost_weight == MAX_COST_WEIGHT
+
+
+def test_spent_budget_raises_the_weight_during_an_outage(open_recorder, firm_store):
+    recorder = open_recorder(1, is_ceiling=False)
+    with stop_store(firm_store):
+        recorder.append_record(create_record("d-0", 2.0))
+        wait_until(lambda: recorder.budget_cost_weight == MAX_COST_WEIGHT)
+
+
+def test_budget_weight_follows_idle_days(open_recorder, firm_store, tmp_path, monkeypatch):
+    def get_weight(day):
+        monkeypatch.setattr(time, "time", lambda: FEBRUARY + day * 86_400)
+        with contextlib.closing(open_recorder(15, is_ceiling=False)) as recorder:
+            return recorder.budget_cost_weight
+
+    assert get_weight(0) == 0
+    write_records(firm_store, tmp_path, [create_record(f"d-{index}", 0.0075) for index in range(100)])
+    assert get_weight(0) > 100
+    assert get_weight(20) == 0
+
+
+def test_spent_budget_selects_the_cheapest_model_until_the_month_ends():
+    state = update_budget_state(BudgetState(), 100, FEBRUARY - 1, 5000, 100)
+    assert state.get_cost_weight(100) == MAX_COST_WEIGHT
+    assert update_budget_state(state, 100, FEBRUARY, 0, 0).get_cost_weight(100) == 0
+
+
+def test_month_ends_within_its_budget():
+    traffic = create_traffic(seed=0, request_count=10_000, drift=0.5)
+    best_quality, budget = traffic.route_rows(slice(None), 10)
+    quality, spend = run_month(traffic, float(budget), ControllerSettings())
+    assert traffic.route_rows(slice(None), 0)[1] > 2 * budget
+    assert spend <= budget and quality >= 0.97 * best_quality
+
+
+def test_tight_budget_holds_when_traffic_exceeds_the_early_rate():
+    """benchmarks/alternatives/budget_high_gain.py exceeds this budget."""
+    traffic = create_traffic(seed=667, request_count=3000, drift=1)
+    budget = float(traffic.route_rows(slice(None), 100)[1])
+    assert run_month(traffic, budget, ControllerSettings())[1] <= 1.002 * budget
+
+
+def test_budget_far_above_the_spend_has_weight_zero():
+    state = BudgetState()
+    for count in range(100):
+        state = update_budget_state(state, 1e6, FEBRUARY + count, count, 0.01 * count)
+        assert state.get_cost_weight(1e6) == 0
+
+
+@pytest.mark.parametrize(
+    ("budget", "now", "request_count", "spend"), [(200, FEBRUARY - 1, 99, 99), (100, FEBRUARY, 0, 0)]
+)
+def test_higher_budget_or_new_month_resets_the_integrator(budget, now, request_count, spend):
+    state, initial_weight = BudgetState(), ControllerSettings().initial_relative_weight
+    for count in range(100):
+        state = update_budget_state(state, 100, FEBRUARY - 200 + count, count, count)
+    assert state.relative_weight > 2 * initial_weight
+    assert update_budget_state(state, budget, now, request_count, spend).relative_weight == initial_weight
