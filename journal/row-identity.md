@@ -70,3 +70,21 @@ Holding every new row would stop every firm, so the client releases them. The sa
 ## A false alarm
 
 The linear-combination test once isolated two queries. Its histories answered `--new` to every hold, and 53 held rows were copies that had missed a change of the embedder. The client had held them correctly. A wrong `--new` is a leak, which is why it cannot be undone and the command says what it means.
+
+## Sorted logs, again
+
+The 3 remaining histories were no accident of one set. On the 6,400 or so sorted histories of all four sets, 14 released copies that 0.3.4 had withheld, and half of the honest sorted logs without row numbers were held.
+
+| Rule for the length of a run | Histories that only 0.3.4 withheld | Honest logs held, of 1,776 |
+|---|---|---|
+| Double it until the old rows repeat no run | 14 | 891 |
+| The shortest such length | 2 | 1,322 |
+| That, with chance taken from neighbors, as two sorted logs are aligned | 11 | 203 |
+| The shortest length only for a column of two or three values; chance from neighbors only if every new row has its own key and no row has left, or the run has 96 rows and 5 changes | 2 | 486 |
+| That, with three quarters of the old rows in one run in place of the 96 (chosen) | 2 | 343 |
+
+Doubling had stepped from a length that was too short to one that exceeded the log. The 96 rows were counted over overlapping runs of different alignments, which any two sorted logs have.
+
+On 4,000 new histories, with the rules fixed beforehand, none releases a copy that 0.3.4 withheld.
+
+The two that remain among the 16,000 have 6 copies each, with new IDs, beside their originals. In one they are shuffled, repriced and restamped, with binary scores, which is the case under "What nobody recorded"; 0.3.4 withheld all 300 honest new rows with them. In the other they keep their order, their date and their grades, and have rounded costs. Six grades recur by chance in about 1 of 150 such logs, above the limit of 1 in 1,000 for a hold.

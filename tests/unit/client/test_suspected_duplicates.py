@@ -512,3 +512,28 @@ def test_checklist_with_two_matters_in_its_first_upload_is_released():
     for index in (2, 3):
         summarize_rows(rows := rows + create_fixed_matter(index), ledger)
     assert count_released_queries(ledger, 0) == 800
+
+
+def create_sorted_rows(row_count, seed, column, **columns):
+    rows = create_rows(row_count, seed, dimension=64, noise=3).replace_columns(**columns)
+    return rows[np.argsort(getattr(rows, column), kind="stable")]
+
+
+def test_copies_in_a_short_log_that_is_sorted_by_one_of_two_costs_are_withheld():
+    def create_log(seed, cheap_count):
+        rows = create_rows(100, seed, dimension=64, noise=3)
+        is_cheap = np.arange(100) < cheap_count
+        columns = {"model": np.where(is_cheap, "small", "large"), "cost": np.where(is_cheap, 0.001, 0.01)}
+        return rows.replace_columns(**columns, quality=rows.quality.round(1), query_id="")
+
+    summarize_rows(rows := create_log(0, 32), ledger := Ledger())
+    summarize_rows(rows + redact_rows(rows[50:52]) + create_log(1, 28), ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 100)) == (202, 0)
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("column", ["quality", "cost"])
+def test_sorted_export_with_new_ids_that_is_appended_is_not_held(column, seed):
+    summarize_rows(rows := create_sorted_rows(1000, seed, column), ledger := Ledger())
+    summarize_rows(rows + create_sorted_rows(1000, seed + 10, column), ledger)
+    assert not ledger.header.holds

@@ -3,6 +3,7 @@
 A checklist with fixed costs does so too, so a match only holds rows until the firm answers.
 """
 
+import bisect
 import math
 from collections.abc import Iterator
 
@@ -15,6 +16,9 @@ from fedrouter.numerics.arrays import Array
 # The probability of a chance match in one pass, for each form of the values.
 _MAX_CHANCE_PROBABILITY = 1e-3
 _MAX_RUN_LENGTH = 128
+_MIN_TIED_PROBABILITY = 0.3
+# Two sorted samples seldom agree in the number of ties of several consecutive values.
+_MIN_CHANGE_COUNT = 4
 # Chance is estimated from this many of the latest rows.
 _SAMPLE_SIZE = 50_000
 # That two random float32 values of one magnitude are equal.
@@ -39,32 +43,53 @@ def list_value_keys(quality: Array, cost: Array) -> Iterator[NDArray[np.uint64]]
 
 
 def find_repeated_runs(
-    new_keys: Array, old_keys: Array, original_keys: Array, min_probability: float
+    new_keys: Array, old_keys: Array, original_keys: Array, min_probability: float, has_own_keys: bool
 ) -> NDArray[np.bool_]:
     """Return which `new_keys` are in or beside a run of `old_keys`, so long that `original_keys` repeats none.
 
-    Two keys are equal by chance with at least `min_probability`.
+    Two keys are equal by chance with at least `min_probability`. Two sorted logs are aligned, so their keys are equal
+    as often as neighbors are. That explains a short run only in a log that `has_own_keys`.
     """
-    is_match = np.zeros(len(new_keys), np.bool_)
-    if not len(old_keys):
-        return is_match
     original_keys = original_keys[-_SAMPLE_SIZE:]
     probability = max(min_probability, *map(_compute_collision_probability, (new_keys[-_SAMPLE_SIZE:], original_keys)))
-    if probability == 1:
-        return is_match
+    is_match = _match_runs(new_keys, old_keys, original_keys, probability)
+    if has_own_keys and is_match.any() and len(original_keys) > 1:
+        probability = max(probability, float(np.mean(original_keys[1:] == original_keys[:-1])))
+        is_long = _mark_runs(new_keys, old_keys, len(old_keys) * 3 // 4 + 1, _MIN_CHANGE_COUNT)
+        is_match &= is_long | _match_runs(new_keys, old_keys, original_keys, probability)
+    return is_match
+
+
+def _match_runs(new_keys: Array, old_keys: Array, original_keys: Array, probability: float) -> NDArray[np.bool_]:
+    if probability == 1 or not len(old_keys):
+        return np.zeros(len(new_keys), np.bool_)
     max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * len(old_keys))
+
+    def is_rare(length: int) -> bool:
+        return _compute_collision_probability(_hash_runs(original_keys, length)) <= max_probability
+
     length, max_length = math.ceil(math.log(max_probability, probability)), min(_MAX_RUN_LENGTH, len(new_keys))
     # Neighbors are not independent, as in a log that is sorted by model.
-    while length <= max_length and _compute_collision_probability(_hash_runs(original_keys, length)) > max_probability:
+    if probability > _MIN_TIED_PROBABILITY:
+        # A sorted column of two or three values has so few changes that a doubled length would skip them all.
+        length = bisect.bisect_left(range(max_length + 1), True, length, key=is_rare)
+    while length <= max_length and not is_rare(length):
         length *= 2
-    if length > max_length:
-        return is_match
-    if len(starts := np.flatnonzero(find_shared_keys(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))):
-        for offset in range(length):
-            is_match[starts + offset] = True
+    is_match = _mark_runs(new_keys, old_keys, length if length <= max_length else len(new_keys) + 1)
+    if is_match.any():
         gap_sizes = np.diff(np.flatnonzero(np.pad(is_match, 1, constant_values=True))) - 1
         is_match[~is_match] = np.repeat(gap_sizes <= _MAX_GAP_RATIO * length * (length > 1), gap_sizes)
     return is_match
+
+
+def _mark_runs(new_keys: Array, old_keys: Array, length: int, min_change_count: int = 0) -> NDArray[np.bool_]:
+    """Return which `new_keys` are in a run of `length`, with `min_change_count` changes, that `old_keys` has too."""
+    if length > min(len(new_keys), len(old_keys)):
+        return np.zeros(len(new_keys), np.bool_)
+    starts = np.flatnonzero(find_shared_keys(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))
+    change_counts, size = np.cumsum(np.diff(new_keys, prepend=new_keys[:1]) != 0), len(new_keys) + 1
+    starts = starts[change_counts[starts + length - 1] - change_counts[starts] >= min_change_count]
+    return np.cumsum(np.bincount(starts, minlength=size) - np.bincount(starts + length, minlength=size))[:-1] > 0
 
 
 def find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:

@@ -72,11 +72,14 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
     is_repeat, is_reused = np.zeros((2, len(new_rows)), np.bool_)
     # A small sample has too few pairs to show how often both values collide.
     min_probability = math.prod(estimate_collision_probability(keys[is_original]) for keys in value_keys[1:3])
+    has_own_keys = not is_departed.any() and any(
+        _has_own_keys(keys, queries, new_rows, is_old) for keys in columns.values()
+    )
     for index, keys in enumerate([extend_keys(value_keys[0], evaluations["model"]), *value_keys]):
         original_keys = keys[is_original]
         probability = min_probability if index < 2 else estimate_collision_probability(original_keys)
         for is_source in (is_old, is_absent):
-            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], original_keys, probability)
+            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], original_keys, probability, has_own_keys)
     is_later = times[new_rows] > times[is_old].max()
     for keys in value_keys[1:3]:
         is_repeat |= find_repeated_rare_values(keys[new_rows], keys[is_original])
@@ -127,6 +130,12 @@ def _clear_shared_keys(keys: Array, queries: Array, is_original: Array) -> Array
     return np.where(
         np.isin(keys, values[np.bincount(indices, own_queries != own_queries[positions][indices]) > 0]), 0, keys
     )
+
+
+def _has_own_keys(keys: Array, queries: Array, new_rows: Array, is_old: Array) -> bool:
+    """Return whether each old row has a key, and each of `new_rows` one that no other query has."""
+    own_keys = _clear_shared_keys(keys[new_rows], queries[new_rows], np.ones(len(new_rows), np.bool_))
+    return bool(own_keys.all() and keys[is_old].all() and not _find_reused_keys(keys, new_rows, is_old).any())
 
 
 def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np.bool_]:
