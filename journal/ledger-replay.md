@@ -18,14 +18,25 @@ A pass is deterministic. If the backup and the log give the exact bytes of each 
 
 The number of receipts must equal the number of missing sequence numbers, and this is checked before the log is read. Any other number may be an erasure, and a hosted embedder must not get that client's text. Each proven upload is committed by itself, so a failure or a kill leaves a ledger that is less old, and still refused.
 
-The log as it was in a lost round is taken to be the directory's files that were last modified before that round ended, or else the whole log. A wrong choice only fails the comparison.
+## Files that have grown since
 
-## Limits
+The first version took the files that were last modified before the lost round ended, or else the whole log. Any file that had grown since gave other bytes, and a node's current feedback file always has.
+The client knew where each file ended, so it now records that.
 
-A file that has grown since a lost upload, which includes a node's current feedback file, a changed setting, or a price change after that round, gives other bytes. Nothing records where such a file ended, and a search over its prefixes costs one pass each. A copy of the ledger inside the firm is the cure for those cases.
+| Where | Outcome |
+|---|---|
+| Nowhere: search the prefixes | One pass for each candidate, and the candidates multiply with each growing file. Not built |
+| Nowhere: cut at a timestamp | Logs need none, and a row's time is not the time of its write. Not built |
+| At the coordinator, encrypted | Works for a read-only log. But two sizes of a file give one row's length, and no part of the ledger may leave the firm. Not built |
+| In `/dev/shm` | A lost disk comes with a reboot |
+| Beside the log | Chosen. The catch-up needs the log anyway, so the record survives whenever it is of use |
 
-## The fault harness still demanded a refusal
+A size is a number of bytes for a text file, and of rows for Parquet, which grows by being rewritten. Readers used to read to the end of the file, wherever a writer had got to. They now stop at the size at which the file was listed, or no record could be exact.
+A log that cannot be written to has no record, and keeps the rule of modification times. A wrong choice only fails the comparison.
 
-The fault `client:old_disk` waited for the client to refuse its restored ledger. In one campaign the log had not changed since the copy, so the client repeated its
-two lost uploads and went on, and the harness timed out. Earlier runs had happened to change the log. The fault now also accepts a client that has every lost
-acknowledged upload again, byte for byte. An empty disk, and an old one after an erasure, must still be refused.
+A joined file that has grown, a changed setting, or a price change after the lost round still gives other bytes. The [copy in the firm store](ledger-copy.md) covers those.
+
+## The fault harness demanded a refusal
+
+The fault `client:old_disk` waited for the client to refuse its restored ledger. In one campaign the client repeated its two lost uploads and went on, and the harness timed out. I first wrote that the log had not changed since the copy. That was wrong: the harness appends 2 to 60 rows before every attempt. So few rows often only wait for a group, which would leave the bytes of an upload equal; I did not verify that for this run.
+The fault now also accepts a client that has every lost acknowledged upload again, byte for byte, and fails at once if the client continues with other bytes. An empty disk, and an old one after an erasure, must still be refused.

@@ -1,12 +1,17 @@
 """A backup of the ledger catches up if the receipts prove that the log gives the same uploads again."""
 
+import csv
+import json
 import shutil
 
+import pyarrow as pa
 import pytest
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.upload.blend_refresh import BlendRefresher
+from fedrouter.client.upload.file_sizes import DIRECTORY_NAME
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import LedgerError
@@ -21,7 +26,8 @@ from tests.unit.vocabulary.test_word_list import create_rows as create_text_rows
 
 
 class Firm:
-    def __init__(self, directory, admin):
+    def __init__(self, directory, admin, store_url=None):
+        self.store_url = store_url
         self.directory, self._admin, self.credentials = directory, admin, admin.add_firm("firm", 100)
         (directory / "logs").mkdir()
 
@@ -30,7 +36,7 @@ class Firm:
         if seed is not None:
             create_rows(300, seed, models=MODELS).write_parquet(self.directory / f"logs/{seed}.parquet")
         round_id = self._admin.open_round().round_id
-        upload_log(self.directory / "logs", self.credentials, self.directory / state_name)
+        upload_log(self.directory / "logs", self.credentials, self.directory / state_name, store_url=self.store_url)
         assert self._admin.wait_for_round(round_id).state == "published"
 
     def read_uploads(self, state_name):
@@ -54,6 +60,40 @@ def test_backup_repeats_the_uploads_of_a_growing_log(firm):
     *repeated_uploads, last_upload = firm.read_uploads("backup")
     assert repeated_uploads == firm.read_uploads("state")
     assert_same_content(Summary.from_bytes(last_upload), Summary.from_bytes(repeated_uploads[-1]))
+
+
+def write_rows(path, rows):
+    """A longer prefix of the rows gives a text file that starts with the same bytes."""
+    if path.suffix == ".parquet":
+        rows.write_parquet(path, row_group_size=250)
+        return
+    columns = {"model": rows.model, "quality": rows.quality, "cost": rows.cost, "embedding": rows.embedding.round(4)}
+    records = pa.table({name: values.tolist() for name, values in columns.items()}).to_pylist()
+    with path.open("w", newline="") as file:
+        if path.suffix == ".csv":
+            csv.writer(file).writerows([columns, *(record.values() for record in records)])
+        else:
+            file.writelines(f"{json.dumps(record)}\n" for record in records)
+
+
+@pytest.mark.parametrize("suffix", [".jsonl", ".csv", ".parquet"])
+def test_backup_repeats_the_uploads_of_a_file_that_has_grown_since(firm, suffix):
+    rows, path = create_rows(700, seed=1, models=MODELS), firm.directory / f"logs/growing{suffix}"
+    for row_count in (130, 130, 417):
+        write_rows(path, rows[:row_count])
+        firm.upload_file(None)
+    write_rows(path, rows)
+    firm.upload_file(2, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+    assert LedgerStore(firm.directory / "backup").load_ledger().count_log_rows() == 300 + 700 + 300
+
+
+def test_backup_repeats_the_uploads_of_added_files_without_a_record_of_their_sizes(firm):
+    for seed in (1, 2):
+        firm.upload_file(seed)
+    shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 
 @pytest.mark.parametrize("change", ["edited_log", "lost_erasure"])

@@ -121,6 +121,7 @@ def upload_summary(
         settings=replace(settings, accepted_embedding_space=accept_embedding_space),
         approved_digest=approved_digest,
         retry_seconds=retry_seconds,
+        store_url=store_url,
     )
     if refresher.list_node_directories() or refresher.send_blend or refresher.prices:
         with CoordinatorConnection(member, retry_seconds) as connection:
@@ -148,12 +149,15 @@ def preview_summary(
     expired_rounds: ExpiredRoundsOption = None,
     min_centroid_size: CentroidFloorOption = MIN_CENTROID_SIZE,
     min_cell_size: CellFloorOption = MIN_CELL_SIZE,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Show the words that an upload would disclose, and then all of it. Nothing is sent or recorded."""
     from fedrouter.client.upload.preview import preview_offline, preview_upload
 
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
+    if store_url:
+        client_holds.open_ledger_store(state_directory, store_url).fetch_ledger()
     if models is not None:
         names = [name.strip() for name in models.split(",")]
         preview = preview_offline(
@@ -215,7 +219,15 @@ def run_client(
         stop_event.set()
 
     def upload(member: Credentials) -> UploadResult:
-        return upload_log(log, member, state_directory, log_config=log_config, settings=settings, retry_seconds=10)
+        return upload_log(
+            log,
+            member,
+            state_directory,
+            log_config=log_config,
+            settings=settings,
+            retry_seconds=10,
+            store_url=store_url,
+        )
 
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
@@ -229,18 +241,22 @@ app.command("erase")(erase_queries)
 
 
 @app.command("history")
-def list_releases(state_directory: StateOption, as_json: JsonOption = False) -> None:
+def list_releases(state_directory: StateOption, store_url: StoreUrlOption = None, as_json: JsonOption = False) -> None:
     """List every upload, erasure, resolved hold and reset in the ledger."""
     from fedrouter.client.erasure.erase import describe_release
 
-    store = client_holds.open_ledger_store(state_directory)
+    store = client_holds.open_ledger_store(state_directory, store_url)
+    store.fetch_ledger()
     records = [describe_release(store, release) for release in store.load_header().releases]
     print_result(records, as_json, format_value([format_release(record) for record in records]))
 
 
 @app.command("confirm-ledger")
 def confirm_release_ledger(
-    credentials: CredentialsOption, state_directory: StateOption, as_json: JsonOption = False
+    credentials: CredentialsOption,
+    state_directory: StateOption,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
 ) -> None:
     """After a restore of the coordinator, state that the state directory was neither restored nor lost."""
     from fedrouter.client.upload.session import open_session
@@ -248,7 +264,7 @@ def confirm_release_ledger(
 
     with (
         CoordinatorConnection(load_credentials(credentials)) as connection,
-        open_session(connection, state_directory) as session,
+        open_session(connection, state_directory, store_url) as session,
     ):
         header = session.store.load_header()
         session.confirm_ledger(header)
@@ -262,6 +278,7 @@ def reset_release_ledger(
     state_directory: StateOption,
     log_config: LogConfigOption = None,
     force: Annotated[bool, typer.Option("--force", help="Reset a ledger that is still usable.")] = False,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Start again after losing the ledger. No query that is now in LOG will ever be released again."""
@@ -269,7 +286,9 @@ def reset_release_ledger(
 
     settings = ReleaseSettings(report_progress=_ProgressPrinter())
     member = load_credentials(credentials)
-    report = reset_ledger(log, member, state_directory, log_config=log_config, settings=settings, force=force)
+    report = reset_ledger(
+        log, member, state_directory, log_config=log_config, settings=settings, force=force, store_url=store_url
+    )
     print_result(report, as_json)
 
 

@@ -73,7 +73,13 @@ def connect_nodes(
     store = FirmStore(store_url, None, credentials) if store_url else None
     models = parse_model_list(prices) if prices else ()
     refresher = BlendRefresher(
-        log, log_config, state_directory, data_directories or (), send_blend if node_urls or store else None, models
+        log,
+        log_config,
+        state_directory,
+        data_directories or (),
+        send_blend if node_urls or store else None,
+        models,
+        store_url,
     )
     sender = ErasureSender(
         state_directory,

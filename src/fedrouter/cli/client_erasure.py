@@ -1,8 +1,10 @@
 """`fedrouter client erase`. Heavy modules are imported when it runs."""
 
 import sys
+from contextlib import ExitStack
 from datetime import UTC, datetime
 from pathlib import Path
+from tempfile import TemporaryDirectory
 from typing import TYPE_CHECKING, Annotated, Any, Literal
 
 import msgspec
@@ -46,6 +48,7 @@ def erase_queries(
 ) -> None:
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
     from fedrouter.cli.firm_erasure import FirmErasure
+    from fedrouter.client.ledger.store import LedgerStore
 
     try:
         lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
@@ -70,10 +73,22 @@ def erase_queries(
 
     member = load_credentials(credentials) if credentials else None
     directories = list({path.resolve(): path for path in data_directory or ()}.values())
-    erasure = FirmErasure(
-        state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run, store_url
-    )
-    report, copies = erasure.erase_identifiers({"query_id": query_ids, "client": client or (), "matter": matter or ()})
+    with ExitStack() as stack:
+        if store_url and not state_directory:
+            # The store's copy of the ledger is erased through a directory of its own.
+            store = LedgerStore(stack.enter_context(TemporaryDirectory(prefix="fedrouter-ledger-")), store_url, member)
+            store.fetch_ledger()
+            state_directory = store.directory if store.ledger_path.exists() else None
+        elif state_directory:
+            LedgerStore(state_directory, store_url, member).fetch_ledger()
+        erasure = FirmErasure(
+            state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run, store_url
+        )
+        report, copies = erasure.erase_identifiers(
+            {"query_id": query_ids, "client": client or (), "matter": matter or ()}
+        )
+        if state_directory:
+            LedgerStore(state_directory, store_url, member).fetch_ledger()
     fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
     text = format_value({**fields, "uploads": [format_release(record) for record in report.uploads]})
     if not (data_directory or store_url):

@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated, Any
 import msgspec
 import typer
 
-from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
 from fedrouter.errors import NotFoundError
 
 if TYPE_CHECKING:
@@ -25,10 +25,11 @@ StateOption = Annotated[
 def list_holds(
     state_directory: StateOption,
     include_resolved: Annotated[bool, typer.Option("--all", help="Also list the resolved holds.")] = False,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """List the holds that wait for an answer."""
-    store = open_ledger_store(state_directory)
+    store = open_ledger_store(state_directory, store_url)
     with store.hold_lock():
         holds = [hold for hold in store.load_header().holds if include_resolved or hold.resolution is None]
     print_result(holds, as_json, format_value(list(map(_format_hold, holds))) if holds else "No rows are held.")
@@ -42,6 +43,7 @@ def resolve_held_rows(
     is_rewritten: Annotated[
         bool, typer.Option("--rewritten", help="Some or all are edited copies of earlier rows. Withhold them.")
     ] = False,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Record whether the rows of a hold are new. The next upload applies the answer."""
@@ -49,18 +51,18 @@ def resolve_held_rows(
 
     if is_new == is_rewritten:
         raise typer.BadParameter("give either --new or --rewritten")
-    store = open_ledger_store(state_directory)
+    store = open_ledger_store(state_directory, store_url)
     with store.hold_lock(), store.update_ledger() as ledger:
         hold = resolve_hold(ledger, hold_id, "new" if is_new else "rewritten")
     print_result(hold, as_json, format_value(_format_hold(hold)))
 
 
-def open_ledger_store(state_directory: Path) -> "LedgerStore":
+def open_ledger_store(state_directory: Path, store_url: str | None = None) -> "LedgerStore":
     from fedrouter.client.ledger.store import LedgerStore
 
-    if not state_directory.is_dir():
+    if not (store_url or state_directory.is_dir()):
         raise NotFoundError(f"state_directory={str(state_directory)!r} does not exist")
-    return LedgerStore(state_directory)
+    return LedgerStore(state_directory, store_url)
 
 
 def _format_hold(hold: "Hold") -> dict[str, Any]:

@@ -4,8 +4,10 @@ The order makes a kill at any point safe: commit the ledger, write the exact byt
 number at the coordinator, send, then store the verified receipt. A later run resumes at the first missing step.
 """
 
+import os
 import shlex
 from dataclasses import dataclass, field, replace
+from pathlib import Path
 
 import msgspec
 
@@ -23,6 +25,7 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
+from fedrouter.client.upload.file_sizes import save_file_sizes
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -77,15 +80,17 @@ def upload_log(
     settings: ReleaseSettings = DEFAULT_SETTINGS,
     approved_digest: str | None = None,
     retry_seconds: float = DEFAULT_RETRY_SECONDS,
+    store_url: str | None = None,
 ) -> UploadResult:
     """Take part in the open round. An upload that misses its round moves on to the next one if that is open.
 
     With `approved_digest`, the `content_digest` of a preview, other content is refused. Raises RetryLaterError if no
-    round is open or the outcome is unknown; calling again is always safe.
+    round is open or the outcome is unknown; calling again is always safe. With `store_url`, the ledger is in that
+    shared firm store before anything is sent, and a lost or old `state_directory` continues from it.
     """
     with (
         CoordinatorConnection(credentials, retry_seconds) as connection,
-        open_session(connection, state_directory) as session,
+        open_session(connection, state_directory, store_url) as session,
     ):
         _catch_up_ledger(session, log, log_config, settings)
         source = open_source(log, log_config, session.store)
@@ -97,7 +102,7 @@ def upload_log(
             if receipt and (receipt.round_id == open_round.round_id if open_round else is_recovered):
                 _verify_receipt(receipt, credentials, session.store, receipt.round_id, receipt.upload_digest)
                 return UploadResult(receipt.round_id, receipt, was_sent=False)
-            prepared = _prepare_upload(session, header, source, settings, approved_digest)
+            prepared = _prepare_upload(session, header, log, source, settings, approved_digest)
             try:
                 receipt = send_upload(prepared, connection, state_directory)
             except ConflictError as error:
@@ -123,7 +128,7 @@ def prepare_upload(
         header = session.store.load_header()
         session.check_ledger(header)
         _recover_receipt(session, header)
-        return _prepare_upload(session, header, open_source(log, log_config, session.store), settings, None)
+        return _prepare_upload(session, header, log, open_source(log, log_config, session.store), settings, None)
 
 
 def send_upload(prepared: PreparedUpload, connection: CoordinatorConnection, state_directory: PathLike) -> Receipt:
@@ -205,6 +210,7 @@ def _catch_up_ledger(
 def _prepare_upload(
     session: LedgerSession,
     header: LedgerHeader,
+    log: PathLike | LogSource,
     source: LogSource,
     settings: ReleaseSettings,
     approved_digest: str | None,
@@ -229,6 +235,10 @@ def _prepare_upload(
                 exclusion_digest=_compute_exclusion_digest(source, settings),
             )
         session.store.save_upload(prepared.sequence, prepared.content)
+        # No backup can repeat a first upload, and a shared store needs no backup.
+        is_repeatable = prepared.sequence > 1 and not session.store.is_shared
+        if is_repeatable and isinstance(log, str | os.PathLike) and hasattr(source, "list_file_sizes"):
+            save_file_sizes(Path(log), prepared.digest, source.list_file_sizes())
     session.advance_ledger(header)
     return prepared
 

@@ -88,6 +88,7 @@ def erase_rows(
     dry_run: bool = False,
     cache_directory: Path | None = None,
     decision_hashes: Collection[int] = (),
+    store_url: str | None = None,
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
 
@@ -98,7 +99,8 @@ def erase_rows(
     entry = replace(create_erasure_entry(identifiers), decision_digests=frozenset(decision_hashes) - {0})
     if not entry.identifiers:
         raise InvalidInputError("no query ID, client or matter was given")
-    store = LedgerStore(state_directory)
+    store = LedgerStore(state_directory, store_url, credentials)
+    store.fetch_ledger()
     if not store.ledger_path.exists():
         # A preview may have filled a cache. The reset of a lost ledger still needs those vectors.
         if not (dry_run or store.get_last_upload_sequence()):

@@ -49,12 +49,16 @@ def reset_ledger(
     log_config: PathLike | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
     force: bool = False,
+    store_url: str | None = None,
 ) -> ResetReport:
     """Start again after losing the ledger. No query now in `log`, or in a readable old ledger, is released again.
 
     A current ledger is reset only with `force`.
     """
-    with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
+    with (
+        CoordinatorConnection(credentials) as connection,
+        open_session(connection, state_directory, store_url) as session,
+    ):
         store, status = session.store, session.status
         # The restrictions and the history may be readable although a block is not.
         old_header, is_usable = store.recover_header(), False

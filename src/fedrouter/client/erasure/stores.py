@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from fedrouter.client.erasure.cache_locations import WORD_COUNTS_FILE_NAME, list_cache_directories
@@ -19,6 +20,7 @@ from fedrouter.embedders.cache import (
     read_cached_embeddings,
 )
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.numerics.arrays import Array
 
 
@@ -72,7 +74,9 @@ class LedgerRecords:
         kinds = {kind for kind, _ in entry.identifiers}
         header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if kind in kinds}
         if entry.identifiers:
-            header.append_release("erasure")
+            # Two copies of a ledger that apply one erasure stay the same ledger. The key hides the entry.
+            key = header.text_key, [release.ledger_digest for release in header.releases[-1:]], entry.erasure_id
+            header.append_release("erasure", ledger_digest=compute_digest(msgspec.json.encode(key)))
         self._store.save_ledger(self.ledger)
         return record_count
 

@@ -8,18 +8,19 @@
     uploads/<sequence>.summary        the exact bytes of an upload
     uploads/<sequence>.receipt.json   its verified receipt
 
-Replacing `ledger` is the only commit point. Blocks are durable before it and are deleted only after it.
+Replacing `ledger` is the only commit point. Blocks are durable before it and are deleted only after it. With a shared
+firm store, the commit point is there, and the directory is a cache; see `store_copy`.
 """
 
 import fcntl
 import os
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 import numpy as np
@@ -35,6 +36,7 @@ from fedrouter.client.ledger.migration import (
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
+from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import ErasedSet, ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import (
@@ -48,6 +50,9 @@ from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.arrays import Array
 
+if TYPE_CHECKING:
+    from fedrouter.client.ledger.store_copy import LedgerCopy
+
 BLOCK_SIZE = 2 << 20
 _CHECKSUM_SIZE = 16
 _IO_THREAD_COUNT, _EARLY_WRITE_THREAD_COUNT = 8, 2
@@ -59,6 +64,9 @@ class _Manifest(msgspec.Struct):
     block_size: int
     block_digests: dict[str, list[str]]
     format_version: int = 1
+
+    def list_block_digests(self) -> set[str]:
+        return set[str]().union(*self.block_digests.values())
 
 
 class _EarlierManifest(_Manifest):
@@ -89,20 +97,36 @@ def _split_blocks(values: Array) -> tuple[Array, Array]:
     return content[:tail_offset].reshape(-1, BLOCK_SIZE), content[tail_offset:]
 
 
+def _decode_manifest(content: bytes) -> tuple[_Manifest, dict[str, Array]]:
+    manifest, tails = _EARLIER_FORMATS.get(content[: len(_FORMAT.magic) + 2], _FORMAT).decode(content[:-_CHECKSUM_SIZE])
+    if isinstance(manifest.header, EarlierHeader):
+        manifest.header = upgrade_header(manifest.header)
+    return manifest, tails
+
+
 class LedgerStore:
     """The files of one state directory. Reading or writing the ledger requires `hold_lock`."""
 
-    def __init__(self, state_directory: PathLike) -> None:
+    def __init__(
+        self, state_directory: PathLike, store_url: str | None = None, credentials: Credentials | None = None
+    ) -> None:
         self.directory = Path(state_directory)
         self.ledger_path = self.directory / "ledger"
         self.erasure_log = ErasureLog(self.directory, self.ledger_path)
         self._restrictions_path = self.directory / "restrictions.json"
         self._block_directory = self.directory / "blocks"
         self._upload_directory = self.directory / "uploads"
+        self.is_shared = bool(store_url)
+        self._copy: LedgerCopy | None = None
+        if store_url:
+            # Imported on use: SQLAlchemy adds to the start-up time of a client without a store.
+            from fedrouter.client.ledger import store_copy
+
+            self._copy = store_copy.LedgerCopy(self, store_url, credentials)
 
     @contextmanager
     def hold_lock(self) -> Iterator[None]:
-        """Exclude other runs, then migrate an old ledger and finish incomplete erasures.
+        """Exclude other runs, then fetch a later ledger from the firm store, migrate it and finish erasures.
 
         The kernel releases the lock if the process dies.
         """
@@ -114,13 +138,21 @@ class LedgerStore:
                 raise RetryLaterError(
                     f"state_directory={str(self.directory)!r} is in use by another client run", "ledger_locked"
                 ) from None
-            self._update_directory()
-            yield
+            with self._copy.firm_store if self._copy else nullcontext():
+                self._update_directory()
+                yield
+
+    def fetch_ledger(self) -> None:
+        """Bring the directory up to date with a shared store, for a caller that reads it without the lock."""
+        with self.hold_lock() if self._copy else nullcontext():
+            pass
 
     def _update_directory(self) -> None:
         # Imported on use, because those stores save the ledger through this class.
         from fedrouter.client.erasure.stores import finish_erasures
 
+        if self._copy:
+            self._copy.synchronize()
         # Each caller that needs the ledger reports its damage, and a reset continues without it.
         with suppress(FileNotFoundError, LedgerError):
             with self.ledger_path.open("rb") as file:
@@ -216,14 +248,22 @@ class LedgerStore:
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)
         manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests, _FORMAT.format_version), tails)
-        self._write_file(self.ledger_path, manifest + xxhash.xxh3_128_digest(manifest))
-        if ledger.header.erasures:
-            self.erasure_log.append_entries(ledger.header.erasures)
-        restrictions = msgspec.convert(ledger.header, _Restrictions, from_attributes=True)
+        content = manifest + xxhash.xxh3_128_digest(manifest)
+        if self._copy:
+            self._copy.save_manifest(content)
+        self.commit_manifest(content)
+
+    def commit_manifest(self, content: bytes) -> None:
+        """Make `content` the ledger. Its blocks must be durable."""
+        manifest = self.decode_manifest(content)
+        self.write_file(self.ledger_path, content)
+        if manifest.header.erasures:
+            self.erasure_log.append_entries(manifest.header.erasures)
+        restrictions = msgspec.convert(manifest.header, _Restrictions, from_attributes=True)
         content, path = msgspec.json.encode(restrictions), self._restrictions_path
         if path.read_bytes() != content if path.exists() else restrictions != _Restrictions():
-            self._write_file(path, content)
-        self._delete_block_files(stored_digests.difference(*block_digests.values()))
+            self.write_file(path, content)
+        self._delete_block_files(self._list_block_files() - manifest.list_block_digests())
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
 
@@ -242,12 +282,10 @@ class LedgerStore:
         return spaces
 
     def save_upload(self, sequence: int, content: bytes) -> None:
-        create_private_directory(self._upload_directory)
-        self._write_file(self.get_upload_path(sequence), content)
+        self.write_file(self.get_upload_path(sequence), content)
 
     def save_receipt(self, sequence: int, receipt: Receipt) -> None:
-        create_private_directory(self._upload_directory)
-        self._write_file(self._get_receipt_path(sequence), msgspec.json.encode(receipt))
+        self.write_file(self._get_receipt_path(sequence), msgspec.json.encode(receipt))
 
     def load_receipt(self, sequence: int) -> Receipt | None:
         """Return None also for a damaged file: the coordinator repeats the latest receipt."""
@@ -266,15 +304,18 @@ class LedgerStore:
             raise self._create_error("is missing although the directory holds earlier uploads or erasures")
         return False
 
+    def read_intact_manifest(self) -> bytes:
+        """Return the content of the file `ledger`, or nothing if it is missing or damaged."""
+        content = self.ledger_path.read_bytes() if self.ledger_path.exists() else b""
+        return content if xxhash.xxh3_128_digest(content[:-_CHECKSUM_SIZE]) == content[-_CHECKSUM_SIZE:] else b""
+
+    def decode_manifest(self, content: bytes) -> _Manifest:
+        return _decode_manifest(content)[0]
+
     def _load_manifest(self) -> tuple[_Manifest, dict[str, Array]]:
-        content = self.ledger_path.read_bytes()
-        manifest = content[:-_CHECKSUM_SIZE]
-        if xxhash.xxh3_128_digest(manifest) != content[-_CHECKSUM_SIZE:]:
+        if not (content := self.read_intact_manifest()):
             raise self._create_error("is damaged: its checksum does not match")
-        decoded, tails = _EARLIER_FORMATS.get(manifest[: len(_FORMAT.magic) + 2], _FORMAT).decode(manifest)
-        if isinstance(decoded.header, EarlierHeader):
-            decoded.header = upgrade_header(decoded.header)
-        return decoded, tails
+        return _decode_manifest(content)
 
     def _list_block_files(self) -> set[str]:
         return set(os.listdir(self._block_directory)) if self._block_directory.exists() else set()
@@ -283,24 +324,27 @@ class LedgerStore:
         for name in names:
             os.unlink(self._block_directory / name)
 
-    def _write_file(self, path: Path, content: bytes | memoryview) -> None:
+    def write_file(self, path: Path, content: bytes | memoryview) -> None:
         """Keep the ledger's owner: after an erasure by root, the service must still be able to read its files."""
+        if not path.parent.is_dir():
+            create_private_directory(path.parent)
         write_file_atomically(path, content, template=self.ledger_path if self.ledger_path.exists() else None)
 
     def _write_block(self, block: Array, reusable_digests: set[str]) -> str:
         digest = xxhash.xxh3_128_hexdigest(block.data)
         if digest not in reusable_digests:
-            self._write_file(self._block_directory / digest, block.data)
+            self.write_file(self._block_directory / digest, block.data)
         return digest
 
     def _read_block(self, digest: str, block: Array) -> None:
-        try:
-            with open(self._block_directory / digest, "rb") as file:
-                is_complete = file.readinto(block.data) == len(block) and not file.read(1)
-            if not is_complete or xxhash.xxh3_128_hexdigest(block.data) != digest:
-                raise self._create_error(f"is damaged: block={digest} does not match its checksum")
-        except FileNotFoundError:
-            raise self._create_error(f"is damaged: block={digest} is missing") from None
+        with suppress(FileNotFoundError), open(self._block_directory / digest, "rb") as file:
+            is_complete = file.readinto(block.data) == len(block) and not file.read(1)
+            if is_complete and xxhash.xxh3_128_hexdigest(block.data) == digest:
+                return
+        if not (self._copy and (content := self._copy.fetch_block(digest))):
+            problem = "does not match its checksum" if (self._block_directory / digest).exists() else "is missing"
+            raise self._create_error(f"is damaged: block={digest} {problem}")
+        block[:] = np.frombuffer(content, np.uint8)
 
     def _create_error(self, problem: str) -> LedgerError:
         return LedgerError(f"the ledger in state_directory={str(self.directory)!r} {problem}; {RESET_ADVICE}")

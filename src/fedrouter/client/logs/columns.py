@@ -1,6 +1,7 @@
 """Finds the requested fields among a file's columns."""
 
 import re
+import sys
 import unicodedata
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
@@ -23,12 +24,16 @@ _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
 class FileSegment(NamedTuple):
-    """A text file, or one row group of a Parquet file with the file's metadata and the number of earlier rows."""
+    """A text file, or one row group of a Parquet file with the file's metadata and the number of earlier rows.
+
+    `size` is the number of the text's bytes, or of the row group's rows, that are read, however the file grows.
+    """
 
     path: Path
     row_group_index: int = 0
     first_row: int = 0
     metadata: Any = None
+    size: int = sys.maxsize
 
 
 @dataclass(frozen=True, repr=False)

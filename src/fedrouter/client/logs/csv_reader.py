@@ -29,25 +29,27 @@ _DELIMITERS = ",;\t|"
 _MAX_HEADER_LENGTH = 1 << 16
 
 
-def open_stream(path: Path, source: pa.NativeFile | None = None) -> pa.NativeFile:
-    """Open a file, or `source` in its place, decompressing it if its extension says so."""
-    return pa.input_stream(source or path, _COMPRESSIONS.get(path.suffix.lower()))
+def open_stream(segment: FileSegment, source: pa.NativeFile | None = None) -> pa.NativeFile:
+    """Open the segment's bytes of its file, or of `source`, decompressing them if the extension says so."""
+    source = source or pa.OSFile(str(segment.path))
+    stream = source.get_stream(0, min(segment.size, source.size()))
+    return pa.input_stream(stream, _COMPRESSIONS.get(segment.path.suffix.lower()))
 
 
-def open_text(path: Path, encoding: str, source: pa.NativeFile | None = None) -> io.TextIOWrapper:
+def open_text(segment: FileSegment, encoding: str, source: pa.NativeFile | None = None) -> io.TextIOWrapper:
     is_utf_8 = codecs.lookup(encoding).name.startswith("utf-8")
-    if not is_utf_8 and source is None and _has_utf_8_characters(path):
+    if not is_utf_8 and source is None and _has_utf_8_characters(segment):
         # Most encodings accept any bytes, and a misread label escapes its exclusion.
         raise InvalidLogError(
-            f"{path} is UTF-8 text, but the log config has encoding={encoding!r}; "
+            f"{segment.path} is UTF-8 text, but the log config has encoding={encoding!r}; "
             "save all of the log's files as UTF-8, and remove that setting"
         )
-    return io.TextIOWrapper(open_stream(path, source), "utf-8-sig" if is_utf_8 else encoding)
+    return io.TextIOWrapper(open_stream(segment, source), "utf-8-sig" if is_utf_8 else encoding)
 
 
-def _has_utf_8_characters(path: Path) -> bool:
+def _has_utf_8_characters(segment: FileSegment) -> bool:
     """Return whether the file has a character outside ASCII, and is valid UTF-8 up to the end of that block."""
-    with contextlib.suppress(UnicodeDecodeError), io.TextIOWrapper(open_stream(path), "utf-8") as file:
+    with contextlib.suppress(UnicodeDecodeError), io.TextIOWrapper(open_stream(segment), "utf-8") as file:
         return not all(map(str.isascii, iter(partial(file.read, BLOCK_SIZE), "")))
     return False
 
@@ -55,7 +57,7 @@ def _has_utf_8_characters(path: Path) -> bool:
 def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
     path = segment.path
-    with open_text(path, encoding) as file:
+    with open_text(segment, encoding) as file:
         lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
     if not any(line.strip() for line in lines):
         return
@@ -97,10 +99,9 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
         return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows, unterminated_row)
 
-    # The parser and the scanner get the same bytes, although a writer may be appending.
+    # The parser and the scanner get the same bytes, although the file may be replaced.
     source = pa.OSFile(str(path))
-    size = source.size()
-    parsed, file = open_stream(path, source.get_stream(0, size)), open_text(path, encoding, source.get_stream(0, size))
+    parsed, file = open_stream(segment, source), open_text(segment, encoding, source)
     file.reconfigure(errors="replace")
     for _ in range(header_index):
         file.readline()

@@ -32,7 +32,7 @@ _DECODING_ERRORS = (ValueError, msgspec.DecodeError, RecursionError)
 def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each decode one batch and can run on any thread."""
     path = segment.path
-    with open_text(path, encoding) as file:
+    with open_text(segment, encoding) as file:
         line_count, is_first_block = 0, True
         # Reading by line would release the GIL every 8 KiB, and then wait for the threads that decode.
         while block := file.read(BLOCK_SIZE) + file.readline(MAX_LINE_LENGTH):

@@ -27,7 +27,7 @@ def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
 
 def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch and can run on any thread."""
-    path, group_index, first_row, metadata = segment
+    path, group_index, first_row, metadata, size = segment
     group, all_names = metadata.row_group(group_index), metadata.schema.to_arrow_schema().names
     request.check_fields(locations := request.find_locations(all_names), path)
     names = request.select_columns(all_names)
@@ -54,7 +54,8 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
             ):
                 batch_size = min(batch_size, max(BATCH_BYTE_COUNT * sample.num_rows // max(sample.nbytes, 1), 1))
         for batch in file.iter_batches(batch_size, [group_index], names, use_threads=False):
-            yield partial(create_batch, row_count, batch)
+            if row_count < size:
+                yield partial(create_batch, row_count, batch[: size - row_count])
             row_count += batch.num_rows
     if row_count != group.num_rows:
         raise EOFError(f"the row group has row_count={row_count}, expected {group.num_rows}")
@@ -69,8 +70,8 @@ def list_row_groups(path: Path) -> list[FileSegment]:
             # On damaged column metadata, `RowGroupMetaData.column` aborts the process, whereas a read raises an
             # exception. So read a row first, and never use `statistics`. See journal/parquet-pages.md.
             if next(file.iter_batches(1, [index], use_threads=False), None) is not None:
-                segments.append(FileSegment(path, index, row_count, metadata))
-                row_count += metadata.row_group(index).num_rows
+                segments.append(FileSegment(path, index, row_count, metadata, metadata.row_group(index).num_rows))
+                row_count += segments[-1].size
     if row_count != metadata.num_rows:
         raise ValueError(f"the row groups have row_count={row_count}, expected {metadata.num_rows}")
     offsets = [byte_range.start for byte_range in itertools.chain(*map(_list_byte_ranges, segments))]
@@ -82,7 +83,10 @@ def list_row_groups(path: Path) -> list[FileSegment]:
 def describe_row_group(segment: FileSegment) -> tuple[bytes, list[range]]:
     """Return the schema and the byte ranges that determine a row group's rows, wherever it lies in the file."""
     schema = segment.metadata.schema.to_arrow_schema().remove_metadata()
-    return schema.serialize().to_pybytes(), _list_byte_ranges(segment)
+    omitted_count = max(segment.metadata.row_group(segment.row_group_index).num_rows - segment.size, 0)
+    return schema.serialize().to_pybytes() + (b"%d" % omitted_count if omitted_count else b""), _list_byte_ranges(
+        segment
+    )
 
 
 def _list_byte_ranges(segment: FileSegment) -> list[range]:

@@ -71,12 +71,17 @@ def find_files(path: Path) -> list[Path]:
     return [path]
 
 
-def list_segments(files: Iterable[Path]) -> list[FileSegment]:
+def list_segments(files: Iterable[Path], get_max_size: Callable[[Path], int] | None = None) -> list[FileSegment]:
+    """`get_max_size` limits the sum of the sizes of a file's segments."""
     segments = []
     for path in files:
         with translate_errors(path):
-            segments += list_row_groups(path) if is_parquet_file(path) else [FileSegment(path)]
-    return segments
+            is_parquet = is_parquet_file(path)
+            segments += list_row_groups(path) if is_parquet else [FileSegment(path, size=path.stat().st_size)]
+    if get_max_size is None:
+        return segments
+    sizes = (min(segment.size, get_max_size(segment.path) - segment.first_row) for segment in segments)
+    return [segment._replace(size=size) for segment, size in zip(segments, sizes, strict=True) if size > 0]
 
 
 def compute_fingerprints(segments: Sequence[FileSegment], *, in_background: bool = False) -> Iterator[bytes]:
@@ -84,9 +89,7 @@ def compute_fingerprints(segments: Sequence[FileSegment], *, in_background: bool
     digests, pieces = [], []
     for index, segment in enumerate(segments):
         with translate_errors(segment.path):
-            schema, byte_ranges = (
-                describe_row_group(segment) if segment.metadata else (b"", [range(segment.path.stat().st_size)])
-            )
+            schema, byte_ranges = describe_row_group(segment) if segment.metadata else (b"", [range(segment.size)])
         digests.append(xxhash.xxh3_128(schema))
         for byte_range in byte_ranges:
             pieces += [

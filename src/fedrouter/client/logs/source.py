@@ -110,6 +110,17 @@ class FileLog:
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
+        self._get_max_size: Callable[[Path], int] | None = None
+        self._listed_parts = self._list_parts()
+
+    def list_file_sizes(self) -> dict[Path, int]:
+        """Return how much of each file the latest pass has read, in the units of `FileSegment.size`."""
+        segments = (segment for part in self._listed_parts for segment in part.segments)
+        return {segment.path: segment.first_row + segment.size for segment in segments}
+
+    def limit_files(self, get_max_size: Callable[[Path], int]) -> None:
+        """Read only the start of each file. Joined files stay whole."""
+        self._get_max_size = get_max_size
         self._listed_parts = self._list_parts()
 
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
@@ -575,9 +586,10 @@ class FileLog:
             default_costs=config.default_costs,
             embedding_space=config.embedding_space,
         )
+        segments, other_segments = (readers.list_segments(group, self._get_max_size) for group in (files, other_files))
         return [
-            _Part(name, files, readers.list_segments(files), config, score_paths, list(trace_files.values())),
-            _Part("the feedback log", other_files, readers.list_segments(other_files), feedback_config),
+            _Part(name, files, segments, config, score_paths, list(trace_files.values())),
+            _Part("the feedback log", other_files, other_segments, feedback_config),
         ]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:

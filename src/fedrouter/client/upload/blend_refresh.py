@@ -6,7 +6,6 @@ from functools import partial
 from pathlib import Path
 
 from fedrouter.client.evaluation.blend_sample import create_blend
-from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.summarize.summarizer import open_source
@@ -28,17 +27,18 @@ class BlendRefresher:
     data_directories: Sequence[Path]
     send_blend: Callable[[bytes], None] | None
     prices: Sequence[ModelSpec]
+    store_url: str | None = None
 
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
         """Return the digest of the new blend, or None if there is no table yet."""
-        status, store = fetch_status(connection), LedgerStore(self.state_directory)
+        status = fetch_status(connection)
         if (table := fetch_table(connection, status, self.state_directory)) is None:
             return None
         # Otherwise, rows that were read before an erasure could be written after it.
-        with open_session(connection, self.state_directory) as session:
+        with open_session(connection, self.state_directory, self.store_url) as session:
             # A missing or old ledger lacks the erasures since.
-            session.check_ledger(header := store.load_header())
-            source = open_source(self.log, self.log_config, store)
+            session.check_ledger(header := session.store.load_header())
+            source = open_source(self.log, self.log_config, session.store)
             set_default_embedder(source, status.embedder, connection.fetch_file)
             # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
             retired_names = set(header.models) - {model.name for model in table.header.models}

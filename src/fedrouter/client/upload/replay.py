@@ -6,6 +6,7 @@ cells, which is all that the original guaranteed. See journal/ledger-replay.md.
 
 import logging
 import os
+import sys
 from collections.abc import Callable, Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -16,6 +17,7 @@ from fedrouter.client.erasure.exclusion import record_erased_texts
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.log_source import LogSource
 from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.upload.file_sizes import load_file_sizes
 from fedrouter.client.upload.session import LedgerSession
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.files import PathLike
@@ -41,7 +43,7 @@ def replay_lost_uploads(
         for upload in _list_lost_uploads(session, session.store.load_header()):
             open_round = OpenRound(upload.receipt.round_id, upload.end_ms, upload.models)
             session.status = replace(status, open_round=open_round, table_version=upload.table_version)
-            sources = _open_earlier_logs(session, log, log_config, upload.end_ms)
+            sources = _open_earlier_logs(session, log, log_config, upload)
             if not any(_replay_upload(session, upload, source, summarize_again) for source in sources):
                 return
             logger.warning(
@@ -68,16 +70,20 @@ def _list_lost_uploads(session: LedgerSession, header: LedgerHeader) -> list[Ack
 
 
 def _open_earlier_logs(
-    session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, end_ms: int
+    session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, upload: AcknowledgedUpload
 ) -> Iterator[LogSource]:
-    """Yield what the log may have been at `end_ms`: a directory's files from before then, or all of it."""
-    if isinstance(log, str | os.PathLike) and Path(log).is_dir():
+    """Yield what the log may have been at `upload`: its files at their recorded sizes, or all of it."""
+    if isinstance(log, str | os.PathLike):
         # Imported on use, as in `open_source`.
-        from fedrouter.client.logs.readers import find_files
+        from fedrouter.client.logs.firm_log import open_filtered_log
 
-        files = find_files(Path(log))
-        if 0 < len(earlier_files := [file for file in files if 1000 * file.stat().st_mtime <= end_ms]) < len(files):
-            yield open_source(earlier_files, log_config, session.store)
+        source = open_filtered_log(log, log_config, session.store, session.store.load_header())
+        # A read-only log has no record. Its files from before the round's end may then be the right ones.
+        source.limit_files(
+            load_file_sizes(Path(log), upload.receipt.upload_digest)
+            or (lambda path: sys.maxsize * (1000 * path.stat().st_mtime <= upload.end_ms))
+        )
+        yield source
     yield open_source(log, log_config, session.store)
 
 

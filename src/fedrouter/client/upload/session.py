@@ -147,7 +147,9 @@ class LedgerSession:
 
 
 @contextmanager
-def open_session(connection: CoordinatorConnection, state_directory: PathLike) -> Iterator[LedgerSession]:
-    store = LedgerStore(state_directory)
+def open_session(
+    connection: CoordinatorConnection, state_directory: PathLike, store_url: str | None = None
+) -> Iterator[LedgerSession]:
+    store = LedgerStore(state_directory, store_url, connection.credentials)
     with store.hold_lock():
         yield LedgerSession(connection, store)
