@@ -17,6 +17,7 @@ from msgspec.structs import replace
 from fedrouter.cli.firm_blocks import report_silent_nodes
 from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
@@ -34,8 +35,8 @@ from fedrouter.formats.erasure_log import (
 )
 from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
 from fedrouter.formats.identifiers import Identifier
-from fedrouter.integrations.usage.erasure import list_erasable_stores
-from fedrouter.integrations.usage.store import OVERHEAD_SUFFIX, find_usage_record
+from fedrouter.integrations.usage.erasure import UsageFiles
+from fedrouter.integrations.usage.reading import has_answer_record
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.attempts import find_other_attempts
 from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
@@ -117,14 +118,14 @@ class FirmErasure:
 
     def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         query_ids = identifiers.get("query_id", ())
-        attempt_ids = [value for path in self.data_directories for value in _list_other_attempts(path, query_ids)]
+        attempt_ids = [value for path in self.data_directories for value in self._list_other_attempts(path, query_ids)]
         identifiers = {**identifiers, "query_id": [*query_ids, *attempt_ids]}
         entry = create_erasure_entry(identifiers)
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
         entries = [other for path in self.data_directories for other in open_erasure_log(path).read_entries()]
         entries += self._shared_store.run(load_erasures) if self._shared_store else []
         entry = replace(entry, decision_digests=_find_recorded_decisions(entry, entries))
-        usage_stores = [store for path in self.data_directories for store in list_erasable_stores(path)]
+        usage_stores = [UsageFiles(self._open_store(path), path) for path in self.data_directories]
         entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
         # No lock keeps the nodes of a shared store from redacting these, once the ledger has the erasure.
         embeddings = [rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)]
@@ -135,6 +136,9 @@ class FirmErasure:
             report, copies = self._erase_copies(identifiers, entry, report, blend_paths, embeddings)
         if self.state_directory and not self.dry_run:
             delete_partial_files(self.state_directory, BLEND_FILE_NAME)
+            FeedbackStore(get_copy_directory(self.state_directory)).redact_records(entry)
+            if self._shared_store and get_copy_directory(self.state_directory).exists():  # For unattributed rows.
+                update_grade_copy(self._shared_store, self.state_directory)
         if not report.query_count and not entry.decision_digests and copies in (None, CopyReport()):
             raise NotFoundError(
                 "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
@@ -142,6 +146,21 @@ class FirmErasure:
                 + (". Later rows with them are withheld" if self.state_directory and not self.dry_run else "")
             )
         return report, copies
+
+    def _open_store(self, data_directory: Path) -> FirmStore:
+        return self._shared_store or FirmStore(None, data_directory)
+
+    def _list_other_attempts(self, data_directory: Path, query_ids: Sequence[str]) -> list[str]:
+        """A gateway's or plug-in's reply names only one decision of its request."""
+        store, read_graded_ids = self._open_store(data_directory), functools.cache(read_feedback_ids)
+
+        @functools.cache
+        def has_answer(decision_id: str) -> bool:
+            return has_answer_record(store, data_directory, decision_id) or decision_id in read_graded_ids(
+                data_directory
+            )
+
+        return find_other_attempts(data_directory, query_ids, has_answer)
 
     def _list_local_records(self) -> list[RecordStore]:
         return [store for path in self.data_directories for store in (AuditStore(path), FeedbackStore(path))]
@@ -186,7 +205,7 @@ class FirmErasure:
         select_more = select_calibration_rows if erase_unattributed else None
         blend_stores = {path: BlendStore(path, blend_filter) for path in self.data_directories}
         other_stores: dict[Path, list[ErasableStore]] = {
-            path: [FeedbackStore(path, select_more), AuditStore(path), *list_erasable_stores(path)]
+            path: [FeedbackStore(path, select_more), AuditStore(path), UsageFiles(self._open_store(path), path)]
             for path in blend_stores
         }
         matches = [(store.name, store.find_records(entry)) for stores in other_stores.values() for store in stores]
@@ -206,7 +225,7 @@ class FirmErasure:
             unattributed.feedback_row_count,
             unattributed.audit_record_count,
             unattributed.decision_ids,
-            counts["usage"],
+            counts["usage"] + counts[UsageFiles.name],
             sum(len(store.find_copies(entry)) for store in blend_stores.values()),
             sum(erase_blend_rows(path, entry, blend_filter, dry_run=True) for path in blend_paths) or counts["blend"],
         )
@@ -244,18 +263,3 @@ def _find_recorded_decisions(entry: ErasureEntry, other_entries: Sequence[Erasur
     identifiers = entry.identifiers | {Identifier("untyped", digest) for _, digest in entry.identifiers}
     entries = (other for other in other_entries if other.identifiers & identifiers)
     return frozenset[int]().union(*(other.decision_digests for other in entries))
-
-
-def _list_other_attempts(data_directory: Path, query_ids: Sequence[str]) -> list[str]:
-    """A gateway's or plug-in's reply names only one decision of its request."""
-    read_graded_ids = functools.cache(read_feedback_ids)
-
-    @functools.cache
-    def has_answer(decision_id: str) -> bool:
-        with contextlib.suppress(NotFoundError):
-            records = (find_usage_record(data_directory, decision_id + suffix) for suffix in ("", "-all"))
-            if any(record and not record.model.endswith(OVERHEAD_SUFFIX) for record in records):
-                return True
-        return decision_id in read_graded_ids(data_directory)
-
-    return find_other_attempts(data_directory, query_ids, has_answer)

@@ -18,7 +18,7 @@ from fedrouter.formats.identifiers import Identifier, get_short_decision_id, lis
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.blends import BlendStore
-from fedrouter.router.erasure.records import AuditStore, FeedbackStore
+from fedrouter.router.erasure.records import AuditStore, FeedbackStore, GradeStore
 from tests.support.client_logs import MODELS, create_rows, find_withheld_queries
 from tests.support.logs import create_text_frame, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import TablePublisher
@@ -62,19 +62,21 @@ def fill_blend(directory):
     return lambda: BlendStore(directory), QUERY_IDS
 
 
-def fill_usage(directory):
+def fill_usage(directory, store_url=None):
     records = [
         UsageRecord(query_id, int(time.time()), "small", *labels, 10, 0, 10, 1.0, False)
         for query_id, labels in zip(QUERY_IDS, LABELS, strict=False)
     ]
-    write_records(store := FirmStore(None, directory), directory, records)
+    write_records(store := FirmStore(store_url, directory), directory, records)
     return lambda: UsageLabels(store), QUERY_IDS
 
 
-def fill_node(directory, store_class):
+def fill_node(directory, store_class, store_url=None):
     with contextlib.closing(TablePublisher(directory)) as publisher:
         publisher.publish_table(5)
-        with Router(publisher.credentials_path, directory / "data", floor_directory=directory / "floor") as router:
+        with Router(
+            publisher.credentials_path, directory / "data", floor_directory=directory / "floor", store_url=store_url
+        ) as router:
             decision_ids = [
                 router.route(embedding, client=client, matter=matter).decision_id
                 for embedding, (client, matter) in zip(create_rows(3).embedding, LABELS, strict=True)
@@ -92,13 +94,20 @@ STORES = {
     "feedback": lambda directory: fill_node(directory, FeedbackStore),
     "audit": lambda directory: fill_node(directory, AuditStore),
 }
+SHARED_STORES = {
+    "shared usage": fill_usage,
+    "shared feedback": lambda directory, url: fill_node(directory, lambda _: GradeStore(FirmStore(url)), url),
+}
 
 
-@pytest.fixture(params=STORES)
+@pytest.fixture(params=[*STORES, *(pytest.param(name, marks=pytest.mark.replicated) for name in SHARED_STORES)])
 def filled_store(request, tmp_path):
     """A function that opens the store anew, and the query ID of each of `LABELS`."""
-    open_store, query_ids = STORES[request.param](tmp_path)
-    assert open_store().name == request.param
+    if request.param in STORES:
+        open_store, query_ids = STORES[request.param](tmp_path)
+    else:
+        open_store, query_ids = SHARED_STORES[request.param](tmp_path, request.getfixturevalue("postgres_database_url"))
+    assert open_store().name == request.param.removeprefix("shared ")
     return open_store, query_ids
 
 

@@ -1,9 +1,14 @@
 """Opens a log with the restrictions of a firm's state directory. Every command that has one reads through this."""
 
 from collections.abc import Sequence
+from pathlib import Path
 
+from msgspec.structs import replace
+
+from fedrouter.client.grade_copy import get_copy_directory
 from fedrouter.client.ledger.state import LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.logs.config import LogConfig, load_log_config
 from fedrouter.client.logs.source import FileLog, open_log
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.erasure_log import ErasedSet
@@ -24,9 +29,11 @@ def open_filtered_log(
             "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
             "missing_log_config",
         )
+    config = load_log_config(log_config) if log_config else LogConfig()
+    grade_directory = get_copy_directory(store.directory) / "feedback"
     source = open_log(
         paths,
-        log_config,
+        replace(config, feedback_paths=(*config.feedback_paths, *filter(Path.is_dir, [grade_directory]))),
         cache_directory=store.directory,
         embedding_space_name=embedding_space_name,
         erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),

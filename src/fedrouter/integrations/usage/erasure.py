@@ -3,9 +3,9 @@
 from pathlib import Path
 
 from fedrouter.firm_store import usage
-from fedrouter.firm_store.core import SHARED_MARKER_NAME, STORE_FILE_NAME, FirmStore
+from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.usage_erasure import UsageLabels, match_records
-from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, StoreMatches
+from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches
 from fedrouter.integrations.usage.call_log import DIRECTORY_NAME
 from fedrouter.integrations.usage.migration import read_earlier_records
 from fedrouter.integrations.usage.reading import read_logged_records, ship_logs
@@ -14,7 +14,7 @@ from fedrouter.integrations.usage.reading import read_logged_records, ship_logs
 class UsageFiles:
     """Implements ErasableStore. A running writer removes the labels from its own log within a second."""
 
-    name = "usage"
+    name = "usage_files"
 
     def __init__(self, store: FirmStore, data_directory: Path) -> None:
         self._store, self._data_directory = store, data_directory
@@ -28,15 +28,9 @@ class UsageFiles:
         return match_records(entry, [(key, record.client, record.matter) for key, record in records_by_id.items()])
 
     def redact_records(self, entry: ErasureEntry) -> int:
+        if not (self._data_directory / DIRECTORY_NAME).exists():
+            return 0
         record_count = self.find_records(entry).record_count
         ship_logs(self._store, self._data_directory)
         UsageLabels(self._store).redact_records(entry)
         return record_count
-
-
-def list_erasable_stores(data_directory: Path) -> list[ErasableStore]:
-    """Return what a gateway or the plug-in stores beside its node's files. Calibration writes only feedback."""
-    if not (data_directory / DIRECTORY_NAME).exists() or (data_directory / SHARED_MARKER_NAME).exists():
-        return []
-    store = FirmStore(None, data_directory)
-    return [*[UsageLabels(store)] * (data_directory / STORE_FILE_NAME).exists(), UsageFiles(store, data_directory)]

@@ -1,14 +1,15 @@
 """Reads usage from the firm store together with a data directory's logs, and moves those into the store."""
 
+import itertools
 from collections.abc import Collection
 from pathlib import Path
 
 from fedrouter.firm_store import usage
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.usage.call_log import open_logs
-from fedrouter.integrations.usage.migration import migrate_records
+from fedrouter.integrations.usage.migration import migrate_records, read_earlier_records
 from fedrouter.integrations.usage.shipping import ship_log
 
 
@@ -38,6 +39,18 @@ def find_record(store: FirmStore, data_directory: Path | None, decision_id: str)
         records = [record for record in _read_local_records(store, data_directory) if record.decision_id == decision_id]
         records = records or store.run(usage.find_records, [decision_id])
     return records[0] if records and records[0].outcome != "unsent" else None
+
+
+def has_answer_record(store: FirmStore, data_directory: Path | None, decision_id: str) -> bool:
+    """This changes no file."""
+    record_ids, records = {decision_id, f"{decision_id}-all"}, read_logged_records(data_directory)
+    earlier_records = read_earlier_records(data_directory) if data_directory else ()
+    if store.is_shared or (data_directory and (data_directory / STORE_FILE_NAME).exists()):
+        records += store.run(usage.find_records, record_ids)
+    return any(
+        record.decision_id in record_ids and record.outcome == "answer"
+        for record in itertools.chain(records, earlier_records)
+    )
 
 
 def _read_local_records(store: FirmStore, data_directory: Path | None) -> list[UsageRecord]:

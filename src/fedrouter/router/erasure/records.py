@@ -17,6 +17,8 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.firm_store import grades
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches
 from fedrouter.formats.identifiers import (
     HASH_PREFIX,
@@ -152,9 +154,30 @@ class FeedbackStore(RecordStore):
                 fcntl.flock(file, fcntl.LOCK_UN)
                 for _, entries in itertools.groupby(_read_rows(path), lambda entry: len(entry[0].embedding)):
                     while chunk_entries := list(itertools.islice(entries, CHUNK_ROW_COUNT)):
-                        yield _create_feedback_chunk(file, chunk_entries)
+                        yield _create_file_chunk(file, chunk_entries)
                 if is_writable:
                     _erase_torn_rows(path, file)
+
+
+class GradeStore(RecordStore):
+    """The feedback in a shared firm store. A redacted row is deleted."""
+
+    name = "feedback"
+
+    def __init__(self, store: FirmStore) -> None:
+        super().__init__()
+        self._store = store
+
+    def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
+        for chunk in self._store.run(grades.list_chunks):
+            contents = self._store.run(grades.read_chunk, chunk).items()
+            entries = ((key, msgspec.json.decode(content, type=_StoredRow)) for key, content in contents)
+            for _, group in itertools.groupby(entries, lambda entry: len(entry[1].embedding)):
+                rows_by_key, indices = dict(group), list[int]()
+                yield _create_feedback_chunk(list(rows_by_key.values()), indices.append)
+                if indices:
+                    keys = list(rows_by_key)
+                    self._store.run(grades.delete_grades, [keys[index] for index in indices])
 
 
 class AuditStore(RecordStore):
@@ -226,14 +249,17 @@ def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
             offset += len(line)
 
 
-def _create_feedback_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, int]]) -> RecordChunk:
+def _create_file_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, int]]) -> RecordChunk:
     def redact_record(index: int) -> None:
         _, offset, size = entries[index]
         # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
         with hold_lock(file):
             redact_content(file, offset, b" " * (size - 1))
 
-    rows = [row for row, _, _ in entries]
+    return _create_feedback_chunk([row for row, _, _ in entries], redact_record)
+
+
+def _create_feedback_chunk(rows: list[_StoredRow], redact_record: Callable[[int], None]) -> RecordChunk:
     decision_ids, labels = [row.query_id for row in rows], [[row.client for row in rows], [row.matter for row in rows]]
     label_values = [
         [get_label_value(kind, label) for label in values] for kind, values in zip(LABEL_KINDS, labels, strict=True)

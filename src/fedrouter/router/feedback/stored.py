@@ -20,6 +20,7 @@ from fedrouter.router.feedback.files import (
     select_new_rows,
 )
 from fedrouter.router.feedback.index import StoredEvaluation, parse_row
+from fedrouter.router.feedback.keys import choose_key, load_keys
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.retention_clock import get_retention_time
 
@@ -86,6 +87,23 @@ class StoredFeedback:
             days = self._retention_days
             if not days or not self._store.run(grades.delete_expired_grades, now - 86_400 * days):
                 self._upkeep_day = day
+
+
+class GradeSharing:
+    """Gives a shared store the node's keys, so that any node accepts its decision IDs, and then its feedback files."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings, self._shared_keys, self._has_imported = settings, set[bytes](), False
+
+    def share_keys_and_files(self) -> None:
+        settings = self._settings
+        keys = {*load_keys(settings.data_directory), *([choose_key(settings)] if settings.feedback_secret else [])}
+        if keys - self._shared_keys:
+            settings.store.run(grades.add_decision_keys, keys)
+            self._shared_keys = keys
+        if not self._has_imported:
+            StoredFeedback(settings).import_files()
+            self._has_imported = True
 
 
 def open_feedback(settings: NodeSettings) -> FeedbackFiles | StoredFeedback:
