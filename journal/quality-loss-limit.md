@@ -51,3 +51,7 @@ most of the bill, and they are the requests whose model changes.
 - **A budget lifts the default,** since it states a weight and must be able to reach the cheapest model. A stated limit stays.
 - **A prompt cache holds no conversation on an excluded model.** That loss is also caused by the prompt's length.
 - **The audit record holds both limits,** so a later change of the default alters no replay.
+- **The gateway's fallbacks count from the best eligible model too.** A fallback narrows `allowed_models`, so the kernel
+  counted from the best one that was left. With qualities of 0.94, 0.81 and 0.68 and a limit of 0.17, the 0.68 model answered
+  once the best had failed. This was first documented as intended. The gateway now applies the limit before it narrows, and a
+  test requires its attempts to be in the order of the first decision's `fallback_models`.

@@ -23,11 +23,17 @@ groups:
         annotations:
           summary: "Over 10% of the calls to {{ $labels.model }} fail. `fedrouter router block` stops its use."
       - alert: GatewayUpstreamSkipped
-        expr: max by (model) (fedrouter_gateway_upstream_failing) == 1
+        expr: max by (endpoint, provider) (fedrouter_gateway_endpoint_failing) == 1
         for: 15m
         labels: {severity: warning}
         annotations:
-          summary: "Requests skip {{ $labels.model }}, because its provider keeps failing. Check its API key and quota."
+          summary: "Requests skip {{ $labels.endpoint }}, because {{ $labels.provider }} keeps failing. Check its API key and quota."
+      - alert: GatewayConfigRefused
+        expr: fedrouter_gateway_config_is_current == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has refused its changed config, and would not start with it. Its log has the cause."
       - alert: GatewayBudgetSpent
         expr: fedrouter_gateway_budget_cost_weight >= 1e12
         labels: {severity: warning}

@@ -177,11 +177,14 @@ def write_litellm_config(directory, model_list, fallbacks=(), **plugin_settings)
 
 
 @contextlib.contextmanager
-def run_litellm_proxy(program, directory):
+def run_litellm_proxy(program, directory, environment=None):
     """Run `program`, the `litellm` command of an environment with `litellm[proxy]`, on the config in `directory`."""
     port = allocate_port(directory)
     command = [Path(program).absolute(), "--config=config.yaml", "--host=127.0.0.1", f"--port={port}"]
-    environment = os.environ | {"LITELLM_LOCAL_MODEL_COST_MAP": "True", "LITELLM_MODE": "PRODUCTION"}
+    # LiteLLM would otherwise download these.
+    names = "MODEL_COST_MAP", "ANTHROPIC_BETA_HEADERS", "AUTOROUTER_PRESETS", "BLOG_POSTS", "POLICY_TEMPLATES"
+    environment = os.environ | {f"LITELLM_LOCAL_{name}": "True" for name in names} | (environment or {})
+    environment |= {"LITELLM_MODE": "PRODUCTION"}
     environment |= {"LITELLM_LOG": "ERROR", "PYTHON_GC_THRESHOLD": "100000,50,50"}
     log_path, url = directory / "litellm.log", f"http://127.0.0.1:{port}"
 

@@ -166,8 +166,9 @@ class MockUpstream:
 
 
 @contextlib.contextmanager
-def run_mock_upstream(tls_context=None):
-    upstream, loop = MockUpstream(), asyncio.new_event_loop()
+def run_mock_upstream(tls_context=None, upstream=None):
+    """`upstream` is another object with `handle_request`."""
+    upstream, loop = upstream or MockUpstream(), asyncio.new_event_loop()
 
     async def start_server():
         runner = web.ServerRunner(web.Server(upstream.handle_request, handler_cancellation=True), shutdown_timeout=0.1)

@@ -138,13 +138,9 @@ def revoke_keys(
 def _open_store(store_url: str | None, data_directory: Path | None) -> "FirmStore":
     """A key in a store that no gateway reads would never work, and a revocation there would have no effect."""
     from fedrouter.firm_store.core import FirmStore
-    from fedrouter.integrations.gateway.key_copy import has_shared_keys
 
-    if not store_url and data_directory is not None:
-        if not data_directory.is_dir():
-            raise InvalidInputError(f"data_directory={str(data_directory)!r} does not exist; start the gateway first")
-        if has_shared_keys(data_directory):
-            raise InvalidInputError("the gateway of this data directory uses a shared store, so --store-url is needed")
+    if not store_url and data_directory is not None and not data_directory.is_dir():
+        raise InvalidInputError(f"data_directory={str(data_directory)!r} does not exist; start the gateway first")
     return FirmStore(store_url, data_directory)
 
 

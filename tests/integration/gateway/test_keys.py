@@ -2,7 +2,6 @@
 
 import contextlib
 import json
-from types import SimpleNamespace
 
 import anthropic
 import openai
@@ -10,6 +9,7 @@ import pytest
 
 from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import stop_database
 from tests.support.gateway import clear_shared_memory, create_completion, format_toml, read_feedback_rows, run_gateway
 from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_json
 
@@ -197,29 +197,20 @@ def test_4000_keys_are_added_at_once(gateway, tmp_path):
 
 
 @pytest.fixture
-def firm(services, upstream, postgres_server, postgres_database_url, tmp_path):
-    """Starts gateways that share a store, and can cut that off."""
-
+def start_shared_gateway(services, upstream, postgres_database_url, tmp_path):
     @contextlib.contextmanager
-    def start_gateway(name):
+    def start_function(name):
         text = format_config(services, store_url=postgres_database_url, node={"name": name, "exploration_rate": 0})
         with run_gateway(tmp_path / name, services.federation, text) as gateway:
             gateway.store_option = f"--store-url={postgres_database_url}"
             yield gateway
 
-    def set_store_available(is_available):
-        name = postgres_database_url.rpartition("/")[2]
-        postgres_server.execute_statement(f"ALTER DATABASE {name} ALLOW_CONNECTIONS {is_available}")
-        postgres_server.execute_statement(
-            f"SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE datname = '{name}'"
-        )
-
-    return SimpleNamespace(start_gateway=start_gateway, set_store_available=set_store_available)
+    return start_function
 
 
 @pytest.mark.replicated
-def test_keys_and_rate_limits_hold_on_every_gateway(firm):
-    with firm.start_gateway("a") as first, firm.start_gateway("b") as second:
+def test_keys_and_rate_limits_hold_on_every_gateway(start_shared_gateway):
+    with start_shared_gateway("a") as first, start_shared_gateway("b") as second:
         key, other_key = add_key(first, "--user=ann", "--requests-per-minute=1"), add_key(second, "--user=bo")
         wait_until(lambda: get_key_status(first, other_key) == 200)
         assert [send_request(first, key).status_code for _ in range(2)] == [200, 429]
@@ -230,19 +221,22 @@ def test_keys_and_rate_limits_hold_on_every_gateway(firm):
         run_key_command(first, "revoke", "--user=bo")
         wait_until(lambda: get_key_status(first, other_key) == get_key_status(second, other_key) == 401)
         arguments = "gateway", "key", "add", "--user=ed", f"--data-directory={first.data_directory}"
-        assert "--store-url is needed" in run_command(*arguments, expected_status=1).stderr
+        assert "give --store-url" in run_command(*arguments, expected_status=1).stderr
 
 
 @pytest.mark.replicated
-def test_keys_work_while_the_store_is_down_even_after_a_restart(firm):
-    with firm.start_gateway("a") as gateway:
-        key, revoked_key = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
-        run_key_command(gateway, "revoke", "--user=bo")
-        wait_until(lambda: '"is_revoked":true' in (gateway.data_directory / "keys.json").read_text())
-        firm.set_store_available(False)
-        wait_until(lambda: "cannot read the keys" in gateway.log_path.read_text())
-        assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
-    with firm.start_gateway("a") as gateway:
-        assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
-        firm.set_store_available(True)
-        assert send_request(gateway, add_key(gateway, "--user=cy")).is_success
+def test_keys_work_while_the_store_is_down_even_after_a_restart(
+    start_shared_gateway, postgres_server, postgres_database_url
+):
+    with contextlib.ExitStack() as outage:
+        with start_shared_gateway("a") as gateway:
+            key, revoked_key = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
+            run_key_command(gateway, "revoke", "--user=bo")
+            wait_until(lambda: '"is_revoked":true' in (gateway.data_directory / "keys.json").read_text())
+            outage.enter_context(stop_database(postgres_server, postgres_database_url))
+            wait_until(lambda: "cannot read the keys" in gateway.log_path.read_text())
+            assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
+        with start_shared_gateway("a") as gateway:
+            assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
+            outage.close()
+            assert send_request(gateway, add_key(gateway, "--user=cy")).is_success

@@ -1,7 +1,6 @@
 """A worker's copy of the firm's keys, which also serves while the store is down. See journal/gateway-keys.md."""
 
 import asyncio
-import contextlib
 import logging
 from collections.abc import Iterable
 from pathlib import Path
@@ -20,7 +19,6 @@ _logger = logging.getLogger(__name__)
 
 class _KeyFile(msgspec.Struct, frozen=True):
     format_version: Literal[1]
-    is_store_shared: bool
     keys: list[GatewayKey]
 
 
@@ -58,7 +56,7 @@ class KeyCopy:
             await self._store.run_async(save_keys, lost_keys)
             lost_keys.clear()
         if self._has_news and (keys := self.keys) is not None:
-            if (file := _KeyFile(1, self._store.is_shared, list(keys.values()))) != self._saved_file:
+            if (file := _KeyFile(1, list(keys.values()))) != self._saved_file:
                 await asyncio.to_thread(write_file_atomically, self._path, msgspec.json.encode(file))
             self._saved_file, self._has_news = file, keys is not self.keys
 
@@ -68,10 +66,3 @@ class KeyCopy:
             key.key_id: key for key in other_keys if key.key_id not in keys or not keys[key.key_id].supersedes(key)
         }
         return self.keys
-
-
-def has_shared_keys(data_directory: Path) -> bool:
-    """Return whether the gateway of `data_directory` last took its keys from a shared store."""
-    with contextlib.suppress(OSError, ValueError):
-        return msgspec.json.decode((data_directory / _FILE_NAME).read_bytes(), type=_KeyFile).is_store_shared
-    return False

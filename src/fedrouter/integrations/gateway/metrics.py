@@ -99,7 +99,7 @@ class GatewayMetrics(Collector):
         )
         failing_names = self._router.get_failing_endpoints()
         for entries in self._router.endpoints_by_model.values():
-            for entry in entries if len(entries) > 1 else ():
+            for entry in entries:
                 endpoints.add_metric([entry.name, entry.provider], entry.name in failing_names)
         yield GaugeMetricFamily(_PREFIX + "config_is_current", "0 while the file is refused.", self.is_config_current())
         grades = CounterMetricFamily(_PREFIX + "judged_answers", "Answers sampled for the judge.", labels=["outcome"])

@@ -30,6 +30,7 @@ class ReportedUsage:
     model: str | None = None
     cached_tokens = audio_input_tokens = audio_output_tokens = web_search_count = 0
     is_estimate = _is_inconsistent = _has_unpriced_use = False
+    uses_stated_cost = True
 
     def __init__(self) -> None:
         self.iterations: list[ReportedUsage] = []
@@ -47,7 +48,7 @@ class ReportedUsage:
         self._read_input(_get_count(fields, f"{input_name}_tokens"), input_details)
         self._read_output(_get_count(fields, f"{output_name}_tokens"), output_details)
         self.web_search_count = _get_count(fields.get("server_tool_use"), "web_search_requests") or 0
-        self.cost = _read_cost(fields)
+        self.cost = _read_cost(fields) if self.uses_stated_cost else None
         self.read_service_tier(fields)
         self._read_iterations(get_objects(fields.get("iterations")))
 
