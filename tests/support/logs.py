@@ -17,6 +17,7 @@ from fedrouter.formats.federation import EmbeddingSpace
 
 MODELS = ("a", "b", "c")
 MARKER = "PRIVILEGED-MARKER-7731"
+_DIGIT_WORDS = "lease", "tax", "tort", "appeal", "patent", "deed", "notice", "treaty", "jury", "waiver"
 
 
 def create_frame(row_count=30, dimension=8, seed=0, models=MODELS):
@@ -35,6 +36,11 @@ def create_text_frame(row_count):
     rng = np.random.default_rng(0)
     texts = [" ".join(map(str, words)) for words in rng.integers(0, 1000, (row_count, 8))]
     return pd.DataFrame({"query": texts, "model": "small", "quality": rng.integers(0, 2, row_count), "cost": 0.01})
+
+
+def create_question(number):
+    """Return a text for each number below 1,000, which neither the allowlist nor a firm's word list changes."""
+    return " ".join(["Question", *(_DIGIT_WORDS[int(digit)] for digit in str(number))])
 
 
 def write_config(directory, text):
@@ -71,7 +77,7 @@ def compute_mock_vector(text, dimension=12):
 
 
 @contextlib.contextmanager
-def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192):
+def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192, filter_words=False):
     """Yield a server with `.url` and `.inputs`. It replies with `statuses` first, and lists its data in reverse."""
     pending_statuses = list(statuses)
 
@@ -98,7 +104,7 @@ def serve_embeddings(statuses=(), use_base64=True, max_bytes=8192):
     with http.server.ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
         server.url, server.inputs = f"http://127.0.0.1:{server.server_port}/v1", []
         # A mock vector is a hash of the exact text, and tests identify a row by the text that the endpoint received.
-        server.settings = {"model": "mock", "dimension": 12, "base_url": server.url, "filter_words": False}
+        server.settings = {"model": "mock", "dimension": 12, "base_url": server.url, "filter_words": filter_words}
         server.config = "".join(f"embedder.{name} = {json.dumps(value)}\n" for name, value in server.settings.items())
         server.may_reply = threading.Event()
         server.may_reply.set()

@@ -17,7 +17,15 @@ from fedrouter.client.upload.preview import preview_offline
 from fedrouter.embedders.cache import FILE_NAME
 from fedrouter.errors import InvalidLogError
 from tests.support.cluster import run_command
-from tests.support.logs import MODELS, create_frame, read_log, serve_embeddings, write_config, write_json_lines
+from tests.support.logs import (
+    MODELS,
+    create_frame,
+    create_question,
+    read_log,
+    serve_embeddings,
+    write_config,
+    write_json_lines,
+)
 
 ROW_COUNT = 600
 
@@ -142,9 +150,9 @@ def test_exclusion_keeps_queries_that_another_client_also_asked_and_deleted_rows
 
 
 def test_exclusion_finds_labeled_text_in_the_cache_and_never_embeds_it(tmp_path):
-    rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
+    rows = [{"query": create_question(index), "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
     path = write_json_lines(tmp_path / "log.jsonl", rows)
-    with serve_embeddings() as server:
+    with serve_embeddings(filter_words=True) as server:
         config_text = server.config
         first_summary = summarize_log(path, config_text)
         server.inputs.clear()
@@ -167,11 +175,17 @@ def test_exclusion_applies_to_feedback_rows(tmp_path):
 def test_erased_text_leaves_the_cache_and_is_not_embedded_again(tmp_path, monkeypatch):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "default-cache"))
     rows = [
-        {"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01, "client": "Beta" if index else "Acme"}
+        {
+            "query": create_question(index),
+            "model": "a",
+            "quality": 1,
+            "cost": 0.01,
+            "client": "Beta" if index else "Acme",
+        }
         for index in range(200)
     ]
     path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
-    with serve_embeddings() as server:
+    with serve_embeddings(filter_words=True) as server:
         config_text = server.config
         summarize_log(path, config_text)
         space = open_log(path, tmp_path / "log.toml").detect_embedding_space()
@@ -188,9 +202,9 @@ def test_erased_text_leaves_the_cache_and_is_not_embedded_again(tmp_path, monkey
 @pytest.mark.parametrize("is_previewed", [False, True])
 def test_text_labeled_after_its_release_is_erased_from_sums_and_cache(tmp_path, monkeypatch, is_previewed):
     monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "default-cache"))
-    rows = [{"query": f"question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
+    rows = [{"query": create_question(index), "model": "a", "quality": 1, "cost": 0.01} for index in range(200)]
     path, cache_path = write_json_lines(tmp_path / "log.jsonl", rows), tmp_path / "state" / FILE_NAME
-    with serve_embeddings() as server:
+    with serve_embeddings(filter_words=True) as server:
         config_text = server.config
         first_summary = summarize_log(path, config_text)
         space = open_log(path, tmp_path / "log.toml").detect_embedding_space()

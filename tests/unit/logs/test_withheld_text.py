@@ -21,9 +21,11 @@ from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import hash_identifier, parse_labels, split_label
 from tests.support.embedder import get_test_spec
-from tests.support.logs import MARKER, MODELS, create_frame, serve_embeddings, write_config, write_json_lines
+from tests.support.logs import MODELS, create_frame, create_question, serve_embeddings, write_config, write_json_lines
 from tests.unit.client.test_space_change import create_table
 
+# The name filter keeps these words, so their absence shows that the text was withheld.
+MARKER = "Confidential estoppel memorandum"
 EXCLUSION = '[exclude]\nclients = ["Müller GmbH"]\n'
 ROW = {"query": "A question", "model": "a", "quality": 0.5, "cost": 0.01, "client": "Beta"}
 EXCLUDED_ROW = ROW | {"query": MARKER, "client": "Müller GmbH"}
@@ -32,7 +34,7 @@ EXCLUDED_ROW = ROW | {"query": MARKER, "client": "Müller GmbH"}
 @pytest.fixture
 def server():
     with serve_embeddings() as server:
-        server.config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\nfilter_words = false\n'
+        server.config = f'[embedder]\nmodel = "mock"\ndimension = 12\nbase_url = "{server.url}"\n'
         yield server
 
 
@@ -89,7 +91,7 @@ def test_exclusion_finds_a_label_inside_an_object(tmp_path, server, label):
 
 @pytest.mark.parametrize(("label", "expected_count"), [("Acme", 1), ("7", 1), ("name", 0), ("9", 0)])
 def test_erasure_uses_the_id_and_the_name_of_an_object(tmp_path, server, label, expected_count):
-    rows = [ROW | {"query": f"Question {index}"} for index in range(50)]
+    rows = [ROW | {"query": create_question(index)} for index in range(50)]
     rows[0]["client"] = {"id": 7, "company": "Acme", "seats": 9}
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
@@ -116,7 +118,7 @@ def test_erasure_uses_the_id_and_the_name_of_an_object(tmp_path, server, label, 
     ids=str,
 )
 def test_erasure_spares_an_object_that_only_refers_to_the_erased_client(tmp_path, server, label):
-    rows = [ROW | {"query": f"Question {index}", "client": "Other" if index else label} for index in range(50)]
+    rows = [ROW | {"query": create_question(index), "client": "Other" if index else label} for index in range(50)]
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=MODELS, **options)
     node_hashes = parse_labels(label if isinstance(label, str) else json.dumps(label), None).list_digests("client")
@@ -147,10 +149,10 @@ def test_unclosed_quote_does_not_merge_rows(tmp_path, server, line_break, last_q
 
 
 def test_quotes_within_one_line_and_quoted_line_breaks_are_read(tmp_path, server):
-    queries = ['"As is" means what?', 'A 5" pipe', '"Two\n""lines"""']
+    queries = ['"As is" means what?', 'A 0" pipe', '"Some\n""lines"""']
     (path := tmp_path / "log.tsv").write_text("\t".join(ROW) + "".join(f"\n{text}\ta\t1\t1\tB" for text in queries))
     assert read_texts(server, path, "") == {}
-    assert server.inputs == ["As is means what?", 'A 5" pipe', 'Two\n"lines"']
+    assert server.inputs == ["As is means what?", 'A 0" pipe', 'Some\n"lines"']
 
 
 @pytest.mark.parametrize("quoting", [csv.QUOTE_MINIMAL, csv.QUOTE_ALL])
@@ -165,7 +167,7 @@ def test_row_that_is_cut_at_any_byte_is_not_used(tmp_path, server, quoting):
 
 def test_erased_text_is_not_embedded_again_for_another_row(tmp_path, server):
     rows = [
-        ROW | {"query": f"Question {index}", "model": model, "query_id": f"{index}-{model}"}
+        ROW | {"query": create_question(index), "model": model, "query_id": f"{index}-{model}"}
         for index in range(50)
         for model in "ab"
     ]
@@ -174,13 +176,13 @@ def test_erased_text_is_not_embedded_again_for_another_row(tmp_path, server):
     fedrouter.summarize_log(tmp_path / "logs", firm_id="f", models=MODELS, **options)
     erase_rows(tmp_path / "state", {"query_id": ["5-b"]})
     server.inputs.clear()
-    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": "Question 5"}, ROW])
+    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": create_question(5)}, ROW])
     fedrouter.summarize_log(tmp_path / "logs", firm_id="f", models=MODELS, **options)
     assert server.inputs == [ROW["query"]]
 
 
 def test_erased_text_stays_withheld_after_its_row_has_left_the_log(tmp_path, server):
-    rows = [ROW | {"query": f"Question {index}", "query_id": f"q{index}"} for index in range(100)]
+    rows = [ROW | {"query": create_question(index), "query_id": f"q{index}"} for index in range(100)]
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     path = write_json_lines(tmp_path / "log.jsonl", rows)
     fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options)
@@ -199,7 +201,7 @@ def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(t
         path = write_json_lines(tmp_path / "log.jsonl", [*first_rows, *rows])
         fedrouter.summarize_log(path, firm_id="f", models=MODELS, **options)
 
-    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    rows = [ROW | {"query": create_question(index)} for index in range(100)]
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     summarize_rows()
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
@@ -209,7 +211,7 @@ def test_text_that_is_labeled_after_the_erasure_stays_withheld_without_its_row(t
 
 
 def test_text_erased_under_a_static_embedder_is_not_sent_to_a_later_hosted_one(tmp_path, server):
-    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    rows, store = [ROW | {"query": create_question(index)} for index in range(100)], LedgerStore(tmp_path / "state")
     log = open_source(path := write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW]), None, store)
     log.set_default_embedder(get_test_spec())
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
@@ -224,19 +226,19 @@ def test_similar_texts_of_other_clients_stay_after_a_change_to_a_hosted_embedder
     template, store = " ".join(map(str, range(150))), LedgerStore(tmp_path / "state")
     texts = [f"{template} {200 + index}" for index in range(20)]
     rows = [ROW | {"query": text, "client": ("Acme", "Beta")[index % 2]} for index, text in enumerate(texts)]
-    rows += [ROW | {"query": f"Question {index}"} for index in range(100)]
+    rows += [ROW | {"query": create_question(index)} for index in range(100)]
     log = open_source(path := write_json_lines(tmp_path / "log.jsonl", rows), None, store)
     log.set_default_embedder(get_test_spec())
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
     erase_rows(store.directory, {"client": ["Acme"]})
-    log = open_source(path, write_config(tmp_path, server.config), store)
+    log = open_source(path, write_config(tmp_path, server.config + "filter_words = false"), store)
     list(log.read_segments(MODELS, log.detect_embedding_space(), None))
     assert set(server.inputs) == {row["query"] for row in rows if row["client"] == "Beta"}
     assert log.report.describe_problems() == "erased=10"
 
 
 def test_text_erased_under_a_hosted_embedder_is_no_query_under_a_later_static_one(tmp_path, server):
-    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    rows, store = [ROW | {"query": create_question(index)} for index in range(100)], LedgerStore(tmp_path / "state")
     path, config = (
         write_json_lines(tmp_path / "log.jsonl", [*rows, EXCLUDED_ROW]),
         write_config(tmp_path, server.config),
@@ -250,7 +252,7 @@ def test_text_erased_under_a_hosted_embedder_is_no_query_under_a_later_static_on
 
 @pytest.mark.parametrize("lacks_decision_hashes", [False, True])
 def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path, server, lacks_decision_hashes):
-    rows = [ROW | {"query": f"Question {index}", "query_id": f"q{index}", "client": None} for index in range(100)]
+    rows = [ROW | {"query": create_question(index), "query_id": f"q{index}", "client": None} for index in range(100)]
     path, config = write_json_lines(tmp_path / "log.jsonl", rows), write_config(tmp_path, server.config)
     store, hashes = LedgerStore(tmp_path / "state"), [hash_identifier("query_id", "q0")]
     fedrouter.summarize_log(path, firm_id="f", models=MODELS, state_directory=store.directory, log_config=config)
@@ -269,7 +271,7 @@ def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path
 
 
 def test_text_of_a_cut_row_is_embedded_once_its_label_is_another(tmp_path, server):
-    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    rows = [ROW | {"query": create_question(index)} for index in range(100)]
     content = pd.DataFrame([*rows, ROW | {"query": MARKER, "client": "Acme Two"}]).to_csv(index=False)
     options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, server.config)}
     for end in (content.index(MARKER), -len(" Two\n"), None):
@@ -324,7 +326,7 @@ def test_note_before_a_name_with_brackets_is_no_list():
 
 def count_released_queries(server, directory, last_cell):
     """Summarize a CSV log of 100 queries that ends with `last_cell`, the last row's client."""
-    rows = [ROW | {"query": f"Question {index}"} for index in range(100)]
+    rows = [ROW | {"query": create_question(index)} for index in range(100)]
     content = pd.DataFrame(rows).to_csv(index=False).removesuffix("Beta\n")
     (path := directory / "log.csv").write_text(content + last_cell)
     options = {"state_directory": directory / "state", "log_config": write_config(directory, server.config)}
@@ -356,7 +358,7 @@ def test_label_that_is_cut_to_an_erased_one_is_not_erased(tmp_path):
 def test_new_file_may_lack_the_label_column_of_the_other_files(tmp_path, server):
     config = write_config(tmp_path, f'{server.config}{EXCLUSION}unlabeled_rows = "keep"')
     options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path / "state", "log_config": config}
-    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": f"Question {index}"} for index in range(50)])
+    write_json_lines(tmp_path / "logs/1.jsonl", [ROW | {"query": create_question(index)} for index in range(50)])
     fedrouter.summarize_log(tmp_path / "logs", **options)
     write_json_lines(tmp_path / "logs/2.jsonl", [{name: ROW[name] for name in ROW if name != "client"}])
     fedrouter.summarize_log(tmp_path / "logs", **options)
@@ -417,7 +419,7 @@ def test_erasure_deletes_the_vectors_of_an_earlier_embedder(tmp_path, server, is
         log.set_default_embedder(get_test_spec())
         return log
 
-    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    rows, store = [ROW | {"query": create_question(index)} for index in range(100)], LedgerStore(tmp_path / "state")
     log = open_rows("Beta", server.config)
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=store.directory)
     earlier_space = log.detect_embedding_space()
@@ -429,7 +431,7 @@ def test_erasure_deletes_the_vectors_of_an_earlier_embedder(tmp_path, server, is
         log.delete_erased_embeddings()
     else:
         erase_rows(store.directory, {"client": ["Acme"]})
-    vectors = read_cached_texts(store.directory, earlier_space, [MARKER, "Question 0"])
+    vectors = read_cached_texts(store.directory, earlier_space, [MARKER, create_question(0)])
     assert vectors.any(axis=1).tolist() == [False, True]
 
 
@@ -459,7 +461,7 @@ _EARLIER_KEY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason
 def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text, is_uploaded):
     questions = ["Is the lease of the wind farm valid under the new statute?", "Make it shorter."]
     query = [{"role": "user", "content": text} for text in questions] if has_other_text else MARKER
-    rows, store = [ROW | {"query": f"Question {index}"} for index in range(100)], LedgerStore(tmp_path / "state")
+    rows, store = [ROW | {"query": create_question(index)} for index in range(100)], LedgerStore(tmp_path / "state")
     cache_directory = store.directory if has_other_text else tmp_path / "cache"
     config = write_config(tmp_path, f'cache_directory = "{cache_directory}"\n{server.config}')
     log = open_source(write_json_lines(tmp_path / "log.jsonl", [ROW | {"query": query}, *rows]), config, store)

@@ -41,7 +41,7 @@ from fedrouter.router.erasure.follower import finish_erasures
 from fedrouter.router.erasure.log import append_erasures, open_erasure_log
 from tests.support.client_logs import MODELS, create_rows
 from tests.support.cluster import run_command
-from tests.support.logs import create_frame, serve_embeddings, write_config, write_json_lines
+from tests.support.logs import create_frame, create_question, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import fail_writing, read_feedback_rows
 from tests.support.usage import list_monthly_totals, write_records
 
@@ -242,8 +242,11 @@ def test_usage_records_lose_their_labels(tmp_path):
 
 
 def test_another_user_finds_the_cache_of_the_log_config(tmp_path, monkeypatch):
-    rows = [{"query": f"q{index}", "model": "a", "quality": 1, "cost": 0.01, "matter": index} for index in range(50)]
-    with serve_embeddings() as server:
+    rows = [
+        {"query": create_question(index), "model": "a", "quality": 1, "cost": 0.01, "matter": index}
+        for index in range(50)
+    ]
+    with serve_embeddings(filter_words=True) as server:
         config_text = f'cache_directory = "cache"\n{server.config}'
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config_text)}
         fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), firm_id="f", models=["a"], **options)

@@ -84,8 +84,6 @@ class _CalibrationRow(FeedbackRow):
     """`possible_labels` lets a later exclusion match the tags and user names of the logged query."""
 
     possible_labels: str = ""
-    text_digest: str = ""
-    excerpt: str | None = None
 
 
 class _FinishedRow(Evaluation):

@@ -2,7 +2,8 @@
 
 An ID is `STREAM-SEQUENCE.TOKEN`. The token is URL-safe base64 of a record, encrypted with AES-OCB3 (RFC 7253) under the
 stream's key, with the sequence number as its nonce. A record is `_HEADER`, the quantized query, and then the
-embedding space, the model, the client and the matter, separated by line feeds and padded with zeros.
+embedding space, the model, the client, the matter, and for a text its digest and its excerpt, separated by line feeds
+and padded with zeros.
 
 The library decrypts. To encrypt, it computes only the AES blocks, those of many records in one call, because one
 call per record would cost a tenth of a request. See journal/self-contained-decision-ids.md.
@@ -42,7 +43,10 @@ _POINT, _QUOTE = b'."'
 
 
 class DecisionRecord(msgspec.Struct, frozen=True, gc=False):
-    """`blend_prefix` is the first 8 bytes of the blend's digest, or zeros. `query` holds the quantized values."""
+    """`blend_prefix` is the first 8 bytes of the blend's digest, or zeros. `query` holds the quantized values.
+
+    `text_digest` is hexadecimal.
+    """
 
     time_ms: int
     table_version: int
@@ -56,6 +60,8 @@ class DecisionRecord(msgspec.Struct, frozen=True, gc=False):
     model: str
     client: str
     matter: str
+    text_digest: str = ""
+    excerpt: str = ""
 
 
 def get_blend_prefix(blend_digest: str | None) -> bytes:
@@ -77,7 +83,7 @@ def decrypt_token(keys: Iterable[bytes], stream_id: str, sequence: int, token: s
             continue
         *fields, dimension = _HEADER.unpack_from(content)
         fields.append(content[_HEADER_SIZE : _HEADER_SIZE + dimension])
-        fields += content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n")
+        fields += content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n", 5)
         return DecisionRecord(*fields)
     return None
 

@@ -54,6 +54,8 @@ class FeedbackRow(Evaluation):
     cost_source: CostSource | None = None
     price_version: int | None = None
     price_factor: float | None = None
+    text_digest: str | None = None
+    excerpt: str | None = None
     embedding: str = ""
 
 

@@ -17,7 +17,7 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.firm_store.grades import load_decision_keys
-from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.identifiers import IdentifierKind, format_hash
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
@@ -99,6 +99,7 @@ class FeedbackLog:
             (record.input_tokens or None) if feedback.input_tokens is None else feedback.input_tokens,
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
             cost, feedback.cached_tokens, feedback.cost_source, feedback.price_version, feedback.price_factor,
+            format_hash(int(record.text_digest, 16)) if record.text_digest else None, record.excerpt or None,
             grader=feedback.grader,
         ), record.query  # fmt: skip
 
@@ -144,6 +145,7 @@ class FeedbackLog:
             int(record.parameters["input_tokens"]), float(decision["quality"]), float(decision["cost"]),
             int(decision["flags"]), (record.query + QUERY_ZERO_POINT).astype(np.uint8).tobytes(),
             header.embedding_space.name, header.models[int(decision["ranking"]) & NO_MODEL].name, "", "",
+            f"{record.text_digest:x}" if record.text_digest else "",
         )  # fmt: skip
 
     def _estimate_fallback(self, record: DecisionRecord, model: str) -> tuple[float | None, float | None]:
