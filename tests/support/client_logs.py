@@ -32,6 +32,13 @@ class Rows:
     timestamp: np.ndarray
     input_tokens: np.ndarray
     table_version: np.ndarray
+    cached_tokens: np.ndarray = None
+    output_tokens: np.ndarray = None
+
+    def __post_init__(self):
+        for name in ("cached_tokens", "output_tokens"):
+            if getattr(self, name) is None:
+                object.__setattr__(self, name, np.full(len(self), -1))
 
     def __len__(self):
         return len(self.model)
@@ -64,12 +71,14 @@ class Rows:
             timestamps_ms=rows.timestamp,
             client_hashes=hash_column("client"),
             input_tokens=rows.input_tokens,
+            cached_tokens=rows.cached_tokens,
+            output_tokens=rows.output_tokens,
             table_versions=rows.table_version,
         )
 
     def write_parquet(self, path, **options):
         columns = {name: values for name, values in vars(self).items() if name != "timestamp"}
-        for name in ("input_tokens", "table_version"):
+        for name in ("input_tokens", "cached_tokens", "output_tokens", "table_version"):
             if (is_known := columns.pop(name) >= 0).any():
                 columns[name] = pa.array(getattr(self, name), mask=~is_known)
         flat_embeddings = pa.array(self.embedding.astype(np.float32).reshape(-1))

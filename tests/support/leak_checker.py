@@ -12,6 +12,7 @@ import numpy as np
 import scipy.linalg
 
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
+from fedrouter.formats.period_sums import TOKEN_FIELDS, is_in_totals
 from fedrouter.formats.summary import Summary
 from tests.support.client_logs import Rows
 
@@ -20,8 +21,11 @@ TRACEABLE_MODELS = tuple(f"model-{index}" for index in range(2 * TOPIC_COUNT))
 # A float64 sum of distinct powers of two is exact over this many bits.
 _BIT_COUNT = 53
 _QUALITY_UNIT, _COST_UNIT = 2.0 ** (1 - _BIT_COUNT), 2.0**-40
-# At this list price, half of a row's cost is for its input.
-INPUT_PRICE = 1e6 * _COST_UNIT / 2
+INPUT_PRICE = 1.0
+# By query. A prompt has the same tokens on every model, so their sums on all models are equations for one quantity.
+PROMPT_TOKENS, CACHED_TOKENS, ANSWER_TOKENS = np.random.default_rng(0).integers(
+    [[10**5], [0], [10**4]], [[10**6], [10**5], [10**5]], (3, QUERY_COUNT)
+)
 _TOLERANCE = 1e-7
 
 
@@ -61,7 +65,9 @@ class TraceableRows:
             query_id=np.array([f"query-{query}" for query in queries], str),
             client=np.array([f"client-{query // 16}" for query in queries], str),
             timestamp=np.full(len(queries), -1),
-            input_tokens=np.where(queries % 23, np.array(values, np.int64), -1),
+            input_tokens=np.where(queries % 23, PROMPT_TOKENS[queries], -1),
+            cached_tokens=np.where(queries % 31, CACHED_TOKENS[queries], -1),
+            output_tokens=np.where(queries % 13, ANSWER_TOKENS[queries], -1),
             table_version=np.full(len(queries), -1),
         )
 
@@ -76,14 +82,44 @@ class TraceableRows:
         totals = {"count": summary.counts, "quality": summary.quality_sums, "cost": summary.cost_sums}
         entries = [dict(zip(entry.dtype.names, entry, strict=True)) for entry in summary.period_sums]
         for entry in entries:
-            entry["input_cost"] = entry["cost"] - entry["net_cost"]
+            self._decode_tokens(summary, entry, sums)
+        has_tokens = {(entry["centroid"], entry["model"]) for entry in entries if entry["output_tokens"] > 0}
         for row, column in np.argwhere(summary.counts):
             entries.append({"model": column} | {name: values[row, column] for name, values in totals.items()})
-        for field, unit in (("quality", _QUALITY_UNIT), ("cost", _COST_UNIT), ("input_cost", _COST_UNIT / 2)):
+            if (row, column) in has_tokens:
+                # Any dollar sum in this total covers the evaluations that the total has beyond the token sums.
+                del entries[-1]["cost"]
+                sums["cost"] += self._decode_dollar_rest(summary, row, column)
+        for field, unit in (("quality", _QUALITY_UNIT), ("cost", _COST_UNIT)):
             for entry in entries:
                 if not np.isnan(entry.get(field, np.nan)):
                     sums[field].append(self._decode_sum(summary, entry, entry[field] / unit))
         return sums
+
+    def _decode_tokens(self, summary, entry, sums):
+        """Add the token sums of `entry`, each of which must cover the evaluations of its quality sum."""
+        variables = self._decode_sum(summary, entry, entry["quality"] / _QUALITY_UNIT)
+        queries = [variable[0] for variable in variables]
+        input_tokens = np.fmin(entry["input_tokens"], np.rint(1e6 * (entry["cost"] - entry["net_cost"]) / INPUT_PRICE))
+        for field, value, counts in (
+            ("input_tokens", input_tokens, PROMPT_TOKENS),
+            ("cached_tokens", entry["cached_tokens"], CACHED_TOKENS),
+            ("output_tokens", entry["output_tokens"], ANSWER_TOKENS),
+        ):
+            if not np.isnan(value):
+                assert value == counts[queries].sum()
+                sums[field].append({variable[: 1 + (field == "output_tokens")] for variable in variables})
+        if entry["output_tokens"] > 0:
+            # Beside the tokens, the exact bills would show a row that paid another price.
+            assert entry.pop("cost") != entry["quality"] / _QUALITY_UNIT * _COST_UNIT
+
+    def _decode_dollar_rest(self, summary, centroid, model):
+        entries = summary.list_entries()
+        entries = entries[(entries["centroid"] == centroid) & (entries["model"] == model) & is_in_totals(entries)]
+        return [
+            self._decode_sum(summary, entry, entry["quality"] / _QUALITY_UNIT)
+            for entry in entries[np.isnan(entries["output_tokens"])]
+        ]
 
     def _decode_sum(self, summary, entry, bits):
         model = summary.models[entry["model"]]
@@ -117,7 +153,7 @@ class TraceableRows:
 
     def find_leaks(self, uploads, min_centroid_size=MIN_CENTROID_SIZE, min_cell_size=MIN_CELL_SIZE):
         decoded = [self.decode_sums(content) for content in uploads]
-        floors = {"embedding": min_centroid_size} | dict.fromkeys(("quality", "cost", "input_cost"), min_cell_size)
+        floors = {"embedding": min_centroid_size} | dict.fromkeys(("quality", "cost", *TOKEN_FIELDS), min_cell_size)
         return [
             Leak(field, queries)
             for field, floor in floors.items()

@@ -33,6 +33,7 @@ class LogBatch:
     matter_hashes: NDArray[np.uint64] | None = None  # [n]
     input_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
     output_tokens: NDArray[np.int64] | None = None  # [n]; or UNKNOWN_TOKEN_COUNT.
+    cached_tokens: NDArray[np.int64] | None = None  # [n]; a part of `input_tokens`, or UNKNOWN_TOKEN_COUNT.
     # The remaining fields are those of the decision that routed the row.
     table_versions: NDArray[np.int64] | None = None  # [n]; or NOT_ROUTED.
     is_exploration: NDArray[np.bool_] | None = None  # [n]

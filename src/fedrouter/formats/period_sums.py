@@ -16,6 +16,8 @@ class SumFlag(IntFlag):
     EXPIRED = 4
     # The cost of 0 means that nobody knew the cost, and not that the model is free.
     UNPRICED = 8
+    # The entry has token sums, and its cost is what the firm was billed under the model's current list prices.
+    BILLED = 16
 
 
 # The period of the rows of a firm's first log, and of unrouted rows that were summarized without a table.
@@ -23,10 +25,12 @@ INITIAL_PERIOD = 0
 # Bounds the mean offsets, in logits and log cost.
 MAX_OFFSET = 8.0
 
-# Each is NaN unless it is known for every evaluation of the entry. `net_cost` is the cost less the list price of the
+# Each is NaN unless it is known for every evaluation of the entry. An entry with `output_tokens` states its cost in
+# tokens, and its `cost` follows from those. Any other entry can have `net_cost`, the cost less the list price of the
 # input. An offset is the prediction for the queries minus that for their centroid: in logits for quality, and as a
-# logarithm for net cost.
-OPTIONAL_SUM_FIELDS = ("net_cost", "quality_offset", "cost_offset")
+# logarithm for the cost of the answer.
+TOKEN_FIELDS = ("input_tokens", "cached_tokens", "output_tokens")
+OPTIONAL_SUM_FIELDS = ("net_cost", "quality_offset", "cost_offset", *TOKEN_FIELDS)
 SUM_FIELDS = ("quality", "cost", *OPTIONAL_SUM_FIELDS)
 KEY_FIELDS = ("model", "centroid", "period", "flags")
 # `period` is the version of the table in force. An entry that covers several periods has the earliest.

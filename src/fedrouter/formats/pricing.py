@@ -1,15 +1,17 @@
 """The price of one call to a model, from its token counts. See journal/call-pricing.md."""
 
 from collections.abc import Mapping
-from typing import Annotated, Literal, NamedTuple
+from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
 import msgspec
+from numpy.typing import NDArray
 
-from fedrouter.formats.federation import TokenPrice
+from fedrouter.formats.federation import ModelSpec, PriceChange, TokenPrice
 
 # Who stated a cost: the provider, the pool's list prices, the firm's own prices, or nobody.
 CostSource = Literal["provider", "list_price", "firm_price", "estimate"]
 PriceFactor = Annotated[float, msgspec.Meta(ge=0, le=1000)]
+CountT = TypeVar("CountT", float, NDArray[Any])
 
 TOKENS_PER_PRICE_UNIT = 1e6
 # What most providers charge for a cached token, as a share of the input price.
@@ -54,10 +56,29 @@ class Prices(msgspec.Struct, frozen=True, omit_defaults=True):
     output_price: float
     surcharges: Surcharges = Surcharges()
 
-    def compute_base_cost(self, input_tokens: int, cached_tokens: int, output_tokens: int) -> float:
-        """Return the USD without any surcharge. It is linear, so the counts may be sums over calls."""
+    def compute_base_cost(
+        self, input_tokens: CountT, cached_tokens: CountT | int, output_tokens: CountT | int
+    ) -> CountT:
+        """Return the USD without any surcharge. It is linear, so the counts may be sums over calls, or arrays."""
         input_cost = (input_tokens - cached_tokens) * self.input_price + cached_tokens * self.cached_input_price
-        return (input_cost + output_tokens * self.output_price) / TOKENS_PER_PRICE_UNIT
+        cost: CountT = (input_cost + output_tokens * self.output_price) / TOKENS_PER_PRICE_UNIT
+        return cost
+
+
+def get_cached_price_share(model: ModelSpec) -> float:
+    """Return the current price of a cached token as a share of the input price."""
+    cached_price, input_price = model.current_cached_input_price, model.current_input_price
+    return (
+        min(cached_price / input_price, 1) if cached_price is not None and input_price else DEFAULT_CACHED_PRICE_SHARE
+    )
+
+
+def get_list_prices(model: ModelSpec, change: PriceChange | None = None) -> Prices | None:
+    """Return the prices under `change`, or else at registration, if the model has both list prices."""
+    input_price, output_price = model.get_list_prices(change)
+    if input_price is None or output_price is None:
+        return None
+    return Prices(input_price, input_price * get_cached_price_share(model), output_price)
 
 
 class TokenUsage(msgspec.Struct, frozen=True, gc=False):

@@ -19,7 +19,7 @@ from fedrouter.formats.federation import (
     NonNegativeInteger,
     parse_model_pool,
 )
-from fedrouter.formats.migrations.summary_containers import select_summary_format
+from fedrouter.formats.migrations.summary_containers import decode_period_sums, select_summary_format
 from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIOD_SUM_DTYPE, SumFlag, is_in_totals
 from fedrouter.formats.proofs import Receipt
 
@@ -28,9 +28,10 @@ SUMMARY_FORMAT_VERSION = 4
 RECENT_PERIOD_COUNT = 6
 MAX_PERIOD_SUM_COUNT = 150_000
 # Above 256 centroids of MAX_DIMENSION floats with MAX_MODEL_COUNT models and MAX_PERIOD_SUM_COUNT entries.
-MAX_SUMMARY_SIZE = 16 << 20
+MAX_SUMMARY_SIZE = 20 << 20
 MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
+MAX_MEAN_TOKEN_COUNT = 10**9
 _ROUNDING_TOLERANCE = 1e-3
 _ARRAY_NAMES = ("centroids", "sizes", "counts", "quality_sums", "cost_sums")
 
@@ -93,16 +94,14 @@ class Summary:
         check_type("content", content, bytes | bytearray)
         if len(content) > MAX_SUMMARY_SIZE:
             raise InputTooLargeError(f"summary has size={len(content)} bytes, expected <= {MAX_SUMMARY_SIZE}")
-        header, arrays = select_summary_format(content, _FORMAT).decode(content)
+        container = select_summary_format(content, _FORMAT)
+        header, arrays = container.decode(content)
         if arrays.keys() - {"period_sums"} != set(_ARRAY_NAMES):
             raise InvalidSummaryError(
                 f"summary has {len(arrays)} arrays, expected exactly {list(_ARRAY_NAMES)} and optionally period_sums"
             )
         if "period_sums" in arrays:
-            records = arrays["period_sums"]
-            shape = (max(records.size // PERIOD_SUM_DTYPE.itemsize, 1), PERIOD_SUM_DTYPE.itemsize)
-            _FORMAT.check_arrays({"period_sums": records}, {"period_sums": (np.uint8, shape)})
-            arrays["period_sums"] = np.frombuffer(records.tobytes(), PERIOD_SUM_DTYPE)
+            arrays["period_sums"] = decode_period_sums(arrays["period_sums"], container)
         summary = cls(**{**msgspec.structs.asdict(header), **arrays})
         summary.validate()
         return summary
@@ -174,11 +173,14 @@ class Summary:
             is_valid = (values >= minimum) & (values <= maximum)
             _require(is_valid, f"period_sums.{name}", values, f"{minimum} to {maximum}")
         _check_sums("period_sums.", entries["count"], entries["quality"], entries["cost"], min_count)
-        offset_limits = MAX_OFFSET * entries["count"]
+        offset_limits, token_limits = MAX_OFFSET * entries["count"], MAX_MEAN_TOKEN_COUNT * entries["count"]
         for name, lower, upper, expected in (
             ("net_cost", -MAX_MEAN_COST * entries["count"], entries["cost"], "at most the cost"),
             ("quality_offset", -offset_limits, offset_limits, f"within {MAX_OFFSET:g} per evaluation"),
             ("cost_offset", -offset_limits, offset_limits, f"within {MAX_OFFSET:g} per evaluation"),
+            ("input_tokens", 0, token_limits, f"0 to {MAX_MEAN_TOKEN_COUNT} per evaluation"),
+            ("cached_tokens", 0, np.nan_to_num(entries["input_tokens"]), "0 to input_tokens"),
+            ("output_tokens", 0, token_limits, f"0 to {MAX_MEAN_TOKEN_COUNT} per evaluation"),
         ):
             values = entries[name]
             _require(~((values < lower) | (values > upper)), f"period_sums.{name}", values, f"NaN or {expected}")

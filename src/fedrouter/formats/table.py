@@ -45,6 +45,8 @@ class ModelChange(msgspec.Struct, frozen=True, kw_only=True):
     size: float  # The mean change where it applies: quality points, or relative cost (0.5 is +50%).
     query_share: float  # The share of the cooperative's queries in the topics that changed.
     is_declared: bool = False  # It follows from new list prices, and is not estimated.
+    # Bills for known tokens show it. The arrays lack it, and it ends when the model's list prices change.
+    is_billed: bool = False
 
 
 class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -123,6 +125,10 @@ class TableArrays:
     input_token_costs: NDArray[np.float32] = _define_array(np.float32, "M", is_optional=True)  # Per token.
     # The mean length, which prices a request without `input_tokens`.
     typical_input_tokens: NDArray[np.float32] = _define_array(np.float32, "K+1", is_optional=True)
+    # The share of the input that is read from the prompt cache, for a request without `cached_tokens`.
+    cached_shares: NDArray[np.float32] = _define_array(np.float32, "K+1", is_optional=True)
+    # 1 where `costs` are the answers' tokens at the list price, so that no logged dollar has entered them.
+    has_token_costs: NDArray[np.uint8] = _define_array(np.uint8, "M", is_optional=True)
     # 1 where the uploads gave only whole costs. `cost_slopes` then also apply to the typical length.
     has_assumed_split: NDArray[np.uint8] = _define_array(np.uint8, "M", is_optional=True)
     # The posterior standard deviation of quality.
@@ -163,7 +169,7 @@ _REQUIRED_ARRAYS = {name for name, spec in ARRAY_SPECS.items() if not spec.is_op
 _FORMAT = ContainerFormat("table", b"FRTABLE\0", FORMAT_VERSION, TableHeader, InvalidTableError)
 _NON_NEGATIVE_ARRAYS = (
     "quality_margins", "costs", "region_weights", "input_token_costs", "typical_input_tokens", "quality_deviations",
-    "monitoring_bonuses",
+    "monitoring_bonuses", "cached_shares",
 )  # fmt: skip
 
 
@@ -216,7 +222,8 @@ def get_price_factors(table: TableData) -> NDArray[np.float64]:
         for row, (registered_price, current_price) in enumerate(prices):
             if registered_price and current_price is not None:
                 factors[row, index] = min(current_price / registered_price, MAX_MAGNITUDE)
-    return factors
+    billed_sizes = {change.model: change.size for change in table.header.model_changes if change.is_billed}
+    return np.asarray(factors * [1 + billed_sizes.get(model.name, 0) for model in table.header.models])
 
 
 def _get_stored_arrays(arrays: TableArrays) -> dict[str, NDArray[Any]]:
@@ -242,6 +249,10 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
     if curvature_count > MAX_CURVATURE_COUNT:
         raise InvalidTableError(f"curvature_count={curvature_count}, expected <= {MAX_CURVATURE_COUNT}")
     _FORMAT.check_arrays(stored_arrays, {name: (ARRAY_SPECS[name].dtype, shapes[name]) for name in stored_arrays})
+    if arrays.cached_shares.max() > 1:
+        raise InvalidTableError(f"cached_shares has value={arrays.cached_shares.max():g}, expected <= 1")
+    if any(change.is_billed and not -1 < change.size <= MAX_MAGNITUDE for change in header.model_changes):
+        raise InvalidTableError(f"model_changes has a billed size outside -1 to {MAX_MAGNITUDE:g}")
     if arrays.slope_groups.min() < 0 or arrays.slope_groups.max() >= group_count:
         raise InvalidTableError(f"slope_groups has an index outside 0 to {group_count - 1}")
     for name, array in stored_arrays.items():

@@ -13,6 +13,8 @@ DEFAULT_MAX_LENGTH_LOSS = 0.05
 NO_QUALITY_LOSS_LIMIT = 1.0
 MAX_COST_WEIGHT = 1e12
 MAX_INPUT_TOKENS = 2**31 - 1
+# A `cached_tokens` that the request does not give.
+UNKNOWN_CACHED_TOKENS = 2**32 - 1
 
 
 class Decision(msgspec.Struct, frozen=True, gc=False):
@@ -73,13 +75,19 @@ def find_models_beyond_limit(
 
 def parse_input_tokens(input_tokens: int | None) -> int:
     """Validate a request's length and return it as decisions record it: 0 for None, and at least 1 otherwise."""
-    if input_tokens is None:
-        return 0
-    if isinstance(input_tokens, bool) or not isinstance(input_tokens, int | Integral):
-        raise InvalidInputError(f"input_tokens has type={type(input_tokens).__name__}, expected an integer")
-    if not 0 <= input_tokens <= MAX_INPUT_TOKENS:
-        raise InvalidInputError(f"input_tokens={input_tokens}, expected 0 to {MAX_INPUT_TOKENS}")
-    return int(input_tokens) or 1
+    return 0 if input_tokens is None else parse_token_count("input_tokens", input_tokens) or 1
+
+
+def parse_cached_tokens(cached_tokens: int | None) -> int:
+    return UNKNOWN_CACHED_TOKENS if cached_tokens is None else parse_token_count("cached_tokens", cached_tokens)
+
+
+def parse_token_count(name: str, count: int) -> int:
+    if isinstance(count, bool) or not isinstance(count, int | Integral):
+        raise InvalidInputError(f"{name} has type={type(count).__name__}, expected an integer")
+    if not 0 <= count <= MAX_INPUT_TOKENS:
+        raise InvalidInputError(f"{name}={count}, expected 0 to {MAX_INPUT_TOKENS}")
+    return int(count)
 
 
 def apply_defaults(cost_weight: float | None, max_quality_loss: float | None) -> tuple[float, float, float]:

@@ -9,15 +9,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import (
     ARRAY_SPECS,
     EXTENDED_FORMAT_VERSION,
     MAX_MAGNITUDE,
     NO_EVIDENCE_MARGIN,
+    ModelChange,
     TableArrays,
     TableData,
+    TableHeader,
 )
-from fedrouter.policy.table.pricing import TOKENS_PER_PRICE_UNIT, complete_input_costs
+from fedrouter.policy.table.pricing import complete_input_costs
 
 # The lengths of a prompt, and of an answer relative to it, if no model's costs show them.
 _DEFAULT_INPUT_TOKENS, _DEFAULT_OUTPUT_RATIO = 2000.0, 1 / 3
@@ -46,6 +49,13 @@ def select_models(source: TableData, models: Sequence[ModelSpec]) -> TableArrays
     arrays["quality_margins"][:, is_new] = NO_EVIDENCE_MARGIN
     arrays["costs"][:, is_new] = source.arrays.costs.max(axis=1, keepdims=True)
     arrays["input_token_costs"][is_new] = source.arrays.input_token_costs.max()
+    # Token costs follow registered prices that were replaced.
+    for index in np.flatnonzero(arrays["has_token_costs"]).tolist():
+        old, new = source.header.models[indices[index]], models[index]
+        if old.output_price and new.input_price is not None and new.output_price is not None:
+            arrays["costs"][:, index] *= new.output_price / old.output_price
+            if new.input_price != old.input_price:
+                arrays["input_token_costs"][index] = new.input_price / TOKENS_PER_PRICE_UNIT
     priced = [index for index, model in enumerate(source.header.models) if model.output_price]
     if priced and source.arrays.input_token_costs.any():
         prices = np.array([source.header.models[index].output_price for index in priced])
@@ -63,19 +73,28 @@ def derive_table_data(
     """Return the estimates of `source` under a new version, for `models` at their latest prices."""
     pool = parse_model_pool(models)
     names = {model.name for model in pool}
+    # A declared change is never estimated again, and a retired model can return at other list prices.
+    changes = [entry for entry in source.header.model_changes if entry.model in names or not entry.is_declared]
     header = msgspec.structs.replace(
         source.header,
         version=version,
         models=pool,
         parent_digest=parent_digest,
         provisional_models=tuple(name for name in source.header.provisional_models if name in names),
-        # A declared change is never estimated again, and a retired model can return at other list prices.
-        model_changes=tuple(
-            change for change in source.header.model_changes if change.model in names or not change.is_declared
-        ),
+        model_changes=(*(entry for entry in changes if not entry.is_billed), *list_billed_changes(source.header, pool)),
     )
     arrays = _apply_first_input_prices(select_models(source, pool), source.header.models, pool)
     return raise_free_costs(TableData(header, arrays), source.header.models)
+
+
+def list_billed_changes(header: TableHeader, pool: Sequence[ModelSpec]) -> list[ModelChange]:
+    """Return the billed changes of the models whose prices are the same in `pool`. An entered price replaces one."""
+    old_prices, prices = (
+        {(model.name, model.get_list_prices(*model.price_changes[-1:])) for model in models}
+        for models in (header.models, pool)
+    )
+    names = {name for name, _ in old_prices & prices}
+    return [change for change in header.model_changes if change.is_billed and change.model in names]
 
 
 def _apply_first_input_prices(

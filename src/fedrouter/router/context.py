@@ -10,13 +10,13 @@ import struct
 import numpy as np
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.policy.decision import parse_input_tokens
+from fedrouter.policy.decision import parse_cached_tokens, parse_input_tokens
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.audit.label_sets import get_label_value
-from fedrouter.router.options import DecisionReason
+from fedrouter.router.options import DecisionReason, RouteOptions
 
-# `input_tokens` is the last field of a request's parameters, and the only one that is not cached with its context.
-INPUT_TOKENS_OFFSET = PARAMETER_DTYPE.itemsize - 4
+# The token counts end a request's parameters, and are the only ones that are not cached with its context.
+CACHED_TOKENS_OFFSET, INPUT_TOKENS_OFFSET = PARAMETER_DTYPE.itemsize - 8, PARAMETER_DTYPE.itemsize - 4
 # `client` and `matter` hold `get_label_value`. `reasons` holds DecisionReason flags.
 CONTEXT_DTYPE = np.dtype([("client", "<u8"), ("matter", "<u8"), ("reasons", "<u4")])
 REASONS_OFFSET = 16
@@ -26,9 +26,10 @@ LABELS_OFFSET = LABELS_SIZE_OFFSET + 4
 MAX_CONTEXT_SIZE = LABELS_OFFSET + 2 * 128 * 4 + 1
 
 
-def set_input_tokens(parameters: bytes, input_tokens: int | None) -> bytes:
-    """Return the PARAMETER_DTYPE record `parameters` with a request's `input_tokens`."""
-    return parameters[:INPUT_TOKENS_OFFSET] + parse_input_tokens(input_tokens).to_bytes(4, "little")
+def set_token_counts(parameters: bytes, options: RouteOptions) -> bytes:
+    """Return the PARAMETER_DTYPE record `parameters` with a request's `cached_tokens` and `input_tokens`."""
+    counts = parse_cached_tokens(options.cached_tokens), parse_input_tokens(options.input_tokens)
+    return parameters[:CACHED_TOKENS_OFFSET] + struct.pack("<II", *counts)
 
 
 @functools.lru_cache(16384)

@@ -22,7 +22,7 @@ from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, 
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
-from fedrouter.router.context import pack_context, set_input_tokens
+from fedrouter.router.context import pack_context, set_token_counts
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 from fedrouter.router.feedback.files import has_recent_feedback
@@ -150,7 +150,7 @@ class DecisionEngine:
             )
 
     def pack_options(self, table: RoutingTable, options: SharedOptions) -> tuple[bytes, bytes]:
-        """Check `options` against `table`. Return a PARAMETER_DTYPE record without `input_tokens`, and the context."""
+        """Check `options` against `table`. Return a PARAMETER_DTYPE record without token counts, and the context."""
         if (parameters := self._parameters_by_key.get(key := _get_options_key(options))) is None:
             parameters = self._convert_options(table, options).tobytes()
             if len(self._parameters_by_key) >= _MAX_CACHED_OPTIONS_COUNT:
@@ -180,7 +180,7 @@ class DecisionEngine:
     ) -> Decision:
         """Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before replying."""
         parameters, (content, context) = self._query_parameters, self.pack_options(table, options)
-        self._query_parameter_bytes[:] = set_input_tokens(content, options.input_tokens)
+        self._query_parameter_bytes[:] = set_token_counts(content, options)
         if embedding is None:
             parameters["ignores_embedding"], embedding = 1, np.zeros(table.embedding_space.dimension, np.float32)
         rows = self.decide_rows(table, embedding[None], parameters, _convert_context(context), 1)
@@ -188,7 +188,7 @@ class DecisionEngine:
 
     def route_batch(
         self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
-        input_tokens: ArrayLike | None, step_row_count: int,
+        input_tokens: ArrayLike | None, step_row_count: int, cached_tokens: ArrayLike | None = None,
     ) -> Iterator[tuple[BatchDecision, list[bytes | memoryview]] | None]:  # fmt: skip
         """Route the rows of one request in steps, between which the caller may use the engine.
 
@@ -198,7 +198,8 @@ class DecisionEngine:
         """
         (content, context), row_count = self.pack_options(table, options), len(embeddings)
         parameters = np.frombuffer(bytearray(content) * row_count, PARAMETER_DTYPE)
-        parameters, contexts = set_row_parameters(parameters, row_count, input_tokens), _convert_context(context)
+        parameters = set_row_parameters(parameters, row_count, input_tokens, cached_tokens=cached_tokens)
+        contexts = _convert_context(context)
         queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
         if self._is_exploring:
             self._exploration.mark_rows(parameters, contexts, self.audit_writer.next_sequence, row_count)

@@ -240,7 +240,7 @@ class Router:
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
-        **keywords: Unpack[BatchKeywords],
+        cached_tokens: ArrayLike | None = None, **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
         options = create_options(cost_weight, keywords)
         with self._mutex:
@@ -248,15 +248,15 @@ class Router:
             table = engine.get_table()
             engine.check_vector_options(options)
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
-            batch = _route_rows(options, input_tokens, engine, table, embeddings)
+            batch = _route_rows(options, input_tokens, cached_tokens, engine, table, embeddings)
         engine.flush_batch(batch)
         return batch
 
     def route_text_batch(
         self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
-        **keywords: Unpack[BatchKeywords],
+        cached_tokens: ArrayLike | None = None, **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        route_rows = functools.partial(_route_rows, create_options(cost_weight, keywords), input_tokens)
+        route_rows = functools.partial(_route_rows, create_options(cost_weight, keywords), input_tokens, cached_tokens)
         batch = self._route_texts(check_texts(texts), route_rows)
         self._latest_engine.flush_batch(batch)
         return batch
@@ -352,11 +352,11 @@ class Router:
 
 
 def _route_rows(
-    options: RouteOptions, input_tokens: ArrayLike | None, engine: DecisionEngine, table: RoutingTable,
-    embeddings: Array, estimated_token_counts: list[int] | None = None,
+    options: RouteOptions, input_tokens: ArrayLike | None, cached_tokens: ArrayLike | None, engine: DecisionEngine,
+    table: RoutingTable, embeddings: Array, estimated_token_counts: list[int] | None = None,
 ) -> BatchDecision:  # fmt: skip
     input_tokens = estimated_token_counts if input_tokens is None else input_tokens
-    *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT)
+    *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT, cached_tokens)
     assert result is not None  # The mutex keeps the table from changing.
     batch, id_parts = result
     return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(b"".join(id_parts)) or ())

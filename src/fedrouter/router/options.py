@@ -39,6 +39,7 @@ class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
 class RouteOptions(SharedOptions, frozen=True, kw_only=True):
     input_tokens: int | None = None
+    cached_tokens: int | None = None
 
 
 class DecisionReason(enum.IntFlag):
@@ -85,6 +86,7 @@ class RouteKeywords(BatchKeywords, total=False):
     """The keyword arguments of `route` and `route_text`."""
 
     input_tokens: int | None
+    cached_tokens: int | None
 
 
 def create_options(cost_weight: float | None, keywords: Mapping[str, object]) -> RouteOptions:

@@ -104,23 +104,23 @@ def test_paid_rows_in_a_free_period_keep_their_cost(release_cost):
 
 @pytest.mark.parametrize("first_row", [0, 2])
 def test_backdated_change_of_one_list_price_keeps_the_cell(release_cost, tmp_path, first_row):
-    """The rows' ratios differ with their token counts, and with first_row=2 the cell also spans the change."""
+    """With first_row=2, the cell spans the change. Its tokens are the same at any price."""
     release_cost(MODEL)
     model = change_prices(MODEL, (first_row, 0.5, 4.0))
-    factors = np.where(np.arange(20) >= first_row, TOKENS @ [0.5e-6, 4e-6] / COSTS, 1)
-    assert release_cost(model) == release_cost(model) == pytest.approx((COSTS / factors)[:5].sum(), rel=0.05)
+    assert release_cost(model) == release_cost(model) == pytest.approx(COSTS[:5].sum())
     assert release_cost(change_prices(model, (0, 1.0))) == pytest.approx(COSTS[:5].sum(), rel=0.01)
 
 
 def test_cell_that_an_earlier_release_froze_with_the_typical_factor_stays(release_cost, tmp_path):
     """Release 0.2.1 ignored token counts, and no earlier ledger has the logged costs of its cells."""
     model, store = change_prices(MODEL, (0, 0.1, 4.0)), LedgerStore(tmp_path / "state")
-    expected_sum = release_cost(model)
+    release_cost(model)
     with store.update_ledger() as ledger:
         ledger.evaluations.values["cost"][:5] = COSTS[:5] / model.price_factor
-        ledger.evaluations.values["frozen_logged_cost"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
+        for name in ("frozen_logged_cost", "cached_tokens", "output_tokens"):
+            ledger.evaluations.values[name] = np.nan
     for _ in range(2):
-        assert release_cost(model) == pytest.approx(expected_sum, rel=0.1)
+        assert release_cost(model) == pytest.approx(COSTS[:5].sum() / model.price_factor)
 
 
 def test_costs_that_are_recomputed_a_round_after_a_backdated_price_keep_their_cells(tmp_path):

@@ -32,14 +32,14 @@ def test_crafted_table_does_not_show_whether_a_known_query_is_in_a_sum():
     assert with_query == without_query
 
 
-@mark_known_leak("a backdated price must rescale the sums of the rows after it")
 def test_backdated_prices_do_not_show_the_time_of_the_median_row_of_a_cell():
-    cost_sums = []
-    for time_ms in (3000, 3001):
-        summarize_rows(ROWS, ledger := Ledger(), ["small"])
-        pool = [ModelSpec("small", price_changes=(PriceChange(time_ms, 0.9),))]
-        cost_sums.append(summarize_rows(ROWS, ledger, pool).cost_sums.sum())
-    assert cost_sums[0] == cost_sums[1]
+    """The two logs differ in the times of all rows, and have the same span after rounding."""
+    for time_ms in (3000, 3001, 10_500, 18_000):
+        cost_sums, pool = [], [ModelSpec("small", price_changes=(PriceChange(time_ms, 0.9),))]
+        for times_ms in (ROWS.timestamp, [1001, *range(1002, 1020), 19_999]):
+            summarize_rows(rows := ROWS.replace_columns(timestamp=times_ms), ledger := Ledger(), ["small"])
+            cost_sums.append(summarize_rows(rows, ledger, pool).cost_sums.sum())
+        assert cost_sums[0] == cost_sums[1] > ROWS.cost.sum()
 
 
 @mark_known_leak("with outputs of one length, a cost is a function of the prompt, which the models share")

@@ -100,9 +100,9 @@ def test_offset_of_a_pooled_cell_is_limited_for_a_member_that_is_alone_in_its_cl
     ledger.cluster_centers.extend(1)[:] = ledger.cluster_centers.values[0]
     center_scores = np.zeros((2, len(MODELS), 2))
     center_scores[1, :, 1] = 6
-    CellCutter(ledger, compute_current_values(ledger), 5, 0, center_scores).freeze_cells(
-        np.array([True, False]), np.ones(25)
-    )
+    cutter = CellCutter(ledger, compute_current_values(ledger), 5, 0, center_scores)
+    members = cutter.select_waiting_evaluations()
+    cutter.freeze_cells(members, np.zeros(len(members)), np.zeros(len(members), bool), np.array([True, False]))
     cell = ledger.cells.values[-1]
     assert (cell["flags"], cell["offsets"][1]) == (SumFlag.ROUTED | SumFlag.POOLED, 5 * 5 / 16)
 
@@ -173,12 +173,12 @@ def test_version_2_ledger_repeats_its_stored_summary(tmp_path):
 
     assert_same_content(summary, expected)
     assert describe_upload(summary.to_bytes()).period_sums == describe_upload(expected.to_bytes()).period_sums
-    assert all(count_evaluations(expected, flag) for flag in ~SumFlag.UNPRICED)
+    assert all(count_evaluations(expected, flag) for flag in ~(SumFlag.UNPRICED | SumFlag.BILLED))
 
 
 @pytest.mark.parametrize(
     ("field", "value"),
-    [("count", 4), ("centroid", 99), ("model", 3), ("flags", 16), ("period", -1), ("quality", np.nan), ("cost", -1)]
+    [("count", 4), ("centroid", 99), ("model", 3), ("flags", 32), ("period", -1), ("quality", np.nan), ("cost", -1)]
     + [(name, np.inf) for name in ("net_cost", "quality_offset", "cost_offset")],
 )
 def test_invalid_entry_is_refused(field, value):

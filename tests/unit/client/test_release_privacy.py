@@ -5,7 +5,7 @@ import os
 import shutil
 import tempfile
 import threading
-from contextlib import suppress
+from contextlib import nullcontext, suppress
 from dataclasses import replace
 from unittest import mock
 
@@ -25,11 +25,18 @@ from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import create_summary
 from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
-from fedrouter.formats.period_sums import SumFlag, has_flag
+from fedrouter.formats.period_sums import TOKEN_FIELDS, SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.policy.table.routing_table import RoutingTable
-from tests.support.leak_checker import INPUT_PRICE, QUERY_COUNT, TRACEABLE_MODELS, TraceableRows
+from tests.support.leak_checker import (
+    ANSWER_TOKENS,
+    INPUT_PRICE,
+    PROMPT_TOKENS,
+    QUERY_COUNT,
+    TRACEABLE_MODELS,
+    TraceableRows,
+)
 from tests.support.samples import change_table, create_table_data
 
 
@@ -48,6 +55,7 @@ class History:
         self.first_sequence = 0
         self.upload_settings = []
         self.table, self.space, self.is_table_used, self.input_price = None, EmbeddingSpace(), True, None
+        self.output_price = None
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -114,7 +122,8 @@ class History:
         self.input_price = None if self.input_price else INPUT_PRICE
 
     def fill_token_counts(self, size, rng):
-        self.log = self.log.replace_columns(input_tokens=(1e6 * self.log.cost / (2 * INPUT_PRICE)).astype(np.int64))
+        queries = self._get_queries(self.log)
+        self.log = self.log.replace_columns(input_tokens=PROMPT_TOKENS[queries], output_tokens=ANSWER_TOKENS[queries])
 
     def erase_queries(self, size, rng):
         query = int(rng.integers(self.next_query))
@@ -155,7 +164,7 @@ class History:
 
     def release_summary(self):
         store, table = LedgerStore(self.directory), self.table.data if self.table and self.is_table_used else None
-        pool = [ModelSpec(name, input_price=self.input_price) for name in self.models]
+        pool = [ModelSpec(name, None, (), self.input_price, self.output_price) for name in self.models]
         with suppress(InvalidLogError), store.hold_lock():
             with store.update_ledger() as ledger:
                 self._answer_holds(ledger)
@@ -218,6 +227,18 @@ class RoutedHistory(History):
         )
 
 
+class TokenHistory(RoutedHistory):
+    """The pool has both list prices, so most cells state tokens. Queries are often evaluated on a second model."""
+
+    def __init__(self, directory, initial_count):
+        super().__init__(directory, initial_count)
+        self.output_price = 4 * INPUT_PRICE
+
+    def append_queries(self, size, rng):
+        super().append_queries(size, rng)
+        self.evaluate_other_model(3 * size, rng)
+
+
 OPERATIONS = [name for name in vars(History) if not name.startswith("_") and name != "release_summary"]
 STEPS = st.tuples(
     st.sampled_from([*OPERATIONS, *["append_queries", "edit_values"] * 2]),
@@ -239,7 +260,7 @@ RETURNING_ROW_STEPS = [
 
 
 @pytest.mark.parametrize("row_identity", [None, "query_id"])
-@pytest.mark.parametrize("history_class", [History, RoutedHistory])
+@pytest.mark.parametrize("history_class", [History, RoutedHistory, TokenHistory])
 @settings(
     max_examples=int(os.environ.get("FEDROUTER_PRIVACY_EXAMPLES", 100)),
     derandomize=True,
@@ -275,6 +296,22 @@ def test_routed_history_transmits_every_kind_of_sum(tmp_path):
         operation(17 if operation == history.append_queries else 50, rng)
 
     entries = Summary.from_bytes(history.uploads[-1]).period_sums
-    assert all(has_flag(entries, flag).any() for flag in ~SumFlag.UNPRICED)
+    assert all(has_flag(entries, flag).any() for flag in ~(SumFlag.UNPRICED | SumFlag.BILLED))
     assert all(np.nan_to_num(entries[name]).any() for name in ("net_cost", "quality_offset", "cost_offset"))
     assert history.tracer.find_leaks(history.uploads) == []
+
+
+@pytest.mark.parametrize("is_overlap_ignored", [False, True])
+def test_token_history_leaks_a_prompt_only_without_the_rule_for_overlapping_cells(tmp_path, is_overlap_ignored):
+    history = TokenHistory(tmp_path, 200)
+    patch = mock.patch("fedrouter.client.summarize.summarizer.mark_shared_queries")
+    with patch if is_overlap_ignored else nullcontext():
+        history.release_summary()
+        # One query of the first model's cells is missing on the second.
+        queries = [query for query in range(8, 200, 8) if query % 13 and query % 23]
+        history._append_evaluations(queries[1:], [TRACEABLE_MODELS[4]] * len(queries[1:]))
+        history.log = history.log.replace_columns(table_version=NOT_ROUTED)
+        history.release_summary()
+    entries = Summary.from_bytes(history.uploads[-1]).period_sums
+    assert all(np.nan_to_num(entries[name]).any() for name in TOKEN_FIELDS) and has_flag(entries, SumFlag.BILLED).any()
+    assert ("input_tokens" in dict(history.tracer.find_leaks(history.uploads))) == is_overlap_ignored

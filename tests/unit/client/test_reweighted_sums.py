@@ -25,18 +25,22 @@ def test_known_price_factors_within_a_cell_do_not_correct_it():
     summarize_rows(ROWS, ledger := Ledger(), create_pool())
     pool = create_pool((1000, 1.1), (2000, 1.102), (3000, 1.104), (4000, 1.106), (5000, 0.3), (6000, 1.0))
     summary = summarize_rows(ROWS, ledger, pool)
-    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((16, ROWS.cost[5:].sum()))
+    scale = summary.cost_sums.sum() / ROWS.cost.sum()
+    other_costs = create_rows(21, seed=1).cost
+    summarize_rows(rows := ROWS.replace_columns(cost=other_costs), ledger := Ledger(), create_pool())
+    assert summarize_rows(rows, ledger, pool).cost_sums.sum() == pytest.approx(scale * other_costs.sum())
+    assert summary.counts.sum() == 21 and scale == pytest.approx(1, abs=0.05)
 
 
 def test_row_under_a_briefly_mistyped_price_waits():
     summary = summarize_rows(ROWS, models=create_pool((3000, 1e-3), (4000, 1.0)))
-    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((20, ROWS.cost.sum() - ROWS.cost[2]))
+    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((18, ROWS.cost[3:].sum()))
 
 
 def test_repeat_under_a_briefly_mistyped_price_does_not_dominate():
     rows = ROWS + ROWS[:1].replace_columns(timestamp=50_000)
     summary = summarize_rows(rows, models=create_pool((50_000, 1e-6), (51_000, 1.0)))
-    assert summary.cost_sums.sum() == pytest.approx(ROWS.cost.sum() + 7.5 * ROWS.cost[0])
+    assert summary.cost_sums.sum() == pytest.approx(ROWS.cost.sum())
 
 
 @pytest.mark.parametrize(("slope", "intercept"), [(-1, 1), (0.5, 0.5), (0, 0)])
@@ -94,16 +98,19 @@ def test_rescaling_and_rounding_all_costs_corrects_every_cell():
     )
 
 
-def test_cell_that_spans_a_price_change_takes_no_independent_costs():
-    pool = create_pool((17_000, 0.8))
-    summarize_rows(ROWS, ledger := Ledger(), pool)
-    rows = ROWS.replace_columns(cost=ROWS.cost + np.random.default_rng(1).uniform(0.005, 0.05, 21))
-    assert summarize_rows(rows, ledger, pool).counts.sum() == 15
+def test_no_cell_spans_a_known_price_change():
+    pool = create_pool((16_000, 0.8))
+    summary = summarize_rows(ROWS, ledger := Ledger(), pool)
+    assert ledger.cells.values["size"].tolist() == [5, 5, 5, 6]
+    assert summary.cost_sums.sum() == pytest.approx(ROWS.cost[:15].sum() + ROWS.cost[15:].sum() / 0.8)
+    summarize_rows(ROWS, ledger := Ledger(), create_pool((18_000, 0.8)))
+    assert np.flatnonzero(ledger.evaluations.values["cell"] < 0).tolist() == [17, 18, 19, 20]
 
 
-def test_logged_costs_that_follow_a_backdated_price_keep_every_cell():
+def test_logged_costs_that_follow_a_backdated_price_keep_every_cell_on_one_side_of_it():
     summarize_rows(ROWS, ledger := Ledger(), create_pool())
     rows = ROWS.replace_columns(cost=ROWS.cost * np.where(ROWS.timestamp >= 3000, 0.5, 1))
     for _ in range(2):
         summary = summarize_rows(rows, ledger, create_pool((3000, 0.5)))
-        assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((21, ROWS.cost.sum()))
+        assert summary.counts.sum() == 16
+        assert summary.cost_sums.sum() == pytest.approx(ROWS.cost[5:].sum(), rel=0.1)

@@ -4,7 +4,9 @@ import numpy as np
 import pytest
 
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.formats.federation import ModelSpec
+from fedrouter.client.logs import open_log
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.formats.federation import ModelSpec, PriceChange
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.leak_checker import find_isolated_queries
 
@@ -42,3 +44,62 @@ def test_raised_floor_also_covers_token_sums():
     rows, ledger = SMALL_ROWS + LARGE_ROWS[:45], Ledger()
     summarize_rows(rows, ledger, POOL)
     assert find_isolated_queries(decode_token_sums(summarize_rows(rows, ledger, POOL, min_cell_size=10)), 10) is None
+
+
+PRICED_POOL = [ModelSpec(name, input_price=2, output_price=8) for name in ("small", "large")]
+TOKENS = np.random.default_rng(0).integers(200, 3000, (2, 20))
+TOKEN_ROWS = SMALL_ROWS[:20].replace_columns(
+    input_tokens=TOKENS[0], cached_tokens=0, output_tokens=TOKENS[1], cost=[2e-6, 8e-6] @ TOKENS
+)
+
+
+@pytest.mark.parametrize("discount", [1, 0.63])
+def test_cell_states_its_tokens_and_its_bill(discount):
+    summary = summarize_rows(TOKEN_ROWS.replace_columns(cost=discount * TOKEN_ROWS.cost), models=PRICED_POOL)
+    (entry,) = summary.period_sums
+    assert (entry["input_tokens"], entry["cached_tokens"], entry["output_tokens"]) == (
+        TOKENS[0].sum(),
+        0,
+        TOKENS[1].sum(),
+    )
+    assert summary.cost_sums.sum() == pytest.approx(discount * TOKEN_ROWS.cost.sum())
+
+
+def test_row_that_paid_another_price_does_not_show_its_size():
+    excesses = []
+    for row in range(5):
+        rows = TOKEN_ROWS.replace_columns(cost=TOKEN_ROWS.cost * np.where(np.arange(20) == row, 3, 1))
+        excesses.append(summarize_rows(rows, models=PRICED_POOL).cost_sums.sum() - TOKEN_ROWS.cost.sum())
+    assert excesses == pytest.approx(excesses[:1] * 5, rel=1e-5) and excesses[0] > 0
+
+
+def test_single_cache_hit_is_not_sent():
+    rows = TOKEN_ROWS.replace_columns(cached_tokens=np.where(np.arange(20) == 3, TOKENS[0], 0))
+    assert np.nansum(summarize_rows(rows, models=PRICED_POOL).period_sums["cached_tokens"]) == 0
+
+
+def test_overlapping_cells_send_nothing_that_depends_on_their_prompts():
+    rows = TOKEN_ROWS.replace_columns(output_tokens=100, cost=2e-6 * TOKENS[0] + 8e-4)
+    large_rows = rows[1:].replace_columns(model="large", quality=0.5)
+    summary = summarize_rows(rows + large_rows, models=PRICED_POOL)
+    assert summary.cost_sums[0] == pytest.approx(rows.cost.mean() * np.array([20, 19]))
+    assert summary.period_sums["output_tokens"].tolist() == [2000, 1900]
+
+
+@pytest.mark.parametrize("first_rows", [TOKEN_ROWS.replace_columns(output_tokens=-1), TOKEN_ROWS], ids=["log", "pool"])
+def test_cell_that_has_sent_dollars_never_gets_token_sums(first_rows):
+    """The difference between the two would be the fee of the first row."""
+    costs, ledger = TOKEN_ROWS.cost + 0.014 * (np.arange(20) == 0), Ledger()
+    summarize_rows(first_rows.replace_columns(cost=costs), ledger, POOL if first_rows is TOKEN_ROWS else PRICED_POOL)
+    summary = summarize_rows(TOKEN_ROWS.replace_columns(cost=costs), ledger, PRICED_POOL)
+    assert np.isnan(summary.period_sums["output_tokens"]).all()
+    assert summary.cost_sums.sum() == pytest.approx(costs.sum())
+
+
+@pytest.mark.parametrize("rows", [TOKEN_ROWS, TOKEN_ROWS.replace_columns(output_tokens=-1)], ids=["tokens", "dollars"])
+def test_new_price_needs_no_reread(tmp_path, rows):
+    log, ledger, statistics = open_log(rows.write_parquet(tmp_path / "log.parquet")), Ledger(), []
+    for changes in ((), (PriceChange(0, 0.5),)):
+        pool = [ModelSpec("small", None, changes, 2, 8)]
+        summarize_with_ledger(ledger, log, firm_id="firm", models=pool, report_statistics=statistics.append)
+    assert [entry.read_row_count for entry in statistics] == [20, 0]

@@ -384,7 +384,9 @@ def test_free_period_that_release_0_3_0_did_not_record_does_not_pass_for_a_disco
     rows = rows.replace_columns(cost=np.where(is_free, 0, 0.004), input_tokens=INPUT_TOKENS)
     with pytest.MonkeyPatch.context() as patch:
         if not is_client_upgraded:
-            patch.setattr("fedrouter.client.summarize.release._replace_free_costs", Mock())
+            patch.setattr(
+                "fedrouter.client.summarize.release._find_free_cells", lambda ledger, _: ledger.cells.values["size"] < 0
+            )
         summary = summarize_rows(rows, models=models)
     arrays = build_table_data([summary], models, None, version=1).data.arrays
     assert arrays.input_token_costs[0] == pytest.approx(3e-6, rel=1e-3)

@@ -261,7 +261,7 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
     """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
     summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
     summaries[:10] = [replace(summary, cost_sums=summary.cost_sums * [0.5, 0.5, 1]) for summary in summaries[:10]]
-    table, _ = build_with_flags(summaries)
+    table, _ = build_with_flags(summaries, MODELS if payer_count else LISTED_MODELS)
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
 
 
@@ -271,12 +271,7 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
         (0.5, 0, LISTED_MODELS),
         (1, 0, LISTED_MODELS),
         (1, 1, MODELS),
-        pytest.param(
-            1,
-            0,
-            MODELS,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a discount"),
-        ),
+        (1, 0, MODELS),
     ],
 )
 def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cost_factor, payer_count, models):

@@ -19,7 +19,7 @@ from fedrouter.policy.table import routing_table as table_module
 from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings, fail_writing
-from tests.support.samples import add_input_costs, create_table_data
+from tests.support.samples import add_input_costs, change_table, create_table_data
 
 
 @pytest.fixture(params=["search", "product", "both"])
@@ -206,12 +206,14 @@ def test_every_fallback_product_is_exact(monkeypatch, saturating_kinds):
 def test_records_equal_the_reference_for_random_parameters(batch_path, model_count, format_version):
     rng, row_count = np.random.default_rng(model_count), 3000
     data = add_input_costs(create_difficult_table(model_count, 48, 5))
+    data = change_table(data, cached_shares=np.arange(301) % 7 / 7)
     data = convert_to_version_2(data) if format_version == 2 else data
     embeddings, parameters = create_embeddings(row_count, 48), np.zeros(row_count, kernels.PARAMETER_DTYPE)
     embeddings[:20], embeddings[20:40, 3] = 0, np.nan
     choices = {
         "cost_weight": [0, 3, 30], "min_quality": [0, 0, 0.6], "max_cost": [np.inf, 0.02, 0.002],
         "explore": [0, 1], "ignores_embedding": [0, 0, 0, 1], "input_tokens": [0, 1, 5000],
+        "cached_tokens": [kernels.UNKNOWN_CACHED_TOKENS, 0, 700],
     }  # fmt: skip
     for name, values in choices.items():
         parameters[name] = rng.choice(values, row_count)

@@ -34,6 +34,8 @@ VALID_BODIES = [
     b'{"input_tokens":5,"embedding":[1,2,3],"input\\u005ftokens":0}',
     rb'{"query": "a \"quoted\" text of more than one block, \u00e9\\", "input_tokens": 9}',
     b'{"cost_weight":2,"query":"\\\\\\"query\\": \xc3\xa9"}',
+    b'{"cached_tokens": 800, "embedding": [1, 2, 3], "input_tokens": 1234}',
+    b'{"cached_tokens":0,"query":"text","client":"\\"cached_tokens\\":5"}',
     b'{"query":"first","query":"second"}',
 ]
 TOKENS = st.sampled_from([b'"', b"\\", b"[", b"]", b",", b"{", b"}", b":", b"1", b"e", b'"embedding":', b"\xff", b""])
@@ -57,9 +59,12 @@ def pack_options(options):
     )
 
 
-def hash_fields(cost_weight, allowed_models, input_tokens=0):
+def hash_fields(cost_weight, allowed_models, input_tokens=0, cached_tokens=2**32 - 1):
     content = msgspec.json.encode([None if cost_weight is None else float(cost_weight), allowed_models])
-    return hashlib.shake_128(content).digest(PARAMETER_DTYPE.itemsize - 4) + input_tokens.to_bytes(4, "little")
+    return (
+        hashlib.shake_128(content).digest(PARAMETER_DTYPE.itemsize - 8)
+        + np.uint32([cached_tokens, input_tokens]).tobytes()
+    )
 
 
 def check_bodies(decoder, bodies):
@@ -71,7 +76,8 @@ def check_bodies(decoder, bodies):
         expected = np.frombuffer(base64.b64decode(value), "<f4") if isinstance(value, str) else np.float32(value)
         assert decoder.embeddings[row].tobytes() == expected.tobytes()
         input_tokens = max(fields["input_tokens"], 1) if "input_tokens" in fields else len(fields.get("query", ""))
-        expected_parameters = hash_fields(fields.get("cost_weight"), fields.get("allowed_models"), input_tokens)
+        counts = input_tokens, fields.get("cached_tokens", 2**32 - 1)
+        expected_parameters = hash_fields(fields.get("cost_weight"), fields.get("allowed_models"), *counts)
         assert decoder.parameters[row].tobytes() == expected_parameters
         expected_context = pack_context(fields.get("client"), fields.get("matter"), True, 0)
         assert decoder.contexts[row].tobytes().startswith(expected_context)

@@ -85,14 +85,16 @@ def _convert_batch(batch: LogBatch) -> Columns:
     queries, keys = encode_queries(batch.embeddings)
     columns = (
         batch.input_tokens, batch.timestamps_ms, batch.table_versions, batch.query_id_hashes, batch.client_hashes,
-        batch.matter_hashes,
+        batch.matter_hashes, batch.output_tokens, None if batch.cached_tokens is None else batch.cached_tokens + 1,
     )  # fmt: skip
     details = RowDetails(
         *(np.zeros_like(keys) if column is None else np.maximum(column, 0).astype(np.uint64) for column in columns)
     )
     # A table's version is about the time of its publication.
     details = details._replace(times_ms=np.where(details.times_ms > 0, details.times_ms, details.table_versions))
-    values = batch.quality.astype(np.float32), batch.cost.astype(np.float32)
+    # A cost that a gateway has computed from the list prices says nothing beyond its tokens.
+    is_computed = (details.output_tokens > 0) & (batch.price_factors is not None and batch.price_factors > 0)
+    values = batch.quality.astype(np.float32), (batch.cost * ~is_computed).astype(np.float32)
     return [keys, queries, batch.model_indices.astype(np.uint16), *values, *details]
 
 

@@ -14,8 +14,7 @@ from numpy.typing import NDArray
 from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
-from fedrouter.client.ledger.price_factors import compute_price_bands
-from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger, is_feedback_only
+from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
 from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
@@ -26,7 +25,6 @@ OFFSET_STEP = 1 / 16
 _MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
-_UNPRICED_BAND = 127
 
 
 class CurrentValues(NamedTuple):
@@ -36,7 +34,9 @@ class CurrentValues(NamedTuple):
     quality: NDArray[np.float32]
     cost: NDArray[np.float32]
     input_tokens: NDArray[np.float32]
-    unclipped_cost: NDArray[np.float32]
+    cached_tokens: NDArray[np.float32]
+    output_tokens: NDArray[np.float32]
+    price_factor: NDArray[np.float32]
 
 
 def compute_current_values(ledger: Ledger) -> CurrentValues:
@@ -54,7 +54,7 @@ def count_current_rows(ledger: Ledger) -> NDArray[np.int32]:
 def record_logged_values(ledger: Ledger) -> None:
     """Update `logged_quality` and `logged_cost` of the evaluations that have a row."""
     evaluations, is_present = ledger.evaluations.values, count_current_rows(ledger) > 0
-    quality, cost = _compute_means(ledger, ("quality", "logged_cost"))
+    quality, cost = _compute_means(ledger, ("quality", "cost"))
     np.copyto(evaluations["logged_quality"], quality, where=is_present)
     np.copyto(evaluations["logged_cost"], cost, where=is_present)
 
@@ -92,14 +92,12 @@ class CellCutter:
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
-    def freeze_cells(self, is_cluster_released: NDArray[np.bool_], price_factors: Array) -> None:
-        members = self._select_waiting_evaluations()
-        bands = compute_price_bands(price_factors[members])
-        # One unknown cost would make the cost of its whole cell unknown.
-        is_unpriced = (self._values.cost[members] == 0) & is_feedback_only(self._ledger.evaluations.values)[members]
-        bands[is_unpriced] = _UNPRICED_BAND
-        for band in np.unique(bands):
-            self._freeze_members(members[bands == band], is_cluster_released)
+    def freeze_cells(self, members: Array, labels: Array, has_tokens: Array, is_cluster_released: Array) -> None:
+        """Only `members` with equal `labels` share a cell. `has_tokens` marks those whose cell states tokens."""
+        self._amounts = self._values.cost.copy()
+        self._amounts[members[has_tokens]] = self._values.output_tokens[members[has_tokens]]
+        for label in np.unique(labels):
+            self._freeze_members(members[labels == label], is_cluster_released)
 
     def _freeze_members(self, members: Array, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger = self._ledger
@@ -122,7 +120,7 @@ class CellCutter:
             members = members[evaluations["cell"][members] == NO_INDEX]
             self._cut_cells(members, labels[proxies], proxies)
 
-    def _select_waiting_evaluations(self) -> Array:
+    def select_waiting_evaluations(self) -> Array:
         """Return their indices in the order of their periods, and then of the log."""
         evaluations, queries = self._ledger.evaluations.values, self._ledger.queries.values
         is_releasable = (queries["withhold_reasons"] == 0) & (queries["cluster"] != NO_INDEX)
@@ -150,7 +148,7 @@ class CellCutter:
         # NumPy uses a radix sort for keys of up to 16 bits.
         order = order[np.argsort(buckets[order].astype(np.min_scalar_type(buckets.max())), kind="stable")]
         members, roles = members[order], roles[order]
-        costs = self._values.cost[members] * (roles != CELL_COPY)
+        costs = self._amounts[members] * (roles != CELL_COPY)
         member_cells, is_kept = merge_dominated_cells(costs, np.cumsum(roles == CELL_START) - 1, buckets[order])
         if not is_kept.any():
             return

@@ -7,6 +7,7 @@ A sum that stays below the floor is withheld until it can merge. See journal/pri
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.ledger.cell_costs import find_token_cells
 from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.period_sums import SumFlag, has_flag
@@ -46,6 +47,7 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
     buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + is_in_last_release(values)
     if records is ledger.cells:
         buckets = 2 * (buckets * len(ledger.header.models) + values["model"]) + has_flag(values, SumFlag.ROUTED)
+        buckets = 2 * buckets + find_token_cells(ledger)[:-1]
     targets, sizes = np.arange(len(values)), values["size"].tolist()
     open_runs: dict[int, int] = {}
     complete_runs: dict[int, int] = {}

@@ -4,6 +4,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
+from fedrouter.client.ledger.cell_costs import round_span
 from fedrouter.client.ledger.cells import count_current_rows, record_logged_values
 from fedrouter.client.ledger.holds import hold_queries
 from fedrouter.client.ledger.retirement import add_feedback_copies, find_erased_queries, find_feedback_pairs
@@ -31,8 +32,8 @@ LEDGER_FORMAT_VERSION = 5
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
     "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19}),
-    "rows": (ROW_DTYPE, {1: 3, 2: 4}),
-    "cells": (CELL_DTYPE, {1: 7, 2: 10}),
+    "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6}),
+    "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12}),
 }
 # Up to version 4, the lower half of `withhold_reasons` was a flag, and the upper half an index of the first reason.
 _REASONS_BY_CAUSE = np.array(
@@ -78,8 +79,11 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
         array.replace(np.zeros(len(old_records), dtype))
         array.values[list(old_records.dtype.names)] = old_records
         setattr(ledger, name, array)
-    if format_version < 4:
-        ledger.evaluations.values["output_share"] = ledger.evaluations.values["frozen_mix_ratio"] = np.nan
+    rows = ledger.rows.values
+    if format_version >= 3:
+        # This position held the logged cost, beside one at the registered price.
+        rows["cost"] = rows["cached_tokens"]
+    rows["cached_tokens"] = rows["output_tokens"] = np.nan
     if format_version < 3:
         _fill_version_3_fields(ledger, format_version)
     _fill_version_5_fields(ledger)
@@ -93,9 +97,22 @@ def _fill_version_5_fields(ledger: Ledger) -> None:
     # The time of a pass also passes for a timestamp. Its rows share it, so it identifies none.
     is_version_time = (evaluations["is_routed"] > 0) & (evaluations["time_ms"] == evaluations["period"])
     evaluations["label_kinds"][~is_version_time] |= DATED_BIT
+    _fill_cost_fields(ledger)
     _recover_decision_hashes(ledger)
     if len(suspects := np.flatnonzero(reasons == WithholdReason.SUSPECTED_DUPLICATE)):
         _hold_suspected_duplicates(ledger, suspects)
+
+
+def _fill_cost_fields(ledger: Ledger) -> None:
+    """A cell that has sent dollars never gets token sums, whose difference from those could be a single row's."""
+    evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    has_vote = evaluations["row_count"] > 0
+    evaluations["cached_tokens"] = evaluations["output_tokens"] = np.where(has_vote, np.nan, 0)
+    # The costs follow the price history of the last pass. The next release records its factors.
+    cells["price_factor"], sequences = np.nan, cells["first_sequence"][evaluations["cell"][has_vote]]
+    times_ms, order = evaluations["time_ms"][has_vote], np.argsort(sequences, kind="stable")
+    for rows in filter(len, np.split(order, np.flatnonzero(np.diff(sequences[order])) + 1)):
+        cells["span_ms"][cells["first_sequence"] == sequences[rows[0]]] = round_span(times_ms[rows])
 
 
 def _recover_decision_hashes(ledger: Ledger) -> None:
@@ -138,7 +155,6 @@ def _fill_version_3_fields(ledger: Ledger, format_version: int) -> None:
         evaluations["input_tokens"][evaluations["row_count"] > 0] = np.nan
     # These costs are divided by a price factor if one was in force. The next pass replaces those of present rows.
     evaluations["logged_quality"], evaluations["logged_cost"] = evaluations["quality"], evaluations["cost"]
-    ledger.rows.values["logged_cost"] = ledger.rows.values["unclipped_cost"] = ledger.rows.values["cost"]
     record_logged_values(ledger)
     evaluations["frozen_logged_cost"] = np.nan
     evaluations["oldest_time_seconds"] = np.minimum(evaluations["time_ms"] // 1000, 2**32 - 1)

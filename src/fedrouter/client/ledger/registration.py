@@ -18,7 +18,7 @@ from fedrouter.client.ledger.state import (
 )
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.summarize.windows import Window
-from fedrouter.formats.period_sums import INITIAL_PERIOD
+from fedrouter.formats.period_sums import INITIAL_PERIOD, TOKEN_FIELDS
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
@@ -41,8 +41,8 @@ def find_present_queries(ledger: Ledger) -> NDArray[np.bool_]:
 
 def register_rows(
     ledger: Ledger, window: Window, query_indices: Array, has_new_key: Array, now_ms: int, period: int
-) -> tuple[Array, Array]:
-    """Return the appended records of `ledger.rows`, and whether each row introduced its query.
+) -> Array:
+    """Append to `ledger.rows`, and return whether each row introduced its query.
 
     New evaluations that no table routed get `period`.
     """
@@ -62,14 +62,11 @@ def register_rows(
         (records, is_new),
     )
     new_evaluations = evaluations.values[old_evaluation_count:]
-    records["logged_cost"] = records["unclipped_cost"] = window.cost
-    records["input_tokens"] = np.where(window.input_tokens < 0, np.nan, window.input_tokens)
-    new_evaluations["input_tokens"] = new_evaluations["absent_pass_count"] = new_evaluations["hold_id"] = 0
-    new_evaluations["output_share"] = new_evaluations["frozen_mix_ratio"] = np.nan
-    shares, token_counts = evaluations.values["output_share"], window.input_tokens + window.output_tokens
-    has_tokens = (np.minimum(window.input_tokens, window.output_tokens) >= 0) & (token_counts > 0)
-    rows = np.flatnonzero(has_tokens & np.isnan(shares[records["evaluation"]]))[::-1]
-    shares[records["evaluation"][rows]] = window.output_tokens[rows] / token_counts[rows]
+    records["price_factor"] = window.price_factors
+    for name in TOKEN_FIELDS:
+        records[name], new_evaluations[name] = np.where(getattr(window, name) < 0, np.nan, getattr(window, name)), 0
+    np.minimum(records["cached_tokens"], records["input_tokens"], out=records["cached_tokens"])
+    new_evaluations["absent_pass_count"] = new_evaluations["hold_id"] = 0
     first_rows = find_first_rows(records, old_evaluation_count)
     # The pass replaces these with the means of all rows. A label copy has no values.
     has_values = ~np.isnan(window.quality[first_rows])
@@ -83,7 +80,7 @@ def register_rows(
     new_evaluations["time_ms"][is_undated] = np.minimum(versions[is_undated], now_ms)
     new_evaluations["is_routed"], new_evaluations["offsets"] = versions != NOT_ROUTED, np.nan
     new_evaluations["period"] = np.where(versions == NOT_ROUTED, period, np.clip(versions, INITIAL_PERIOD + 1, 2**53))
-    return records, is_new
+    return is_new
 
 
 def find_first_rows(records: Array, old_evaluation_count: int) -> NDArray[np.intp]:

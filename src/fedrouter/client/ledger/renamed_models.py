@@ -44,7 +44,7 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     (old_cells, models), member_cells = np.unique(keys, axis=1, return_inverse=True)
     member_cells = member_cells.ravel()
     evaluations["cell"][new_indices] = ledger.cells.count + member_cells
-    for name in ("row_count", "frozen_logged_cost", "frozen_mix_ratio", *VALUE_FIELDS):
+    for name in ("row_count", "frozen_logged_cost", *VALUE_FIELDS):
         evaluations[name][new_indices] = evaluations[name][old_indices]
     cells, sizes = ledger.cells.values[old_cells], np.bincount(member_cells, evaluations["row_count"][new_indices] > 0)
     # A regraded member may be another model's answer, to which the frozen score does not apply.

@@ -23,6 +23,7 @@ from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.period_sums import TOKEN_FIELDS
 from fedrouter.numerics.arrays import Array
 
 NO_INDEX = -1
@@ -40,15 +41,14 @@ QUERY_DTYPE = np.dtype(
         ("withhold_reasons", "<u4"),
     ]
 )
-# `cost` is at the registered price, and `input_tokens` is NaN if unknown.
-VALUE_FIELDS = ("quality", "cost", "input_tokens")
+# A token count is NaN if it is unknown. In a cell with `output_tokens`, `cost` is the ratio of the bills to the list
+# price, or 0 without bills. In any other cell it is in USD at the registered price. See `ledger.cell_costs`.
+VALUE_FIELDS = ("quality", "cost", *TOKEN_FIELDS)
 # VALUE_FIELDS are the means of `row_count` rows when the cell was frozen or corrected. `offsets` is the predicted
 # score minus that at the cluster's center, or NaN; see `summarize.predictions`. `logged_quality` and `logged_cost` are
-# the means in the last pass that had a row, with no price factor. They identify rows and are never transmitted.
+# the means in the last pass that had a row. They identify rows and are never transmitted.
 # `frozen_logged_cost` is the logged cost from which `cost` was computed, or NaN if an earlier format lacked it.
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
-# `output_share` is the output's share of the tokens of the first row that had both counts, or NaN.
-# `frozen_mix_ratio` is the entry of `price_factors.compute_mix_ratios` at the prices of `cost`, or NaN if not yet set.
 # An evaluation with a `hold_id` other than 0 joins no cell.
 EVALUATION_DTYPE = np.dtype(
     [
@@ -57,7 +57,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
         *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<u4"), ("hold_id", "<u4")],
-        *[("output_share", "<f4"), ("frozen_mix_ratio", "<f4")],
+        *[("cached_tokens", "<f4"), ("output_tokens", "<f4")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
@@ -72,22 +72,20 @@ DATED_BIT, NEW_KEY_BIT = 32, 64
 # Likewise if the absence of its rows is explained: by an exclusion, a renamed model or the answer to a hold.
 DELETED_BIT = 128
 # The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
-# `unclipped_cost` is `cost` without the limits on a row's price factor. It is never transmitted.
-ROW_DTYPE = np.dtype(
-    [("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "logged_cost", "unclipped_cost")]]
-)
+# `cost` is as logged. `price_factor` is that of a row which names it, and otherwise 0.
+ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "price_factor")]])
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag. A cell with
-# `has_shared_queries` has no token sum; see `ledger.token_sums`.
+# `has_shared_queries` has no sum of input tokens; see `ledger.token_sums`.
 # A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
-# model is retired.
+# model is retired. Its costs were divided by `price_factor`, the price that was known for the time `span_ms`.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
         *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
-        ("is_suspended", "<u4"),
+        *[("is_suspended", "<u4"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])

@@ -1,13 +1,14 @@
 """Keeps the token sums of different models from isolating a prompt.
 
 A prompt's length belongs to its query, which can be in one cell of each model. Two cells that share only some queries
-could be subtracted, so the cells that have a token sum hold either the same queries or none in common.
+could be subtracted, so the cells with a sum of input tokens hold either the same queries or none in common.
 """
 
 import numpy as np
 
 from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import Ledger
+from fedrouter.numerics.arrays import Array
 
 
 def mark_shared_queries(ledger: Ledger) -> None:
@@ -25,3 +26,11 @@ def mark_shared_queries(ledger: Ledger) -> None:
     # A token sum that one prompt dominates gets the same mark.
     is_dominant = find_dominant_members(evaluations["input_tokens"][has_vote], member_cells)
     cells["has_shared_queries"][member_cells[is_dominant]] = True
+
+
+def withhold_input_tokens(ledger: Ledger, entries: Array) -> None:
+    """Set the token sums of the cells' `entries` to NaN where they could show one prompt."""
+    members = ledger.evaluations.values[["cell", "cached_tokens"]][ledger.evaluations.values["cached_tokens"] > 0]
+    entries["cached_tokens"][members["cell"][find_dominant_members(members["cached_tokens"], members["cell"])]] = np.nan
+    entries["input_tokens"][ledger.cells.values["has_shared_queries"] > 0] = np.nan
+    entries["cached_tokens"][np.isnan(entries["input_tokens"])] = np.nan

@@ -246,6 +246,7 @@ class _TrialSource:
         if rows.input_tokens is None or rows.output_tokens is None:
             return
         has_tokens = (batch.problems == Problem.NONE) & (rows.input_tokens > 0) & (rows.output_tokens > 0)
+        has_tokens &= ~batch.has_unpriced_reasoning
         for name, spec in self._specs.items():
             if spec.current_input_price and spec.current_output_price:
                 selected = has_tokens & (rows.model_indices == self.models.index(name)) & (rows.cost > 0)

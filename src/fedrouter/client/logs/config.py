@@ -28,6 +28,7 @@ Role = Literal[
     "matter",
     "embedding_space",
     "input_tokens",
+    "cached_tokens",
     "output_tokens",
     "reasoning_tokens",
     "table_version",

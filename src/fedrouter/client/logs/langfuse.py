@@ -118,12 +118,14 @@ def add_token_counts(batch: RawBatch) -> RawBatch:
     """Fill the token fields from `usage_details`, where cached and reasoning tokens are apart from the others."""
     if "usage_details" not in batch.cells:
         return batch
-    counts: dict[str, list[float]] = {"input_tokens": [], "output_tokens": [], "unpriced_tokens": []}
+    counts: dict[str, list[float]] = {f"{kind}_tokens": [] for kind in ("input", "cached", "output", "unpriced")}
     columns = (batch.get_cells(name).to_pylist(maps_as_pydicts="lossy") for name in ("usage_details", "cost_details"))
     for usage, costs in zip(*(map(_parse_details, column) for column in columns), strict=True):
         reasoning_keys = {key for key in usage if "reasoning" in key or "thought" in key}
         is_itemized = "output" in costs
         counts["input_tokens"].append(sum(count for key, count in usage.items() if "input" in key))
+        cached_keys = [key for key in usage if "input" in key and ("cached" in key or "cache_read" in key)]
+        counts["cached_tokens"].append(sum(usage[key] for key in cached_keys))
         counts["output_tokens"].append(sum(usage[key] for key in usage if "output" in key or key in reasoning_keys))
         counts["unpriced_tokens"].append(
             sum(usage[key] for key in reasoning_keys if is_itemized and not costs.get(key))

@@ -49,6 +49,15 @@ def convert_optional_columns(
             counts = parse_column(name, Problem.INVALID_TOKEN_COUNT, MAX_TOKEN_COUNT)
             # Exporters write 0 for a count that the provider did not report.
             fields[name] = np.where(counts > 0, counts, UNKNOWN_TOKEN_COUNT).astype(np.int64)
+    if "cached_tokens" in batch.cells:
+        counts = parse_column("cached_tokens", Problem.INVALID_TOKEN_COUNT, MAX_TOKEN_COUNT)
+        fields["cached_tokens"] = np.nan_to_num(counts, nan=UNKNOWN_TOKEN_COUNT).astype(np.int64)
+    for name, part_name in (("input_tokens", "cached_tokens"), ("output_tokens", "reasoning_tokens")):
+        if name in fields and part_name in batch.cells:
+            # A part that exceeds its total was counted apart from it.
+            counts = np.clip(np.nan_to_num(parse_numbers(batch.cells[part_name])), 0, MAX_TOKEN_COUNT).astype(np.int64)
+            is_apart = (counts > fields[name]) & (fields[name] > 0)
+            fields[name] = np.minimum(fields[name] + counts * is_apart, MAX_TOKEN_COUNT)
     if "table_version" in batch.cells:
         versions = parse_column("table_version", Problem.INVALID_DECISION, _MAX_EXACT_INTEGER)
         fields["table_versions"] = np.nan_to_num(versions, nan=NOT_ROUTED).astype(np.int64)

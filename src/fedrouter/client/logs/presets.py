@@ -72,6 +72,7 @@ PRESETS = {
                 "reasoning_tokens",
                 "metadata.usage_object.completion_tokens_details.reasoning_tokens",
             ),
+            "cached_tokens": ("cached_tokens", "metadata.usage_object.prompt_tokens_details.cached_tokens"),
             "cost": ("spend", "response_cost"),
             "quality": ("quality", "metadata.spend_logs_metadata.quality"),
             "timestamp": ("startTime",),

@@ -105,7 +105,7 @@ DESCRIPTIONS = {
     Problem.INVALID_TIMESTAMP: (
         "timestamp is not an unambiguous date; set timestamp_format in the log config, or write its zone as an offset"
     ),
-    Problem.INVALID_TOKEN_COUNT: "input_tokens or output_tokens is not an integer from 0 to 1,000,000,000",
+    Problem.INVALID_TOKEN_COUNT: "a token count is not an integer from 0 to 1,000,000,000",
     Problem.INVALID_DECISION: (
         "table_version is not a nonnegative integer, is_exploration is not a Boolean, "
         "or expected_quality or expected_cost is not a number"

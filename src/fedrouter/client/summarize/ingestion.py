@@ -17,7 +17,6 @@ from fedrouter.client.identity.row_identifier import RowIdentifier
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
-from fedrouter.client.ledger.price_factors import compute_row_factors
 from fedrouter.client.ledger.registration import (
     Candidates,
     find_first_rows,
@@ -26,7 +25,6 @@ from fedrouter.client.ledger.registration import (
     select_candidates,
 )
 from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
-from fedrouter.client.ledger.undated_rows import date_rows_by_cost
 from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
@@ -102,7 +100,7 @@ def _ingest_changed_segments(
     ):
         fit_executor = executor if thread_count > 1 else None
         ingestion = _Ingestion(
-            ledger, pool, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, withhold_queries
+            ledger, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, withhold_queries
         )
         kept_row_count = ledger.rows.count
         windows = ingestion.read_windows(batches)
@@ -145,7 +143,6 @@ class _Ingestion:
     def __init__(
         self,
         ledger: Ledger,
-        pool: Sequence[ModelSpec],
         settings: ReleaseSettings,
         now_ms: int,
         total_row_count: int,
@@ -153,7 +150,7 @@ class _Ingestion:
         predictor: Predictor | None,
         withhold_queries: bool,
     ) -> None:
-        self._ledger, self._pool, self._now_ms = ledger, pool, now_ms
+        self._ledger, self._now_ms = ledger, now_ms
         self._withhold_queries, self._executor = withhold_queries, executor
         self._predictor = predictor
         # The rows of a first log are of unknown age.
@@ -171,7 +168,6 @@ class _Ingestion:
         self._erased_queries: list[Array] = []
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
-        self._undated_rows: dict[ModelSpec, list[tuple[Array, Array]]] = {}
         erased_set = ErasedSet(ledger.header.erasures)
         self._erased_hashes = [
             np.fromiter(erased_set.get_digests(kind), np.uint64) for kind in get_args(IdentifierKind)
@@ -226,7 +222,7 @@ class _Ingestion:
     def _register_window(self, window: Window, signatures: Array) -> Candidates:
         ledger = self._ledger
         query_indices, has_new_key = self._identifier.identify_rows(window, signatures)
-        is_new = self._append_rows(window, query_indices, has_new_key)
+        is_new = register_rows(ledger, window, query_indices, has_new_key, self._now_ms, self._period)
         self._append_identifiers(window, query_indices, is_new)
         known_rows = np.flatnonzero(query_indices < self._known_query_count)
         times_ms = window.timestamps_ms[known_rows]
@@ -248,8 +244,6 @@ class _Ingestion:
         # Its table is the largest array that the rest of the pass does not need.
         del self._identifier, self._copies
         self._update_query_times()
-        for model, parts in self._undated_rows.items():
-            date_rows_by_cost(ledger, model, *map(np.concatenate, zip(*parts, strict=True)))
         if self._erased_queries:
             retirement.withdraw_queries(ledger, np.concatenate(self._erased_queries), WithholdReason.ERASED)
         self._clusters.save_clusters()
@@ -278,28 +272,6 @@ class _Ingestion:
             first = evaluations[is_newer[evaluations["query"]] & (evaluations["previous"] == NO_INDEX)]
             queries = first["query"]
             times[queries] = np.maximum(times[queries], np.minimum(newest_times[queries], first["time_ms"] // 1000))
-
-    def _append_rows(self, window: Window, query_indices: Array, has_new_key: Array) -> Array:
-        ledger, model_indices, timestamps_ms = self._ledger, window.model_indices, window.timestamps_ms
-        records, is_new = register_rows(ledger, window, query_indices, has_new_key, self._now_ms, self._period)
-        # A row that names the price that produced its cost needs no price history.
-        if (is_stated := window.price_factors > 0).any():
-            costs = window.cost[is_stated] / window.price_factors[is_stated]
-            records["cost"][is_stated] = records["unclipped_cost"][is_stated] = costs
-        for model in self._pool:
-            if model.price_changes:
-                selected = np.flatnonzero((model_indices == ledger.header.models.index(model.name)) & ~is_stated)
-                # A row without a timestamp keeps the time at which the ledger first saw it.
-                first_times_ms = ledger.evaluations.values["time_ms"][records["evaluation"][selected]]
-                row_times_ms = np.where(timestamps_ms[selected] < 0, first_times_ms, timestamps_ms[selected])
-                tokens = np.stack([window.input_tokens[selected], window.output_tokens[selected]], axis=1)
-                tokens = np.where(tokens < 0, np.nan, tokens)
-                factors = compute_row_factors(model, row_times_ms, first_times_ms, tokens)
-                records["cost"][selected], records["unclipped_cost"][selected] = window.cost[selected] / factors
-                if (is_undated := timestamps_ms[selected] < 0).any() and ledger.header.releases:
-                    row_indices = ledger.rows.count - len(records) + selected[is_undated]
-                    self._undated_rows.setdefault(model, []).append((row_indices, tokens[is_undated]))
-        return is_new
 
     def _append_identifiers(self, window: Window, query_indices: Array, is_new: Array) -> None:
         ledger = self._ledger

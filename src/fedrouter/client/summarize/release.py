@@ -4,9 +4,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedrouter.client.ledger.cell_costs import CellPrices, compute_cell_prices, select_by_model
 from fedrouter.client.ledger.groups import sum_groups
 from fedrouter.client.ledger.retirement import Liveness
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, VALUE_FIELDS, Ledger, is_feedback_only
+from fedrouter.client.ledger.token_sums import withhold_input_tokens
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import (
     INITIAL_PERIOD,
@@ -16,6 +18,7 @@ from fedrouter.formats.period_sums import (
     is_in_totals,
     merge_entries,
 )
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_list_prices
 from fedrouter.formats.summary import MAX_MEAN_COST, MAX_PERIOD_SUM_COUNT, RECENT_PERIOD_COUNT, Summary
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import Array
@@ -37,19 +40,22 @@ def sum_live_evidence(
     sums = sum_groups(ledger, live_groups, group_labels[live_groups])
     is_released = np.asarray(sums.any(axis=1))
 
-    entries = _describe_cells(ledger, pool)
+    entries = _describe_cells(ledger)
     entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
     columns = np.array([models.index(name) if name in models else -1 for name in header.models])[entries["model"]]
     is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
+    prices = compute_cell_prices(ledger, pool)
+    entries["cost"] *= prices.scales
     # A price factor near 0 can put a cost beyond the format's limit.
-    is_sent &= entries["cost"] <= MAX_MEAN_COST * entries["count"]
+    is_sent &= (entries["cost"] <= MAX_MEAN_COST * entries["count"]) | (entries["output_tokens"] > 0)
     for start_version, end_version in discarded_periods:
         is_sent &= (entries["period"] < start_version) | (entries["period"] >= end_version)
     _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
     _mark_released(cells := ledger.cells.values, is_sent, header.sequence + 1)
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
     entries = entries[is_sent]
-    _replace_free_costs(entries, _find_free_cells(ledger, pool)[is_sent])
+    prices = CellPrices(*(values[is_sent] for values in prices))
+    _state_costs(ledger, pool, entries, _find_free_cells(ledger, pool)[is_sent], prices)
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]
     entries = _merge_old_periods(merge_entries(entries), models, table_header)
 
@@ -73,7 +79,7 @@ def sum_live_evidence(
     )
 
 
-def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
+def _describe_cells(ledger: Ledger) -> Array:
     """Return one entry per cell, with its cluster index as `centroid` and the ledger's index of its model."""
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
     entries = np.empty(len(cells), PERIOD_SUM_DTYPE)
@@ -83,14 +89,43 @@ def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
         entries[name] = cells[name]
     # Bin 0 is for NO_INDEX.
     bins = evaluations["cell"].astype(np.intp) + 1
-    sums = (np.bincount(bins, evaluations[name], len(cells) + 1)[1:] for name in VALUE_FIELDS)
-    entries["quality"], entries["cost"], input_tokens = sums
-    input_tokens = np.where(cells["has_shared_queries"], np.nan, input_tokens)
-    prices_by_name = {model.name: model.input_price for model in pool}
-    token_costs = np.array([prices_by_name.get(name) or np.nan for name in ledger.header.models]) / 1e6
-    net_costs = entries["cost"] - input_tokens * token_costs[cells["model"]]
-    entries["net_cost"] = np.maximum(net_costs, -MAX_MEAN_COST * entries["count"])
+    for name in VALUE_FIELDS:
+        entries[name] = np.bincount(bins, evaluations[name], len(cells) + 1)[1:]
+    withhold_input_tokens(ledger, entries)
     return entries
+
+
+def _state_costs(ledger: Ledger, pool: Sequence[ModelSpec], entries: Array, is_free: Array, prices: CellPrices) -> None:
+    """Set the dollar sums of the cells' `entries`. Each depends only on transmitted sums of whole cells."""
+    has_tokens, has_input = ~np.isnan(entries["output_tokens"]), ~np.isnan(entries["input_tokens"])
+    has_bills = has_tokens & (entries["cost"] > 0) & (prices.scales == 1)
+    entries["flags"][has_bills & has_input & prices.is_current] |= SumFlag.BILLED.value
+    ratios, is_unknown = np.where(has_bills, entries["cost"] / entries["count"], 1), has_tokens | is_free
+    # The prompts of a cell without a sum of input tokens count as those of its centroid's other cells.
+    input_tokens = _fill_sums(entries, "input_tokens", has_input, entries["centroid"])
+    tokens = np.nan_to_num([input_tokens, entries["cached_tokens"], entries["output_tokens"]])
+    labels = entries["centroid"].astype(np.intp) * len(ledger.header.models) + entries["model"]
+    is_certain = ~is_unknown & ~prices.is_uncertain
+    usual_costs, model_costs = (_fill_sums(entries, "cost", is_certain, keys) for keys in (labels, entries["model"]))
+    usual_costs = np.where(np.isnan(usual_costs), model_costs, usual_costs)
+    for model, rows in select_by_model(ledger, pool, entries["model"]):
+        # The rows from around a price change cost as much as the others, as far as the prices can explain that.
+        uncertain, factors = rows[prices.is_uncertain[rows] & ~is_unknown[rows]], model.list_paid_factors()
+        if usual_costs[uncertain].sum() > 0 and (total := entries["cost"][uncertain].sum()):
+            max_ratio = max(factors) / min(factors)
+            entries["cost"][uncertain] *= np.clip(usual_costs[uncertain].sum() / total, 1 / max_ratio, max_ratio)
+        token_rows, max_costs = rows[has_tokens[rows]], MAX_MEAN_COST * entries["count"][rows]
+        if list_prices := get_list_prices(model):
+            entries["cost"][token_rows] = ratios[token_rows] * list_prices.compute_base_cost(*tokens[:, token_rows])
+            is_unknown[token_rows] = False
+        entries["cost"][rows] = costs = np.minimum(entries["cost"][rows], max_costs)
+        prompt_costs = entries["input_tokens"][rows] * (model.input_price or np.nan) / TOKENS_PER_PRICE_UNIT
+        entries["net_cost"][rows] = np.maximum(costs - prompt_costs, -max_costs)
+    entries["net_cost"][has_tokens], entries["input_tokens"][~has_tokens] = np.nan, np.nan
+    for name in ("cost", "net_cost"):
+        entries[name] = _fill_sums(entries, name, ~is_unknown, labels)
+    entries["flags"][is_missing := np.isnan(entries["cost"])] |= SumFlag.UNPRICED.value
+    entries["cost"][is_missing] = 0
 
 
 def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
@@ -105,20 +140,11 @@ def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
     return np.isin(np.arange(len(cells)), members["cell"][is_priced | (is_feedback_only(members) & ~is_listed_free)])
 
 
-def _replace_free_costs(entries: Array, is_free: Array) -> None:
-    """Give the free cells the mean cost of the other cells of their centroid and model, or else 0 for unknown.
-
-    The result depends only on the sums of whole cells.
-    """
-    if not is_free.any():
-        return
-    labels = np.unique(entries[["centroid", "model"]], return_inverse=True)[1]
-    paid_counts = np.bincount(labels, entries["count"] * ~is_free)
-    for name, unknown_value in (("cost", 0.0), ("net_cost", np.nan)):
-        sums = np.bincount(labels, np.where(is_free, 0, entries[name]))
-        means = np.divide(sums, paid_counts, np.full(len(sums), unknown_value), where=paid_counts > 0)
-        entries[name][is_free] = (means[labels] * entries["count"])[is_free]
-    entries["flags"][is_free & (paid_counts[labels] == 0)] |= SumFlag.UNPRICED.value
+def _fill_sums(entries: Array, name: str, is_known: Array, labels: Array) -> Array:
+    """Return the sums `name`. An entry that is not known has the mean of the known ones with its label, or NaN."""
+    sums, counts = (np.bincount(labels, np.where(is_known, entries[field], 0)) for field in (name, "count"))
+    means = np.divide(sums, counts, np.full(len(sums), np.nan), where=counts > 0)
+    return np.where(is_known, entries[name], means[labels] * entries["count"])
 
 
 def _merge_old_periods(entries: Array, models: Sequence[str], table_header: TableHeader | None) -> Array:

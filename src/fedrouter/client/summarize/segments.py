@@ -92,8 +92,7 @@ def register_free_models(header: LedgerHeader, source: LogSource, pool: Sequence
 def _compute_fingerprints(
     header: LedgerHeader, source: SegmentedLogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
 ) -> Iterable[bytes]:
-    prices = sorted((model.name, msgspec.to_builtins(model.price_changes)) for model in pool if model.price_changes)
-    context = msgspec.json.encode((header.models, prices))
+    context = msgspec.json.encode(header.models)
     register_free_models(header, source, pool)
     parts = source.list_segments(header.models, space, in_background=not header.segments)
     return (xxhash.xxh3_128_digest(context + part) for part in parts)

@@ -140,9 +140,7 @@ def _link_columns(ledger: Ledger, quality: Array, cost: Array, id_hashes: Array)
     if np.array_equal(rows["quality"][:count], quality[:count]) and _has_random_order(quality[:count]):
         queries[:count] = old_queries[:count]
     else:
-        old_keys, keys = (
-            next(list_value_keys(*pair)) for pair in ((rows["quality"], rows["logged_cost"]), (quality, cost))
-        )
+        old_keys, keys = (next(list_value_keys(*pair)) for pair in ((rows["quality"], rows["cost"]), (quality, cost)))
         # Among rounded values, a new row can have the only such pair of the old log by chance.
         if len(np.unique(old_keys)) >= _MIN_DISTINCT_SHARE * len(np.unique(rows["evaluation"])):
             queries = _link_unique_keys(old_keys, old_queries, keys)

@@ -21,8 +21,9 @@ from fedrouter.client.erasure.exclusion import (
     withhold_cut_queries,
 )
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
+from fedrouter.client.ledger.cell_costs import CostBases
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
-from fedrouter.client.ledger.corrections import apply_corrections, mark_reweighted_cells
+from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.discarded_rows import assign_discarded_periods
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter
@@ -33,7 +34,6 @@ from fedrouter.client.ledger.holds import (
     hold_new_queries,
 )
 from fedrouter.client.ledger.pooling import find_proxy_clusters
-from fedrouter.client.ledger.price_factors import freeze_mix_ratios, look_up_prices
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
@@ -349,10 +349,8 @@ def _freeze_evidence(
     predictor: Predictor | None,
 ) -> tuple[LogCoverage, Liveness, Liveness]:
     """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
-    values, prices = compute_current_values(ledger), look_up_prices(ledger, pool)
-    mark_reweighted_cells(ledger, prices.change_counts)
-    mix_ratios = freeze_mix_ratios(ledger, pool, values.row_counts > 0)
-    is_edited = apply_corrections(ledger, values, prices.change_counts > 0, mix_ratios, settings.min_cell_size)
+    values = compute_current_values(ledger)
+    is_edited = apply_corrections(ledger, values, pool, settings.min_cell_size)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
@@ -364,8 +362,10 @@ def _freeze_evidence(
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
-    cutter.freeze_cells(_count_grouped_queries(ledger, groups) >= settings.min_centroid_size, prices.factors)
-    freeze_mix_ratios(ledger, pool, values.row_counts > 0)
+    bases = CostBases(ledger, pool, values, members := cutter.select_waiting_evaluations())
+    is_cluster_released = _count_grouped_queries(ledger, groups) >= settings.min_centroid_size
+    cutter.freeze_cells(members, bases.labels, bases.has_tokens, is_cluster_released)
+    bases.convert_costs()
     mark_shared_queries(ledger)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):

@@ -24,6 +24,7 @@ class Window(NamedTuple):
     cost: Array
     timestamps_ms: Array
     input_tokens: Array
+    cached_tokens: Array
     output_tokens: Array
     table_versions: Array
     is_feedback: Array
@@ -80,6 +81,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("cost", np.float64),
         join_column("timestamps_ms", np.int64, UNKNOWN_TIMESTAMP),
         join_column("input_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
+        join_column("cached_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("output_tokens", np.int64, UNKNOWN_TOKEN_COUNT),
         join_column("table_versions", np.int64, NOT_ROUTED),
         join_column("is_feedback", np.bool_),

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterable
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 
@@ -56,6 +57,9 @@ class PeriodSums(ModelSums, frozen=True):
     net_cost_sum: float | None
     quality_offset_sum: float | None
     cost_offset_sum: float | None
+    input_token_sum: float | None
+    cached_token_sum: float | None
+    output_token_sum: float | None
     centroid_index: int
     period: int
     flags: list[str]
@@ -141,10 +145,10 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
     ]
     period_sums = []
     for model, flags, centroid_index, period, count, quality, cost, *optional_sums in summary.period_sums.tolist():
-        net_cost, quality_offset, cost_offset = (None if math.isnan(value) else value for value in optional_sums)
-        sums = count, quality, cost, net_cost, quality_offset, cost_offset
+        sums = (None if math.isnan(value) else value for value in optional_sums)
         names = [str(flag.name).lower() for flag in SumFlag(flags)]
-        period_sums.append(PeriodSums(summary.models[model], *sums, centroid_index, period, names))
+        fields: tuple[Any, ...] = summary.models[model], count, quality, cost, *sums, centroid_index, period, names
+        period_sums.append(PeriodSums(*fields))
     return Preview(
         firm_id=summary.firm_id,
         round_id=summary.round_id,

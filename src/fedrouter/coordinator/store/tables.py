@@ -204,8 +204,8 @@ def _list_corrections(
     if known_prices is None:
         known_prices = [(model, transaction.now_ms) for model in table.header.models]
     has_token_counts = table.arrays.has_measured_lengths()
-    corrections = {}
-    for model in transaction.state.models:
+    corrections, token_models = {}, _list_token_models(table)
+    for model in (model for model in transaction.state.models if model.name not in token_models):
         entries = [
             entry
             for old_model, replaced_ms in known_prices
@@ -216,6 +216,11 @@ def _list_corrections(
             times_ms, ratios = zip(*entries, strict=True)
             corrections[model.name] = PriceCorrection(min(times_ms), min(1, *ratios), max(1, *ratios))
     return corrections
+
+
+def _list_token_models(table: TableData) -> set[str]:
+    """Return the models whose costs are tokens, so that no price of the past has entered them."""
+    return {model.name for model in compress(table.header.models, table.arrays.has_token_costs)}
 
 
 def _create_ambiguity_error(name: str, subject: str, advice: str) -> ConflictError:
@@ -428,7 +433,8 @@ def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, mode
     if row is None or not is_unfinished(row.state) or model.name not in get_model_names(row):
         return
     corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
-    if not corrections:
+    latest = find_table_record(transaction)
+    if not corrections or (latest and model.name in _list_token_models(read_table_data(transaction, latest.version))):
         return
     earlier, has_lost_successor = _read_table_before(transaction, min(corrections)[0], {})
     if has_lost_successor or model.name not in get_cost_levels(earlier):

@@ -34,7 +34,7 @@ from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.screening.flags import describe_flags
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
-from fedrouter.policy.table.pricing import complete_input_costs
+from fedrouter.policy.table.pricing import complete_input_costs, remove_cache_savings
 from fedrouter.policy.table.routing_table import RoutingTable
 
 _MAX_THREAD_COUNT = 16
@@ -114,7 +114,7 @@ def _fit_table(
     evidence, regions = coarsen_evidence(evidence, regions, settings)
     design = create_design(evidence, regions, settings, executor)
     is_inverted = find_inverted_firms(design)
-    input_costs = separate_input_costs(design, pool, update.changes, evidence.unpriced_models)
+    input_costs = separate_input_costs(design, pool, update.changes, evidence)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
     design = replace(design, quality=qualities, costs=input_costs.net_costs)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
@@ -132,8 +132,8 @@ def _fit_table(
         quality,
         cost,
         input_costs.token_costs,
-        update.has_new_change,
+        update.has_new_change | evidence.has_token_costs,
         update.list_recent_faults(),
     )
-    fitted = TableData(header, complete_input_costs(arrays, pool))
+    fitted = TableData(header, remove_cache_savings(complete_input_costs(arrays, pool), pool))
     return BuildResult(update.complete_table(fitted, regions.metric), flags)

@@ -94,6 +94,8 @@ def assemble_arrays(
         region_ages=np.zeros(len(weights), np.uint8),
         input_token_costs=input_costs.token_costs.astype(np.float32),
         typical_input_tokens=_append_mean_row(input_costs.typical_tokens, weights),
+        cached_shares=np.minimum(_append_mean_row(input_costs.cached_shares, weights), 1),
+        has_token_costs=input_costs.list_prices.has_token_costs.astype(np.uint8),
         quality_deviations=_append_mean_row(bounds.deviations, weights),
         firm_covariance=firm_covariance.result().astype(np.float32),
     )

@@ -12,8 +12,10 @@ from numpy.typing import NDArray
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means
+from fedrouter.policy.builder.bills import Bills
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
@@ -22,7 +24,14 @@ _MAX_CLAIM_RATIO = 4.0
 # 20 samples from 3 firms, 30 from 2 firms, or 60 from 1 firm.
 MIN_EVIDENCE_STRENGTH = 60
 _BATCH_FIRM_COUNT = 32
-_MEAN_FIELDS = ("cell_quality", "cell_costs", "cell_input_tokens", "cell_quality_offsets", "cell_cost_offsets")
+_MEAN_FIELDS = (
+    "cell_quality", "cell_costs", "cell_input_tokens", "cell_cached_tokens", "cell_quality_offsets", "cell_cost_offsets"
+)  # fmt: skip
+# Token sums replace a model's dollar sums if they come from most of its sources, or from this many, and hold most of
+# its samples, or this many.
+_TOKEN_SOURCE_COUNT, _TOKEN_SAMPLE_COUNT = 5, 2000
+# A bill that differs from the list price by more than this factor is in another unit.
+_MAX_BILL_RATIO = 50
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,13 +51,16 @@ class Evidence:
     cell_models: NDArray[np.intp]  # [C]
     cell_counts: NDArray[np.float64]  # [C]
     cell_quality: NDArray[np.float64]  # [C]; means
-    cell_costs: NDArray[np.float64]  # [C]; means, in USD
+    cell_costs: NDArray[np.float64]  # [C]; mean USD, or 0 if unknown. With `has_token_costs`, of the answer alone.
     cell_input_tokens: NDArray[np.float64]  # [C]; means, or NaN without token counts or a list price
+    cell_cached_tokens: NDArray[np.float64]  # [C]; means, or 0 if unknown
     # The score of the cell's evaluations minus that of today's model at the centroid, as far as it is known.
     cell_quality_offsets: NDArray[np.float64]  # [C]; logits
     cell_cost_offsets: NDArray[np.float64]  # [C]; log of the cost without the input's
     cell_is_routed: NDArray[np.bool_]  # [C]
     cell_periods: NDArray[np.int64]  # [C]
+    has_token_costs: NDArray[np.bool_]  # [M]; the costs are the output tokens at the registered list price.
+    bills: Bills  # Of the models that have token costs.
     unpriced_models: frozenset[str] = frozenset()  # Some firm has stated that it does not know their cost.
 
 
@@ -70,7 +82,10 @@ def stack_summaries(
     centroids = np.empty((len(firms), ordered[0].embedding_space.dimension), np.float32)
 
     credits = _compute_credits(ordered, sample_weights)[firms]
-    token_costs = np.array([model.input_price or np.nan for model in models]) / 1e6
+    unknown_prices = Prices(np.nan, np.nan, np.nan)
+    list_prices = [get_list_prices(model) or unknown_prices for model in models]
+    prices = np.array([(entry.input_price, entry.cached_input_price, entry.output_price) for entry in list_prices])
+    token_costs = np.array([model.input_price or np.nan for model in models]) / TOKENS_PER_PRICE_UNIT
     starts = firms.searchsorted(range(len(ordered) + 1))
 
     def convert_batch(first_firm: int) -> dict[str, NDArray[Any]]:
@@ -78,13 +93,14 @@ def stack_summaries(
         parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name)))
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
-        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), credits, token_costs)
+        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), credits, token_costs, prices)
 
     batches = list(executor.map(convert_batch, range(0, len(ordered), _BATCH_FIRM_COUNT)))
     columns = executor.map(np.concatenate, ([batch[name] for batch in batches] for name in batches[0]))
     cells = dict(zip(batches[0], columns, strict=True))
     if len(cells["cell_counts"]) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
+    has_token_costs, bills = _select_token_costs(cells, firms[cells["cell_centroids"]], len(models))
     return Evidence(
         firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
@@ -92,6 +108,8 @@ def stack_summaries(
         centroids=centroids,
         sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
+        has_token_costs=has_token_costs,
+        bills=bills,
         unpriced_models=frozenset(
             summary.models[index]
             for summary in ordered
@@ -114,23 +132,60 @@ def _list_pool_entries(summary: Summary, first_centroid: int, indices_by_name: M
 
 
 def _convert_entries(
-    entries: NDArray[Any], credits: NDArray[Any], token_costs: NDArray[Any]
+    entries: NDArray[Any], credits: NDArray[Any], token_costs: NDArray[Any], prices: NDArray[Any]
 ) -> dict[str, NDArray[Any]]:
-    """Return the cell arrays of Evidence. `credits` are per centroid, and `token_costs` per model."""
+    """Return the cell arrays of Evidence, and those for `_select_token_costs`.
+
+    `credits` are per centroid. `token_costs` [M] and the three list `prices` [M, 3] are NaN where unknown.
+    """
     centroids, models = entries["centroid"].astype(np.intp), entries["model"].astype(np.intp)
     means = {name: entries[name] / entries["count"] for name in SUM_FIELDS}
+    input_tokens = np.fmin((means["cost"] - means["net_cost"]) / token_costs[models], means["input_tokens"])
+    cached_tokens, cell_prices = np.nan_to_num(means["cached_tokens"]), Prices(*prices[models].T)
     return {
+        "output_costs": cell_prices.compute_base_cost(0 * cached_tokens, 0, means["output_tokens"]),
+        "list_costs": cell_prices.compute_base_cost(means["input_tokens"], cached_tokens, means["output_tokens"]),
+        "is_billed": has_flag(entries, SumFlag.BILLED),
         "cell_centroids": centroids,
         "cell_models": models,
         "cell_counts": entries["count"] * credits[centroids],
         "cell_quality": np.minimum(means["quality"], 1),
         "cell_costs": means["cost"],
-        "cell_input_tokens": np.minimum((means["cost"] - means["net_cost"]) / token_costs[models], MAX_INPUT_TOKENS),
+        "cell_input_tokens": np.minimum(input_tokens, MAX_INPUT_TOKENS),
+        "cell_cached_tokens": cached_tokens,
         "cell_quality_offsets": np.nan_to_num(means["quality_offset"]),
         "cell_cost_offsets": np.nan_to_num(means["cost_offset"]),
         "cell_is_routed": has_flag(entries, SumFlag.ROUTED),
         "cell_periods": entries["period"].copy(),
     }
+
+
+def _select_token_costs(
+    cells: dict[str, NDArray[Any]], firms: NDArray[np.intp], model_count: int
+) -> tuple[NDArray[np.bool_], Bills]:
+    """Replace the dollars in `cells` for each model with enough token sums. Return those models and their bills."""
+    output_costs, list_costs, is_billed = map(cells.pop, ("output_costs", "list_costs", "is_billed"))
+    models, counts, costs = cells["cell_models"], cells["cell_counts"], cells["cell_costs"]
+    has_tokens, has_token_costs = ~np.isnan(output_costs), np.ones(model_count, bool)
+    sources, shape = firms * model_count + models, (firms.max() + 1, model_count)
+    token_samples, samples = (
+        np.bincount(sources, counts * mask, shape[0] * shape[1]).reshape(shape)
+        for mask in (has_tokens, has_tokens | (costs > 0))
+    )
+    for token_values, values, min_count in (
+        (token_samples > 0, samples > 0, _TOKEN_SOURCE_COUNT),
+        (token_samples, samples, _TOKEN_SAMPLE_COUNT),
+    ):
+        has_token_costs &= token_values.sum(axis=0) > np.minimum(values.sum(axis=0) / 2, min_count - 1)
+    cells["cell_costs"] = np.where(has_token_costs[models], np.nan_to_num(output_costs), costs)
+
+    is_billed &= (costs * _MAX_BILL_RATIO > list_costs) & (costs < _MAX_BILL_RATIO * list_costs)
+    rows = np.flatnonzero(has_token_costs[models] & is_billed)
+    periods = np.unique(cells["cell_periods"][rows], return_inverse=True)[1]
+    keys = models[rows], firms[rows], periods
+    first_rows, _, (ratios,) = average_by_keys(keys, (counts * list_costs)[rows], [costs[rows] / list_costs[rows]])
+    rows = rows[first_rows]
+    return has_token_costs, Bills(models[rows], firms[rows], cells["cell_periods"][rows], ratios)
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:

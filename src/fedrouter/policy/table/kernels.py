@@ -15,6 +15,7 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
 from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
+from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS as UNKNOWN_CACHED_TOKENS
 from fedrouter.policy.table.packing import SLOPES_PER_PASS, PackedTable
 from fedrouter.policy.table.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
 
@@ -28,8 +29,6 @@ FLAG_EXPLORED = 2
 RANKING_LENGTH = 4
 RANK_BITS = 12
 NO_MODEL = (1 << RANK_BITS) - 1
-# A `cached_tokens` that the request does not give.
-UNKNOWN_CACHED_TOKENS = 2**32 - 1
 MASK_SIZE = MAX_MODEL_COUNT // 8
 # Times `2 - quality`, this ranks the models beyond `max_quality_loss` by quality, and after every other model.
 BEYOND_LOSS_LIMIT_BOUND = -1e300
@@ -70,7 +69,7 @@ def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, 
         (np.float64, (table.model_values.shape[1],)),
     )
     arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
-    later_arrays = table.typical_input_tokens, table.model_values
+    later_arrays = table.typical_prompts, table.model_values
     return functools.partial(load_model_choice(), *arrays, *later_arrays, model_count, *scratch)
 
 
@@ -111,7 +110,7 @@ def _compute_scores(features: Array, means: Array, slopes: Array, model_count: i
 
 @compile_inline
 def _compute_outcomes(
-    factors: Array, values: Array, model_values: Array, model_count: int, typical_length: Any, entry: Any,
+    factors: Array, values: Array, model_values: Array, model_count: int, typical_prompt: Array, entry: Any,
     outcomes: Array,
 ) -> None:  # fmt: skip
     """Fill `outcomes` with quality, cost, output cost, and the margin, which is infinite for an excluded model.
@@ -119,12 +118,15 @@ def _compute_outcomes(
     `factors` holds the cost link of each score.
     """
     given_length, costs = np.float32(entry.input_tokens), values[0]
+    typical_length, cached_share = typical_prompt[0], typical_prompt[1]
+    cached_length, has_cached_length = np.float32(entry.cached_tokens), entry.cached_tokens != UNKNOWN_CACHED_TOKENS
     for model in range(len(costs)):
         outcomes[0, model] = np.float32(1) / (np.float32(1) + factors[model])
     for model in range(len(costs)):
         factor = factors[np.uint64(model_count) + np.uint64(model)]
         length_factor = factor if model_values[3, model] else np.float32(1)
         length = given_length if given_length else typical_length * length_factor
+        length -= (min(cached_length, length) if has_cached_length else length * cached_share) * model_values[4, model]
         outcomes[2, model] = costs[model] * factor
         outcomes[1, model] = outcomes[2, model] + length * model_values[0, model]
     for model in range(len(costs)):
@@ -233,12 +235,12 @@ def _choose_model(
 
 @define_kernel(
     *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3)),
-    *((np.float32, 1), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
+    *((np.float32, 2), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
     *((np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
 )
 def load_model_choice(
     feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array,
-    typical_input_tokens: Array, model_values: Array, model_count: int, factors: Array,
+    typical_prompts: Array, model_values: Array, model_count: int, factors: Array,
     bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
     outcomes: Array,
 ) -> None:  # fmt: skip
@@ -260,7 +262,7 @@ def load_model_choice(
         for index in range(chunk_size):
             region = decisions[np.uint64(start + index)].region
             total = scores[region, 0] + scores[region, -1] + costs_and_margins[region, 0, 0]
-            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region]) + typical_input_tokens[region]
+            total += costs_and_margins[region, 1, 0] + np.float32(slope_groups[region]) + typical_prompts[region, 0]
             factors[index, 0] = total + feature_means[region, 0] if feature_means.shape[1] else total
         for index in range(chunk_size):
             row = np.uint64(start + index)
@@ -278,6 +280,6 @@ def load_model_choice(
             if decision.status == STATUS_OK:
                 entry = parameters[np.uint64(min(start + index, len(parameters) - 1))]
                 region = np.uint64(len(scores) - 1 if decision.flags else decision.region)
-                values, length = costs_and_margins[region], typical_input_tokens[region]
-                _compute_outcomes(factors[index], values, model_values, model_count, length, entry, outcomes)
+                values, prompt = costs_and_margins[region], typical_prompts[region]
+                _compute_outcomes(factors[index], values, model_values, model_count, prompt, entry, outcomes)
                 _choose_model(outcomes, values, model_values[2], model_count, entry, bounds, decision)

@@ -10,6 +10,7 @@ from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MAX_CURVATURE_COUNT
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, round_up
 from fedrouter.policy.table.exploration import compute_bonuses
+from fedrouter.policy.table.pricing import get_cache_savings
 from fedrouter.policy.table.reference import compute_min_quality_margins, get_context_sizes
 
 # The fixed-point value of a coordinate of 1. It leaves room for rounding in int16.
@@ -42,9 +43,10 @@ class PackedTable(NamedTuple):
     slopes: NDArray[np.float32]  # [G, passes, SLOPES_PER_PASS, S]: F' features, then any curvatures.
     # Costs at current prices, margins, bonuses, and the margins for `min_quality`.
     costs_and_margins: NDArray[np.float32]  # [K + 1, 4, M']
-    typical_input_tokens: NDArray[np.float32]  # [K + 1]
-    # The current cost per input token, the context size, whether the bonus is in logits, and `has_assumed_split`.
-    model_values: NDArray[np.float32]  # [4, M']
+    typical_prompts: NDArray[np.float32]  # [K + 1, 2]: the length, and the share of it that is cached.
+    # The current cost per input token, the context size, whether the bonus is in logits, `has_assumed_split`, and the
+    # share of its cost that a cached token saves.
+    model_values: NDArray[np.float32]  # [5, M']
 
     @property
     def term_count(self) -> int:
@@ -93,7 +95,13 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
     costs, token_costs = table.compute_current_costs()
     is_in_logits = np.full(model_count, header.format_version >= EXTENDED_FORMAT_VERSION)
-    model_values = token_costs, get_context_sizes(table), is_in_logits, arrays.has_assumed_split
+    model_values = (
+        token_costs,
+        get_context_sizes(table),
+        is_in_logits,
+        arrays.has_assumed_split,
+        get_cache_savings(header.models),
+    )
     region_values = costs, arrays.quality_margins, compute_bonuses(table), compute_min_quality_margins(table)
     return (
         _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
@@ -101,7 +109,7 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
         _pad_axis(np.stack(region_values, axis=1), padded_model_count),
-        arrays.typical_input_tokens,
+        np.stack([arrays.typical_input_tokens, arrays.cached_shares], axis=1),
         _pad_axis(np.stack(model_values), padded_model_count),
     )
 

@@ -9,13 +9,14 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedrouter.formats.federation import INPUT_TOKEN_SHARE, ModelSpec
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_cached_price_share
 from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 
-TOKENS_PER_PRICE_UNIT = 1e6
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
-_DEFAULT_INPUT_SHARE = 0.5
+DEFAULT_INPUT_SHARE = 0.5
 # In a region with low costs, prompts are taken to be shorter rather than answers to be free.
 MAX_INPUT_SHARE = 0.8
 # Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
@@ -29,7 +30,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     The cost at the typical length stays the same unless it is below the cost of the prompt alone.
     """
     totals, lengths = arrays.compute_typical_costs().astype(np.float64), arrays.typical_input_tokens.astype(np.float64)
-    is_missing = arrays.input_token_costs == 0
+    is_missing = (arrays.input_token_costs == 0) & (arrays.has_token_costs == 0)
     list_prices = np.array([model.input_price for model in models], np.float64) / TOKENS_PER_PRICE_UNIT
     token_costs = np.where(is_missing, list_prices, arrays.input_token_costs)
     is_known = (token_costs > 0) & (totals[-1] > 0)
@@ -37,7 +38,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     if is_known.any():
         equivalent_length = float(np.median(totals[-1, is_known] / token_costs[is_known]))
     else:
-        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / _DEFAULT_INPUT_SHARE
+        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / DEFAULT_INPUT_SHARE
     token_costs = np.where(np.isnan(token_costs), totals[-1] / equivalent_length, token_costs)
     if not lengths.any():
         is_priced = (token_costs > 0) & (totals[-1] > 0)
@@ -50,7 +51,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
             if price_ratio and is_priced[index]
         ]
         assumed_lengths = (
-            np.median(implied_lengths, axis=0) if implied_lengths else _DEFAULT_INPUT_SHARE * equivalent_length
+            np.median(implied_lengths, axis=0) if implied_lengths else DEFAULT_INPUT_SHARE * equivalent_length
         )
         lengths = np.minimum(assumed_lengths, MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
@@ -61,6 +62,17 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
         typical_input_tokens=lengths.astype(np.float32),
         has_assumed_split=arrays.has_assumed_split | is_missing,
     )
+
+
+def remove_cache_savings(arrays: TableArrays, models: Sequence[ModelSpec]) -> TableArrays:
+    """Raise the costs that were fitted to dollars by what the prompt cache saved, which a decision subtracts again."""
+    savings = arrays.input_token_costs * get_cache_savings(models) * (arrays.has_token_costs == 0)
+    return replace(arrays, costs=arrays.costs + np.outer(arrays.typical_input_tokens * arrays.cached_shares, savings))
+
+
+def get_cache_savings(models: Sequence[ModelSpec]) -> NDArray[np.float32]:
+    """Return the share [M] of the input price that a cached token saves."""
+    return np.array([1 - get_cached_price_share(model) for model in models], np.float32)
 
 
 def renew_assumed_split(table: TableData) -> TableData:
@@ -83,5 +95,6 @@ def _get_outdated_price_ratio(model: ModelSpec) -> float | None:
 
 def remove_input_costs(table: TableData) -> TableData:
     """Return a table that estimates only the cost that is independent of input length, at the registered prices."""
-    header = msgspec.structs.replace(table.header, models=tuple(ModelSpec(model.name) for model in table.header.models))
+    models = tuple(ModelSpec(model.name) for model in table.header.models)
+    header = msgspec.structs.replace(table.header, models=models, model_changes=())
     return TableData(header, replace(table.arrays, input_token_costs=np.zeros_like(table.arrays.input_token_costs)))

@@ -13,6 +13,8 @@ from numpy.typing import ArrayLike, NDArray
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats, get_exact_product_dtype
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
+from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS
+from fedrouter.policy.table.pricing import get_cache_savings
 
 # Larger scores are clipped, which keeps both link functions finite.
 MAX_LINK_SCORE = 32.0
@@ -67,10 +69,12 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def compute_estimates(
-    table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0, is_unfamiliar: Any = False
-) -> Estimates:
+    table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
+    cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS,
+) -> Estimates:  # fmt: skip
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
 
+    `cached_tokens` count up to that length. If unknown, they are the region's usual share of it.
     A query for which `is_unfamiliar` holds gets the cooperative-wide estimates, whatever its embedding.
     """
     arrays = table.arrays
@@ -82,7 +86,7 @@ def compute_estimates(
     features = (queries @ arrays.feature_vectors.T.astype(dtype)) * inverse_norms[:, None]
     features = np.where(np.reshape(is_unfamiliar, (-1, 1)), arrays.feature_means[-1], features.astype(np.float32))
     is_unfamiliar = is_unfamiliar | (region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions])
-    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, has_curvatures=True)
+    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, has_curvatures=True)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
@@ -92,7 +96,8 @@ def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> 
     """
     regions = (centers @ table.arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
     features = centers @ table.arrays.feature_vectors.T.astype(np.float32)
-    return _evaluate_regions(table, regions, np.zeros(len(centers), bool), features, 0, has_curvatures=False)
+    is_unfamiliar = np.zeros(len(centers), bool)
+    return _evaluate_regions(table, regions, is_unfamiliar, features, 0, UNKNOWN_CACHED_TOKENS, has_curvatures=False)
 
 
 def _evaluate_regions(
@@ -101,6 +106,7 @@ def _evaluate_regions(
     is_unfamiliar: NDArray[np.bool_],
     features: NDArray[np.float32],
     input_tokens: ArrayLike,
+    cached_tokens: ArrayLike,
     *,
     has_curvatures: bool,
 ) -> Estimates:
@@ -122,7 +128,14 @@ def _evaluate_regions(
     factors, lengths = apply_cost_link(cost_scores), np.asarray(input_tokens, np.float32).reshape(-1, 1)
     typical_lengths = arrays.typical_input_tokens[rows, None] * np.where(arrays.has_assumed_split, factors, 1)
     quality, output_cost = apply_quality_link(quality_scores), costs[rows] * factors
-    cost = output_cost + np.where(lengths > 0, lengths, typical_lengths) * token_costs
+    lengths, cached_tokens = np.where(lengths > 0, lengths, typical_lengths), np.reshape(cached_tokens, (-1, 1))
+    cached_lengths = np.where(
+        cached_tokens == UNKNOWN_CACHED_TOKENS,
+        lengths * arrays.cached_shares[rows, None],
+        np.minimum(cached_tokens.astype(np.float32), lengths),
+    )
+    # This is `Prices.compute_base_cost`, in an order that gives earlier tables the same rounding as before.
+    cost = output_cost + (lengths - cached_lengths * get_cache_savings(table.header.models)) * token_costs
     return Estimates(regions, is_unfamiliar, quality, cost, arrays.quality_margins[rows], output_cost)
 
 

@@ -24,7 +24,13 @@ from fedrouter.numerics.compilation import allocate_arrays, is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
 from fedrouter.policy.decision import Decision as Decision
-from fedrouter.policy.decision import ModelEstimate, apply_defaults, parse_input_tokens
+from fedrouter.policy.decision import (
+    ModelEstimate,
+    apply_defaults,
+    parse_cached_tokens,
+    parse_input_tokens,
+    parse_token_count,
+)
 from fedrouter.policy.decision import check_parameters as check_parameters
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.blend import Blend, apply_blend
@@ -82,19 +88,26 @@ def create_parameters(
 
 
 def set_row_parameters(
-    parameters: NDArray[Any], row_count: int, input_tokens: ArrayLike | None, explore: ArrayLike = False
-) -> NDArray[Any]:
-    """Return PARAMETER_DTYPE records with `input_tokens` and `explore`, each given once or once per row."""
-    if input_tokens is None and explore is False:
+    parameters: NDArray[Any], row_count: int, input_tokens: ArrayLike | None, explore: ArrayLike = False,
+    cached_tokens: ArrayLike | None = None,
+) -> NDArray[Any]:  # fmt: skip
+    """Return PARAMETER_DTYPE records with the last three arguments, each given once or once per row."""
+    if input_tokens is None and cached_tokens is None and explore is False:
         return parameters
     records = np.broadcast_to(parameters.view(_RAW_PARAMETER_DTYPE), row_count).copy().view(kernels.PARAMETER_DTYPE)
     records["explore"] = _convert_row_values("explore", explore, row_count, "biu") != 0
-    if input_tokens is not None:
-        lengths = _convert_row_values("input_tokens", input_tokens, row_count, "iu")
-        for extreme in (lengths.min(initial=0), lengths.max(initial=0)):
-            parse_input_tokens(int(extreme))
-        records["input_tokens"] = np.maximum(lengths, 1)
+    for name, values, min_count in (("input_tokens", input_tokens, 1), ("cached_tokens", cached_tokens, 0)):
+        if values is not None:
+            counts = _convert_row_values(name, values, row_count, "iu")
+            for extreme in (counts.min(initial=0), counts.max(initial=0)):
+                parse_token_count(name, int(extreme))
+            records[name] = np.maximum(counts, min_count)
     return records
+
+
+def _parse_token_counts(input_tokens: int | None, cached_tokens: int | None) -> tuple[int, int]:
+    """Return the last two fields of PARAMETER_DTYPE."""
+    return parse_cached_tokens(cached_tokens), parse_input_tokens(input_tokens)
 
 
 def _convert_row_values(name: str, values: ArrayLike, row_count: int, dtype_kinds: str) -> NDArray[Any]:
@@ -167,15 +180,17 @@ class RoutingTable:
         max_quality_loss: float | None = None,
         explore: bool = False,
         input_tokens: int | None = None,
+        cached_tokens: int | None = None,
     ) -> Decision:
         """Choose the eligible model with the highest `quality - margin - cost_weight * cost`.
 
-        `input_tokens` is the length of the prompt; without it, a typical length applies. With `explore`, choose an
-        eligible model to learn about instead. `max_quality_loss` excludes models that far below the best eligible one.
+        `input_tokens` is the length of the prompt; without it, a typical length applies. `cached_tokens` is the part
+        that is read from the prompt cache; without it, the usual share applies. With `explore`, choose an eligible
+        model to learn about instead. `max_quality_loss` excludes models that far below the best eligible one.
         Without it and `cost_weight`, those 0.05 below the choice for the bare question are excluded.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore, max_quality_loss)
-        return self._decide_query(embedding, *fields, False, UNKNOWN_CACHED_TOKENS, parse_input_tokens(input_tokens))
+        return self._decide_query(embedding, *fields, False, *_parse_token_counts(input_tokens, cached_tokens))
 
     def route_without_embedding(
         self,
@@ -186,11 +201,12 @@ class RoutingTable:
         max_cost: float | None = None,
         max_quality_loss: float | None = None,
         input_tokens: int | None = None,
+        cached_tokens: int | None = None,
     ) -> Decision:
         """Decide from the cooperative-wide estimates, as for an unfamiliar query."""
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         embedding = np.zeros(self.embedding_space.dimension, np.float32)
-        return self._decide_query(embedding, *fields, True, UNKNOWN_CACHED_TOKENS, parse_input_tokens(input_tokens))
+        return self._decide_query(embedding, *fields, True, *_parse_token_counts(input_tokens, cached_tokens))
 
     def route_batch(
         self,
@@ -203,32 +219,24 @@ class RoutingTable:
         max_quality_loss: float | None = None,
         explore: ArrayLike = False,
         input_tokens: ArrayLike | None = None,
+        cached_tokens: ArrayLike | None = None,
     ) -> BatchDecision:
         """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch.
 
-        `explore` and `input_tokens` each take one value for all rows or one per row.
+        `explore`, `input_tokens` and `cached_tokens` each take one value for all rows or one per row.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         rows = self.convert_embeddings(embeddings, axis_count=2)
-        parameters = set_row_parameters(create_parameters(*fields), len(rows), input_tokens, explore)
+        parameters = set_row_parameters(create_parameters(*fields), len(rows), input_tokens, explore, cached_tokens)
         return self.create_batch_decision(self.decide(rows, parameters)[1])
 
-    def estimate_models(self, embedding: ArrayLike | None, input_tokens: int | None = None) -> dict[str, ModelEstimate]:
+    def estimate_models(
+        self, embedding: ArrayLike | None, input_tokens: int | None = None, cached_tokens: int | None = None
+    ) -> dict[str, ModelEstimate]:
         """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
         packed = self._pack_table()
-        outcomes = np.zeros_like(packed.model_values)
-        fields = (
-            0,
-            0,
-            math.inf,
-            0,
-            0,
-            0,
-            False,
-            embedding is None,
-            UNKNOWN_CACHED_TOKENS,
-            parse_input_tokens(input_tokens),
-        )
+        outcomes, counts = np.zeros_like(packed.model_values), _parse_token_counts(input_tokens, cached_tokens)
+        fields = 0, 0, math.inf, 0, 0, 0, False, embedding is None, *counts
         rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
         buffers = self.allocate_buffers(1)
         self.decide_into(rows[None], np.array([fields], kernels.PARAMETER_DTYPE), 1, buffers, outcomes=outcomes)

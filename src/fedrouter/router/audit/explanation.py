@@ -56,6 +56,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     has_embedding: bool
     reasons: list[str]
     input_tokens: int | None
+    cached_tokens: int | None
     cost_weight: float
     min_quality: float | None
     max_cost: float | None
@@ -67,7 +68,10 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
 def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable) -> Explanation:
     parameters, region = record.parameters, int(record.decision["region"])
     input_tokens, has_embedding = int(parameters["input_tokens"]), not parameters["ignores_embedding"]
-    estimates = table.estimate_models(record.query if has_embedding else None, input_tokens or None)
+    cached_tokens = (
+        None if parameters["cached_tokens"] == kernels.UNKNOWN_CACHED_TOKENS else int(parameters["cached_tokens"])
+    )
+    estimates = table.estimate_models(record.query if has_embedding else None, input_tokens or None, cached_tokens)
     is_unfamiliar = bool(record.decision["flags"] & kernels.FLAG_UNFAMILIAR)
     row = table.region_count if is_unfamiliar else region
     ranked_models = table.get_ranked_models(int(record.decision["ranking"]))
@@ -108,6 +112,7 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
         has_embedding=has_embedding,
         reasons=[str(reason.name).lower() for reason in DecisionReason(int(record.context["reasons"]))],
         input_tokens=input_tokens or None,
+        cached_tokens=cached_tokens,
         cost_weight=cost_weight,
         min_quality=float(parameters["min_quality"]) or None,
         max_cost=float(parameters["max_cost"]) if math.isfinite(parameters["max_cost"]) else None,

@@ -136,16 +136,20 @@ class RouterClient(NodePool):
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
-        **keywords: Unpack[BatchKeywords],
+        cached_tokens: ArrayLike | None = None, **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        request = wire.create_batch_request(embeddings, cost_weight, input_tokens, keywords, self.highest_version)
+        request = wire.create_batch_request(
+            embeddings, cost_weight, input_tokens, keywords, self.highest_version, cached_tokens
+        )
         return self._send_request(request)
 
     def route_text_batch(
         self, texts: Iterable[str], cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
-        **keywords: Unpack[BatchKeywords],
+        cached_tokens: ArrayLike | None = None, **keywords: Unpack[BatchKeywords],
     ) -> BatchDecision:  # fmt: skip
-        request = wire.create_text_batch_request(texts, cost_weight, input_tokens, keywords, self.highest_version)
+        request = wire.create_text_batch_request(
+            texts, cost_weight, input_tokens, keywords, self.highest_version, cached_tokens
+        )
         return self._send_request(request)
 
     def get_table_info(self) -> TableInfo:

@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.policy.decision import BatchDecision, Decision, parse_input_tokens
+from fedrouter.policy.decision import BatchDecision, Decision, parse_token_count
 from fedrouter.router.messages import (
     BlendReceipt,
     ErasureDelivery,
@@ -80,10 +80,10 @@ def create_text_batch_request(
     input_tokens: ArrayLike | None,
     keywords: BatchKeywords,
     min_version: int = 0,
+    cached_tokens: ArrayLike | None = None,
 ) -> Request[BatchDecision]:
     fields = {"queries": check_texts(texts), **msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))}
-    if input_tokens is not None:
-        fields["input_tokens"] = _convert_token_counts(input_tokens, len(fields["queries"]))
+    fields |= _convert_token_counts(len(fields["queries"]), input_tokens=input_tokens, cached_tokens=cached_tokens)
     body = _encode_json(fields)
     return Request(b"POST", b"/v1/route/batch", b"application/json", body, _BATCH_DECODER, _classify_body(body))
 
@@ -94,6 +94,7 @@ def create_batch_request(
     input_tokens: ArrayLike | None,
     keywords: BatchKeywords,
     min_version: int = 0,
+    cached_tokens: ArrayLike | None = None,
 ) -> Request[BatchDecision]:
     array = _convert_embeddings(embeddings, 2)
     fields = msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))
@@ -103,9 +104,11 @@ def create_batch_request(
     if len(array):
         fields["dimension"] = array.shape[1]
     body = array.tobytes()
-    if input_tokens is not None:
-        fields["has_input_tokens"] = "true"
-        body += np.array(_convert_token_counts(input_tokens, len(array)), "<u4").tobytes()
+    for name, counts in _convert_token_counts(
+        len(array), input_tokens=input_tokens, cached_tokens=cached_tokens
+    ).items():
+        fields[f"has_{name}"] = "true"
+        body += np.array(counts, "<u4").tobytes()
     target = b"/v1/route/batch?" + urlencode(fields, errors="surrogatepass").encode()
     return Request(b"POST", target, b"application/octet-stream", body, _BATCH_DECODER, _classify_body(body))
 
@@ -186,12 +189,17 @@ def _encode_json(value: object) -> bytes:
         raise InvalidInputError("a text or label contains a lone surrogate, expected valid Unicode") from None
 
 
-def _convert_token_counts(input_tokens: ArrayLike, row_count: int) -> list[int]:
-    try:
-        values = np.broadcast_to(input_tokens, row_count)
-    except ValueError:
-        raise InvalidInputError(f"input_tokens must have one integer for each of {row_count} rows") from None
-    return list(map(parse_input_tokens, values.tolist()))
+def _convert_token_counts(row_count: int, **columns: ArrayLike | None) -> dict[str, list[int]]:
+    """Return the columns that are given, in order."""
+    counts = {}
+    for name, column in columns.items():
+        if column is not None:
+            try:
+                values = np.broadcast_to(column, row_count).tolist()
+            except ValueError:
+                raise InvalidInputError(f"{name} must have one integer for each of {row_count} rows") from None
+            counts[name] = [parse_token_count(name, value) for value in values]
+    return counts
 
 
 def _convert_embeddings(values: ArrayLike, axis_count: int) -> NDArray[np.float32]:

@@ -21,6 +21,7 @@ from fedrouter.router.options import SharedOptions, check_text
 from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_embedding, decode_json, decode_options
 
 MAX_BATCH_ROW_COUNT = 65536
+TOKEN_FLAGS = ("has_input_tokens", "has_cached_tokens")
 
 _BASE64_STEP_SIZE = 128 << 10
 _TEXT_STEP_SIZE = 16 << 10
@@ -41,12 +42,14 @@ class BatchRequest(SharedOptions, frozen=True, kw_only=True):
     embeddings: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
     queries: msgspec.Raw = msgspec.field(default_factory=msgspec.Raw)
     input_tokens: list[int] | None = None
+    cached_tokens: list[int] | None = None
 
 
 class Batch(NamedTuple):
     rows: NDArray[np.float32] | list[str]
     options: SharedOptions
     input_tokens: ArrayLike | None
+    cached_tokens: ArrayLike | None
 
 
 def is_raw_batch(head: RequestHead) -> bool:
@@ -71,7 +74,8 @@ def decode_json_batch(body: memoryview, dimension: int) -> Generator[None, None,
     request = decode_options(b"".join([body[: match.end(1)], b'":0', body[end:]]), BatchRequest)
     if bytes(request.embeddings) + bytes(request.queries) != b"0":
         raise InvalidInputError("invalid request body: expected only one of embeddings and queries")
-    return Batch(rows if is_text else _convert_rows(b"".join(rows), dimension), request, request.input_tokens)
+    queries = rows if is_text else _convert_rows(b"".join(rows), dimension)
+    return Batch(queries, request, request.input_tokens, request.cached_tokens)
 
 
 def _decode_rows(body: memoryview, position: int, dimension: int | None, rows: list[Any]) -> Generator[None, None, int]:
@@ -119,22 +123,26 @@ def _decode_base64(body: memoryview, position: int, parts: list[bytes]) -> Gener
 
 
 def decode_raw_batch(body: memoryview, query: bytes, table_version: int, dimension: int) -> Batch:
-    """`body` is rows of float32, and then one uint32 for each row if the URL has `has_input_tokens=true`."""
-    options, row_dimension, has_input_tokens = decode_query_options(query)
+    """`body` is rows of float32, and then one uint32 for each row for each of TOKEN_FLAGS that the URL sets."""
+    options, row_dimension, has_input_tokens, has_cached_tokens = decode_query_options(query)
     options.check_version(table_version)
     # Without it, one row of 512 values would read as two of 256.
     if body and row_dimension != dimension:
         message = f"the raw form needs the URL parameter dimension, which must be the table's {dimension}"
         raise InvalidInputError(message, "invalid_embedding")
-    if not has_input_tokens:
-        return Batch(_convert_rows(body, dimension), options, None)
-    size = len(body) - 4 * (len(body) // (4 * dimension + 4))
-    return Batch(_convert_rows(body[:size], dimension), options, np.frombuffer(body[size:], "<u4"))
+    column_count = has_input_tokens + has_cached_tokens
+    row_count = len(body) // (4 * (dimension + column_count))
+    size = len(body) - 4 * column_count * row_count
+    rows, counts = (
+        _convert_rows(body[:size], dimension),
+        np.frombuffer(body[size:], "<u4").reshape(column_count, row_count),
+    )
+    return Batch(rows, options, counts[0] if has_input_tokens else None, counts[-1] if has_cached_tokens else None)
 
 
 @functools.lru_cache(256)
-def decode_query_options(query: bytes) -> tuple[SharedOptions, int | None, bool]:
-    """Return the raw form's options, `dimension` and `has_input_tokens`. `allowed_models` is comma-separated."""
+def decode_query_options(query: bytes) -> tuple[SharedOptions, int | None, bool, bool]:
+    """Return the raw form's options, `dimension` and TOKEN_FLAGS. `allowed_models` is comma-separated."""
     try:
         pairs = parse_qsl(query.decode(), keep_blank_values=True, errors="strict")
     except UnicodeDecodeError:
@@ -142,14 +150,14 @@ def decode_query_options(query: bytes) -> tuple[SharedOptions, int | None, bool]
     fields: dict[str, Any] = dict(pairs)
     if len(fields) != len(pairs):
         raise InvalidInputError("a URL parameter is repeated; separate allowed_models with commas")
-    form_values = fields.pop("dimension", None), fields.pop("has_input_tokens", "false")
+    form_values = fields.pop("dimension", None), *(fields.pop(name, "false") for name in TOKEN_FLAGS)
     names = SharedOptions.__struct_fields__
     if not fields.keys() <= set(names):
-        raise InvalidInputError(f"unknown URL parameter, expected dimension, has_input_tokens, {', '.join(names)}")
+        raise InvalidInputError(f"unknown URL parameter, expected dimension, {', '.join(TOKEN_FLAGS + names)}")
     if "allowed_models" in fields:
         fields["allowed_models"] = fields["allowed_models"].split(",")
     try:
-        return msgspec.convert((fields, *form_values), tuple[SharedOptions, int | None, bool], strict=False)
+        return msgspec.convert((fields, *form_values), tuple[SharedOptions, int | None, bool, bool], strict=False)
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"invalid URL parameter: {error}") from None
 

@@ -113,11 +113,13 @@ class BatchRouter:
         engine = self._engine
         table = engine.get_table()
         if is_raw_batch(head):
-            rows, options, input_tokens = decode_raw_batch(
+            rows, options, input_tokens, cached_tokens = decode_raw_batch(
                 body, head.query, table.version, table.embedding_space.dimension
             )
         else:
-            rows, options, input_tokens = yield from decode_json_batch(body, table.embedding_space.dimension)
+            rows, options, input_tokens, cached_tokens = yield from decode_json_batch(
+                body, table.embedding_space.dimension
+            )
             options.check_version(engine.get_table().version)
         embedder, embeddings = None, rows
         # Between two steps, a new table may come into force, and with it another embedder.
@@ -131,7 +133,9 @@ class BatchRouter:
             if not isinstance(rows, list):
                 engine.check_vector_options(options)
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
-            for result in engine.route_batch(table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT):
+            for result in engine.route_batch(
+                table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT, cached_tokens
+            ):
                 if result is not None:
                     return result
                 yield None

@@ -1,6 +1,6 @@
 """The kernel that parses the usual bodies of single-query requests. See journal/routing-http.md.
 
-A caller's bodies mostly differ only in the embedding or the text, and in `input_tokens`. So the kernel cuts those out,
+A caller's bodies mostly differ only in the embedding or the text, and in token counts. So the kernel cuts those out,
 and looks up the rest of the body, the *envelope*, in a hash table of checked and packed options. It decodes numbers
 itself, and collects the texts in one JSON array. It declines whatever is unusual or invalid.
 """
@@ -14,19 +14,19 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.byte_kernels import copy_bytes, read_uint16
-from fedrouter.router.context import INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_SIZE_OFFSET
+from fedrouter.router.context import CACHED_TOKENS_OFFSET, INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_SIZE_OFFSET
 
 # The kernel reads at most this many bytes from the start of a number.
 _MAX_READ_SIZE = 40
 PADDING = bytes(_MAX_READ_SIZE)
 NOT_PARSED = -1
-KEYS = b'"embedding"', b'"query"', b'"input_tokens"'
+KEYS = b'"embedding"', b'"query"', b'"input_tokens"', b'"cached_tokens"'
 MAX_ENVELOPE_SIZE = 2048
 # A slot is 0, or the offset of an entry: the envelope's size as uint16, the envelope, the parameters and the context.
 SLOT_COUNT = 65536
 _PARAMETERS_SIZE = PARAMETER_DTYPE.itemsize
 
-_EMBEDDING_KEY, _QUERY_KEY, _TOKENS_KEY = (np.frombuffer(key + b":", np.uint8) for key in KEYS)
+_EMBEDDING_KEY, _QUERY_KEY, _INPUT_KEY, _CACHED_KEY = (np.frombuffer(key + b":", np.uint8) for key in KEYS)
 _SEARCH_BLOCK_SIZE = 32
 _ONES = np.uint64(0x0101010101010101)
 _SCALES = np.array([float(f"1e-{16 + exponent}") for exponent in range(100)])
@@ -198,9 +198,9 @@ def _find_query(text: Any, start: int, end: int) -> tuple[int, int]:
 
 
 @compile_inline
-def _cut_token_count(envelope: Array, size: int) -> tuple[int, int]:
-    """Replace a positive `input_tokens` of up to 9 digits by 1. Return its value, or 0, and the envelope's size."""
-    start = end = _find_value(envelope, 0, size, _TOKENS_KEY)
+def _cut_token_count(envelope: Array, size: int, key: Array) -> tuple[int, int]:
+    """Replace a positive value of `key` of up to 9 digits by 1. Return that value, or 0, and the envelope's size."""
+    start = end = _find_value(envelope, 0, size, key)
     if start == NOT_PARSED or envelope[start] == _ZERO:
         return 0, size
     token_count: Any = 0
@@ -261,7 +261,8 @@ def load_body_parsing(
             continue
         copy_bytes(envelope, 0, text, start, cut_start)
         copy_bytes(envelope, cut_start - start, text, cut_end, end)
-        token_count, size = _cut_token_count(envelope, size)
+        token_count, size = _cut_token_count(envelope, size, _INPUT_KEY)
+        cached_count, size = _cut_token_count(envelope, size, _CACHED_KEY)
         slot = _find_slot(envelope, size, slots, entries)
         if slots[slot] == 0:
             return slot, size, row, declined_count, query_count, queries_size
@@ -272,6 +273,8 @@ def load_body_parsing(
         copy_bytes(parameters[row], 0, entries, offset, offset + _PARAMETERS_SIZE)
         for index in range(4 if token_count else 0):
             parameters[row, INPUT_TOKENS_OFFSET + index] = token_count >> 8 * index & 255
+        for index in range(4 if cached_count else 0):
+            parameters[row, CACHED_TOKENS_OFFSET + index] = cached_count >> 8 * index & 255
         offset += _PARAMETERS_SIZE
         context_end = offset + LABELS_OFFSET + read_uint16(entries, offset + LABELS_SIZE_OFFSET)
         copy_bytes(contexts[row], 0, entries, offset, context_end)

@@ -16,7 +16,7 @@ from fedrouter.router.messages import (
     TableInfo,
 )
 from fedrouter.router.options import SharedOptions
-from fedrouter.router.serving.batch_decoding import BatchRequest
+from fedrouter.router.serving.batch_decoding import TOKEN_FLAGS, BatchRequest
 from fedrouter.router.serving.request_decoding import RouteRequest
 
 Schema = dict[str, Any]
@@ -33,7 +33,7 @@ _MESSAGE_TYPES = (
     ErrorReply,
 )
 _BASE64 = {"type": "string", "contentEncoding": "base64", "description": "Little-endian float32 values."}
-_RAW_FORM_SCHEMAS = {"dimension": {"type": "integer"}, "has_input_tokens": {"type": "boolean"}}
+_RAW_FORM_SCHEMAS = {"dimension": {"type": "integer"}} | {name: {"type": "boolean"} for name in TOKEN_FLAGS}
 _EMBEDDING = {"anyOf": [{"type": "array", "items": {"type": "number"}}, _BASE64]}
 
 

@@ -15,7 +15,7 @@ from fedrouter.embedders import Embedder
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError, RetryLaterError
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
-from fedrouter.router.context import MAX_CONTEXT_SIZE, set_input_tokens
+from fedrouter.router.context import MAX_CONTEXT_SIZE, set_token_counts
 from fedrouter.router.options import RouteOptions, SharedOptions
 from fedrouter.router.serving.body_parsing import (
     KEYS,
@@ -173,7 +173,7 @@ class QueryDecoder:
         parameters, context = self._pack_options(request)
         if request.query is not None and not self._get_embedder().is_inline:
             raise RetryLaterError("the embedder changed while the request was waiting", "embedder_changed")
-        return set_input_tokens(parameters, request.input_tokens), context
+        return set_token_counts(parameters, request), context
 
     def _add_entry(self, slot: int, envelope: bytes) -> bool:
         """Return whether the kernel should try this body again."""

@@ -3,6 +3,7 @@
 from collections.abc import Callable, Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from itertools import compress
 
 import msgspec
 import numpy as np
@@ -11,6 +12,7 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
+from fedrouter.policy.builder.bills import detect_billed_changes
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.changes import ChangeAnalysis
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
@@ -26,7 +28,7 @@ from fedrouter.policy.builder.incremental.sequential import (
 )
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.screening.recent import describe_recent_faults
-from fedrouter.policy.derivation import derive_table_data
+from fedrouter.policy.derivation import derive_table_data, list_billed_changes
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
 _MIN_UNROUTED_SHARE, _MIN_ROUTED_SHARE = 0.8, 1 / 3
@@ -58,6 +60,13 @@ class IncrementalUpdate:
         self._analysis, self.has_new_change = None, np.zeros(len(pool), bool)
         self.changes: tuple[ModelChange, ...] = ()
         self._retired_changes: tuple[ModelChange, ...] = ()
+        known_changes = list_billed_changes(previous.header, pool) if previous else ()
+        billed_changes = detect_billed_changes(evidence.bills, pool, known_changes, len(evidence.firm_ids), version)
+        dollar_models = {model.name for model in compress(pool, ~evidence.has_token_costs)}
+        self._billed_changes = tuple(change for change in billed_changes if change.model not in dollar_models)
+        if previous:
+            changes = tuple(change for change in previous.header.model_changes if not change.is_billed)
+            previous = TableData(msgspec.structs.replace(previous.header, model_changes=changes), previous.arrays)
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             return
@@ -113,9 +122,8 @@ class IncrementalUpdate:
 
     def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
         arrays = fitted.arrays
-        header = msgspec.structs.replace(
-            fitted.header, model_changes=self.changes + self._retired_changes, latest_period=self._latest_period
-        )
+        changes = self.changes + self._billed_changes + self._retired_changes
+        header = msgspec.structs.replace(fitted.header, model_changes=changes, latest_period=self._latest_period)
         if self._analysis is None:
             return TableData(header, replace(arrays, unrouted_strengths=self._strengths))
         if self.is_sequential:

@@ -119,7 +119,7 @@ class _ModelHistory:
         old = next((model for model in previous_pool if model.name == new.name), new)
         prices = [(old.input_price, new.input_price), (old.output_price, new.output_price)]
         ratios = [new_price / old_price if old_price and new_price else 1.0 for old_price, new_price in prices]
-        if ratios == [1, 1]:
+        if ratios == [1, 1] or arrays.has_token_costs[self._model]:
             return 0.0
         parts = arrays.typical_input_tokens[-1] * arrays.input_token_costs[self._model], arrays.costs[-1, self._model]
         step = float(np.log(np.average(ratios, weights=np.add(parts, 1e-30))))

@@ -8,12 +8,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.assembly import quantize_regions
 from fedrouter.policy.builder.incremental.residuals import find_regions
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.slope_arrays import quantize_features
-from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 from fedrouter.policy.table.reference import apply_cost_link
 
 CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
@@ -39,7 +40,8 @@ def fill_missing_models(arrays: TableArrays, fitted: TableArrays) -> TableArrays
         for name, rows in _estimate_at_centers(fitted, centers, find_regions(fitted, centers)).items()
     }
     token_costs = np.where(is_missing, fitted.input_token_costs, arrays.input_token_costs)
-    return replace(arrays, **filled, input_token_costs=token_costs)
+    has_token_costs = np.where(is_missing, fitted.has_token_costs, arrays.has_token_costs)
+    return replace(arrays, **filled, input_token_costs=token_costs, has_token_costs=has_token_costs)
 
 
 def keep_token_costs(
@@ -55,6 +57,7 @@ def keep_token_costs(
     is_too_high = prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1]
     is_measured = (token_costs > 0) & (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
     is_too_low = (current.input_token_costs > 0) & (current.input_token_costs < token_costs)
+    is_measured &= current.has_token_costs == 0
     token_costs = np.where(is_kept & is_measured & (is_too_high | is_too_low), token_costs, current.input_token_costs)
     costs = current.costs + np.outer(current.typical_input_tokens, current.input_token_costs - token_costs)
     return replace(current, costs=np.maximum(costs, 0), input_token_costs=token_costs)
@@ -66,7 +69,11 @@ def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
     if current.has_measured_lengths() and not arrays.has_measured_lengths():
         tokens = np.full_like(tokens, current.typical_input_tokens[-1])
     costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
-    return replace(arrays, costs=costs, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
+    costs = np.where(arrays.has_token_costs & current.has_token_costs, arrays.costs, costs)
+    # No prior is needed for the use of the cache, which every firm's latest rows show.
+    cached_shares = current.cached_shares[np.append(find_regions(current, arrays.region_centers), -1)]
+    arrays = replace(arrays, costs=costs, cached_shares=cached_shares)
+    return replace(arrays, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
 
 
 def share_features(
@@ -141,7 +148,14 @@ def join_tables(
     old_groups, first_indices, groups = np.unique(
         previous.slope_groups[retained], return_index=True, return_inverse=True
     )
-    for name in ("feature_means", "typical_input_tokens", "region_centers", "region_weights", "region_ages"):
+    for name in (
+        "feature_means",
+        "typical_input_tokens",
+        "cached_shares",
+        "region_centers",
+        "region_weights",
+        "region_ages",
+    ):
         arrays[name] = join_rows(getattr(current, name), getattr(previous, name)[retained])
     # A slope group keeps a model's slopes as long as one of its regions keeps an estimate of that model.
     is_model_renewed = np.ones((len(old_groups), is_renewed.shape[1]), bool)

@@ -58,7 +58,7 @@ class TableResiduals:
         tokens = evidence.cell_input_tokens
         tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions], tokens)
         self._costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets)
-        self._costs += tokens * arrays.input_token_costs[models]
+        self._costs += tokens * (arrays.input_token_costs * ~evidence.has_token_costs)[models]
         is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions)
         # A model cannot have changed in a group of regions in which it was never evaluated.
         is_evaluated = np.zeros((len(arrays.quality_slopes), evidence.model_count), bool)

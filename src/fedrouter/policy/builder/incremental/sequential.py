@@ -56,11 +56,12 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_periods: 
     def append_mean(values: Array) -> Array:
         return np.vstack([values, arrays.region_weights @ values]).astype(np.float32)
 
+    has_token_costs = residuals.evidence.has_token_costs
     prior = replace(
         arrays,
         quality_scores=arrays.quality_scores + append_mean(quality_steps),
         costs=arrays.costs * np.exp(append_mean(cost_steps)),
-        input_token_costs=arrays.input_token_costs * np.exp(append_mean(cost_steps)[-1]),
+        input_token_costs=arrays.input_token_costs * np.exp(append_mean(cost_steps)[-1] * ~has_token_costs),
     )
     margin_factors = np.where(arrays.quality_margins < NO_EVIDENCE_MARGIN, append_mean(1 - gains), 1)
     return prior, replace(

@@ -1,18 +1,20 @@
 """List prices in the builder: the prompt's part of each cost, and the cost of a model whose uploads show no price."""
 
-from collections.abc import Container, Sequence
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import ModelChange
+from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
+from fedrouter.policy.builder.screening import SUSPECT_COUNT
 from fedrouter.policy.derivation import was_free
-from fedrouter.policy.table.pricing import MAX_INPUT_SHARE, TOKENS_PER_PRICE_UNIT
+from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE
 
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
@@ -30,6 +32,7 @@ _MAX_CUT_FACTOR = 0.8
 class ListPrices(NamedTuple):
     values: Floats  # [M]; proportional to the net costs at list prices, after detected cuts. Negative if unknown.
     is_unpriced: NDArray[np.bool_]  # [M]; a firm has stated that its costs of 0 are unknown ones.
+    has_token_costs: NDArray[np.bool_]  # [M]
 
 
 class InputCosts(NamedTuple):
@@ -37,40 +40,84 @@ class InputCosts(NamedTuple):
 
     token_costs: Floats  # [M]; 0 for a model without a list price.
     typical_tokens: Floats  # [K]
+    cached_shares: Floats  # [K]
     net_costs: NDArray[np.float32]  # [C]; each cell's mean cost without the part that `token_costs` cover.
     list_prices: ListPrices
 
 
 def separate_input_costs(
-    design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange], unpriced_models: Container[str]
+    design: Design, pool: Sequence[ModelSpec], changes: Sequence[ModelChange], evidence: Evidence
 ) -> InputCosts:
-    is_unpriced = np.array([model.name in unpriced_models for model in pool])
-    cut_factors = _compute_cut_factors(pool, changes)
+    is_unpriced = np.array([model.name in evidence.unpriced_models for model in pool])
+    cut_factors, has_token_costs = _compute_cut_factors(pool, changes), evidence.has_token_costs
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
     firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
     suspect_count = min(SUSPECT_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
-    if np.count_nonzero(firm_sums) <= suspect_count:
-        token_costs = np.zeros(design.model_count)
-        list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced)
-        return InputCosts(token_costs, np.zeros(design.region_count), design.costs, list_prices)
+    has_lengths = np.count_nonzero(firm_sums) > suspect_count
+    token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
+    token_costs *= has_lengths | has_token_costs
+    list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced, has_token_costs)
+    if not has_lengths:
+        zeros = np.zeros(design.region_count)
+        return InputCosts(token_costs, zeros, zeros, design.costs, list_prices)
     firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
     # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
     mean_tokens = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count]).mean()
     ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
-    token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
-    token_costs *= _estimate_paid_shares(design, pool, token_costs[design.models] * tokens, cut_factors < 1)
+    typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
+    cached_shares = _estimate_cached_shares(design, evidence, counts * ratios)
+
+    counts *= ~has_token_costs[design.models]
+    token_costs *= _estimate_paid_shares(design, pool, counts, token_costs[design.models] * tokens, cut_factors)
     net_costs = design.costs - token_costs[design.models] * tokens
     net_costs[_find_discounted_sources(design, counts, net_costs).ravel()[design.firm_models]] = 0
     # A cell without token counts is split like its model's median cell, or like that of all models.
-    is_split = (counts > 0) & (net_costs > 0)
+    is_split, net_shares = (counts > 0) & (net_costs > 0), np.ones(design.model_count)
     shares, models = net_costs[is_split] / design.costs[is_split], design.models[is_split]
-    net_shares = np.ones(design.model_count)
-    for model in np.flatnonzero(token_costs * is_split.any()):
+    if (is_listed := has_token_costs[design.models] & (design.costs > 0) & (tokens > 0)).any():
+        prompt_costs = (token_costs[design.models] * tokens)[is_listed]
+        shares = np.append(shares, design.costs[is_listed] / (design.costs[is_listed] + prompt_costs))
+        models = np.append(models, design.models[is_listed])
+    for model in np.flatnonzero(token_costs * ~has_token_costs * len(shares)):
         net_shares[model] = np.median(shares[models == model] if model in models else shares)
     net_costs = np.where(counts > 0, net_costs, design.costs * net_shares[design.models])
-    typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
-    list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced)
-    return InputCosts(token_costs, typical_tokens, net_costs.astype(np.float32), list_prices)
+    return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices)
+
+
+def _estimate_paid_shares(
+    design: Design, pool: Sequence[ModelSpec], counts: Floats, prompt_costs: Floats, cut_factors: Floats
+) -> Floats:
+    """Return the share [M] of the list price that prompts cost, for the dollar sums that have input tokens.
+
+    Costs below `prompt_costs` [C] are accepted after a detected cut, or from all sources if they are half of the firms.
+    """
+    source_counts = _find_discounted_sources(design, counts, design.costs - prompt_costs).sum(axis=0)
+    costs, prompts, free_counts = (
+        np.bincount(design.models, counts * values, design.model_count)
+        for values in (design.costs, prompt_costs, design.costs == 0)
+    )
+    # The rows of a free period lower every source's costs too.
+    is_common = (
+        (source_counts == design.firm_counts[-1]) & (2 * source_counts >= design.firm_count) & (free_counts == 0)
+    )
+    is_common &= ~np.array(list(map(was_free, pool)))
+    shares = np.where(is_common, DEFAULT_INPUT_SHARE * costs / np.maximum(prompts, MIN_COST), 1)
+    has_cut = (cut_factors < 1) & (source_counts > _MAX_UNDERPAID_SHARE * design.firm_counts[-1])
+    return np.minimum(np.where(has_cut, cut_factors, shares), 1)
+
+
+def _estimate_cached_shares(design: Design, evidence: Evidence, weights: Floats) -> Floats:
+    """Return each region's share [K] of cached input tokens. A log that does not state them counts as having none."""
+    sums, totals = (
+        np.bincount(evidence.cell_centroids, evidence.cell_counts * np.nan_to_num(values), len(evidence.sizes))
+        for values in (evidence.cell_cached_tokens, evidence.cell_input_tokens)
+    )
+    firm_sums, firm_totals = (np.bincount(evidence.firms, values) for values in (sums, totals))
+    if not (mean_share := np.mean(firm_sums[firm_totals > 0] / firm_totals[firm_totals > 0])):
+        return np.zeros(design.region_count)
+    firm_shares, shares = (firm_sums / np.maximum(firm_totals, 1e-9))[design.firms], sums / np.maximum(totals, 1e-9)
+    ratios = np.minimum(shares[design.centroids] / np.maximum(firm_shares, 1e-9), _MAX_LENGTH_RATIO)
+    return np.asarray(np.clip(mean_share * _shrink_ratios(design, ratios, weights * (firm_shares > 0)), 0, 1))
 
 
 def _compute_cut_factors(pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> Floats:
@@ -87,29 +134,6 @@ def _find_discounted_sources(design: Design, counts: Floats, net_costs: Floats) 
     return design.sum_by_source(counts * (net_costs < 0)) > _MAX_UNDERPAID_SHARE * design.source_counts
 
 
-def _estimate_paid_shares(
-    design: Design, pool: Sequence[ModelSpec], prompt_costs: Floats, has_price_cut: NDArray[np.bool_]
-) -> Floats:
-    """Return the share [M] of the list price that prompts cost. `prompt_costs` [C] are at the list price.
-
-    Costs below `prompt_costs` are believed after a detected cut, or from all sources if those are half of the firms.
-    """
-    counts, net_costs = design.counts * (prompt_costs > 0) * (design.costs > 0), design.costs - prompt_costs
-    totals, costs, prompts = (design.sum_by_source(counts * values) for values in (1, design.costs, prompt_costs))
-    is_discounted = _find_discounted_sources(design, counts, net_costs)
-    discounted_counts, payer_counts = is_discounted.sum(axis=0), np.count_nonzero(totals, axis=0)
-    is_believed = (discounted_counts == payer_counts) & (2 * payer_counts >= design.firm_count)
-    # The rows of a free period lower every source's costs too. Release 0.3.0 did not record such a period.
-    is_believed &= ~np.array(list(map(was_free, pool))) & ~np.isin(range(len(pool)), design.models[design.costs == 0])
-    is_believed |= has_price_cut & (discounted_counts > _MAX_UNDERPAID_SHARE * payer_counts)
-    # Both prices are taken to fall by one factor, and a firm's answers to be as long as those of its other models.
-    output_prices = np.array([model.output_price or 0.0 for model in pool])
-    lengths = np.ma.masked_array(costs - prompts, is_discounted | is_believed) / (totals * output_prices)
-    list_costs = prompts + totals * np.outer(compute_medians(lengths.T), output_prices)
-    shares = np.ma.masked_array(costs, totals == 0) / np.maximum(list_costs, prompts / MAX_INPUT_SHARE)
-    return np.where(is_believed, np.minimum(compute_medians(shares), 1), 1)
-
-
 def compute_list_prices(pool: Sequence[ModelSpec], token_costs: Floats) -> Floats:
     """Return values [M] proportional to the net costs that the list prices imply; -1 without a list price."""
     prices = np.array([(model.input_price, model.output_price) for model in pool], np.float64)
@@ -122,23 +146,25 @@ def complete_costs(
 ) -> tuple[Floats, NDArray[np.bool_]]:
     """Return the fitted `costs` [K, M] with a price for every model, and the models [M] whose price was replaced.
 
-    Nothing, or far less than the list price, is a model's price only if at least half of all firms report it.
-    Otherwise the model costs what its list price implies, or as much as the most expensive model.
-    On the same condition, the log `discounts` [M] of a model's sources are undone, up to what its list price implies.
+    Nothing, or far less than the list price, is a model's price only if at least half of all firms report it, or the
+    tokens of more firms than may be false. Otherwise the model costs what its list price implies, or as much as the
+    most expensive model. Dollar costs also lose the log `discounts` [M], as far as a list price confirms them.
     """
-    list_prices = prices.values
-    is_reference = (list_prices > 0) & costs.any(axis=0)
+    list_prices, is_replaced = prices.values, ~costs.any(axis=0)
+    is_reference = (list_prices > 0) & ~is_replaced
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
-    is_replaced, factors = ~costs.any(axis=0), np.exp(np.minimum(discounts, -np.log(_MIN_LIST_PRICE_SHARE)))
+    is_unknown = prices.is_unpriced & is_replaced
     if is_reference.any():
         implied_costs = np.median(costs[:, is_reference] / list_prices[is_reference], axis=1)[:, None] * list_prices
         expected_costs = np.where(list_prices > 0, implied_costs, expected_costs)
         is_replaced |= costs.sum(axis=0) < _MIN_LIST_PRICE_SHARE * implied_costs.sum(axis=0)
-        max_factors = implied_costs.sum(axis=0) / np.maximum(costs.sum(axis=0), MIN_COST)
-        factors = np.where(list_prices < 0, factors, np.minimum(factors, max_factors))
-    expected_costs = np.where(is_replaced, expected_costs, costs * factors)
-    is_replaced |= factors > _MIN_DISCOUNT_FACTOR
-    is_unknown = prices.is_unpriced & ~costs.any(axis=0)
+        factors = np.minimum(np.exp(discounts), implied_costs.sum(axis=0) / np.maximum(costs.sum(axis=0), MIN_COST))
+        has_discount = (factors > _MIN_DISCOUNT_FACTOR) & ~is_replaced & ~prices.has_token_costs
+        expected_costs, is_replaced = (
+            np.where(has_discount, costs * factors, expected_costs),
+            is_replaced | has_discount,
+        )
+    is_replaced &= ~prices.has_token_costs | (design.firm_counts[-1] <= 2 * SUSPECT_COUNT)
     is_replaced &= expected_costs.any(axis=0) & (is_unknown | (2 * design.firm_counts[-1] < design.firm_count))
     return np.where(is_replaced, expected_costs, costs), is_replaced
 

@@ -1,4 +1,4 @@
-"""What this firm pays: its stated prices, and the lengths and discounts that its log shows."""
+"""What this firm pays: its stated prices, and the lengths, cache use and prices that its log shows."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -8,58 +8,55 @@ import numpy as np
 
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import TableData
-from fedrouter.numerics.arrays import Floats
-from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.numerics.arrays import Array, Floats
+from fedrouter.numerics.linear_systems import invert_matrix, sum_in_order
+from fedrouter.policy.table.blend.bills import MAX_COST_RATIO, MIN_FACTOR, BilledRows, fit_paid_factors
 from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows
-from fedrouter.policy.table.blend.regression import fit_effects
 from fedrouter.policy.table.blend.rows import RowDetails
+from fedrouter.policy.table.pricing import get_cache_savings
 
 # Prior variances of relative differences from the table: of one model's costs, and of each factor that all share.
 _MODEL_VARIANCE, _SHARED_VARIANCES = 0.03**2, np.array([0.3, 0.3, 0.7]) ** 2
 _ASSUMED_SPLIT_VARIANCES = np.array([0.5, 2.0, 0.7]) ** 2
-# Costs that differ more from the table's are in another unit, such as cents, and are not used.
-_MAX_COST_RATIO = 30
-_MIN_FACTOR = 0.05
-# The table's typical length weighs as much as this many rows.
-_LENGTH_PRIOR_ROW_COUNT = 10
-_STEP_COUNT = 5
+# The prior of the models' variance counts as this many models, so enough rows can show a firm's discounts.
+_PRIOR_MODEL_COUNT = 4
+# The table's typical length, and the share of cached tokens in similar queries, weigh as much as these many rows.
+_LENGTH_PRIOR_ROW_COUNT, _CACHE_PRIOR_ROW_COUNT = 10, 30
+_STEP_COUNT = 8
 
 
-def correct_costs(
-    table: TableData, predictions: Predictions, details: RowDetails, prices: Sequence[ModelSpec]
-) -> TableData:
-    """Scale the costs to those in the log. A model in `prices` gets only the firm's factor on the answers' length."""
+def correct_costs(table: TableData, rows: Predictions, details: RowDetails, prices: Sequence[ModelSpec]) -> TableData:
+    """Scale the costs to those in the log. A model in `prices` keeps the scale of its prices, for `apply_prices`."""
     arrays, pool = table.arrays, table.header.models
     has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
-    change_times = np.array([model.price_changes[-1].effective_time_ms if model.price_changes else 0 for model in pool])
-    # A cost of 0 usually stands for an unknown one. A row without a time may precede the latest price change.
-    is_used = (predictions.observed_costs > 0) & (predictions.predicted_costs > 0) & ~has_own_price[predictions.models]
-    is_used &= details.times_ms.astype(np.int64) >= change_times[predictions.models]
-    is_used &= find_current_rows(table, "cost", predictions, details)
+    has_prices = np.array([bool(model.current_output_price) and model.input_price is not None for model in pool])
+    has_tokens = (details.input_tokens > 0) & (details.output_tokens > 0) & has_prices[rows.models]
+    token_rows, token_details = rows.select_rows(has_tokens), details.select_rows(has_tokens)
+    cached_shares = _estimate_cached_shares(table, rows, details)
+    if cached_shares is None:
+        cached_shares = _infer_cached_shares(table, token_rows, token_details)
+    table = TableData(table.header, replace(arrays, cached_shares=cached_shares))
 
-    lengths = details.input_tokens.astype(np.float64)
-    typical_lengths = arrays.typical_input_tokens[predictions.table_rows].astype(np.float64)
-    token_costs = table.compute_current_costs()[1][predictions.models]
-    output_costs = predictions.predicted_output_costs
-    typical_input_costs = predictions.predicted_costs - output_costs
-    parts = np.array([output_costs, token_costs * lengths, typical_input_costs * (lengths == 0)])
-    ratios = predictions.observed_costs / np.maximum(sum_in_order(parts.T), 1e-30)
-    for model in np.unique(predictions.models[is_used]):
-        rows = is_used & (predictions.models == model)
-        is_used[rows] = 1 / _MAX_COST_RATIO < np.median(ratios[rows]) < _MAX_COST_RATIO
-    variances = _ASSUMED_SPLIT_VARIANCES if arrays.has_assumed_split.all() else _SHARED_VARIANCES
-    model_factors, factors = _fit_factors(predictions.select_rows(is_used), parts[:, is_used], len(pool), variances)
-    output_factor, input_factor, unknown_length_factor = factors
+    dollar_rows = rows.select_rows(~has_tokens)
+    factors, length_ratio = _fit_dollars(table, dollar_rows, details.select_rows(~has_tokens), has_own_price)
+    if has_tokens.any():
+        token_factors = np.nan_to_num(_fit_bills(table, token_rows, token_details), nan=1)
+        token_factors[:, has_own_price] = 1
+        token_factors[0] *= _fit_answer_lengths(table, token_rows, token_details)
+        # A row with tokens has far less noise than one with dollars alone.
+        token_counts, counts = (np.bincount(entry.models, minlength=len(pool)) for entry in (token_rows, rows))
+        uses_tokens = np.where(counts > 0, token_counts / np.maximum(counts, 1), has_tokens.mean()) >= 0.1
+        factors = np.where(uses_tokens & has_prices, token_factors, factors)
 
     # Rows with token counts show the firm's typical length, and the costs of the others imply it.
+    typical_lengths = arrays.typical_input_tokens[rows.table_rows].astype(np.float64)
+    lengths = np.where(details.input_tokens > 0, details.input_tokens, typical_lengths * length_ratio)
     prior_length = _LENGTH_PRIOR_ROW_COUNT * max(float(arrays.typical_input_tokens[-1]), 1)
-    implied_lengths = np.where(lengths > 0, lengths, typical_lengths * unknown_length_factor / input_factor)
-    length_factor = (sum_in_order(implied_lengths) + prior_length) / (sum_in_order(typical_lengths) + prior_length)
-    price_factors = np.where(has_own_price, 1, model_factors * input_factor)
+    length_factor = (sum_in_order(lengths) + prior_length) / (sum_in_order(typical_lengths) + prior_length)
     arrays = replace(
-        arrays,
-        costs=(arrays.costs * (price_factors * output_factor / input_factor)).astype(np.float32),
-        input_token_costs=(arrays.input_token_costs * price_factors).astype(np.float32),
+        table.arrays,
+        costs=(arrays.costs * factors[0]).astype(np.float32),
+        input_token_costs=(arrays.input_token_costs * factors[1]).astype(np.float32),
         typical_input_tokens=arrays.typical_input_tokens * np.float32(length_factor),
     )
     return TableData(table.header, arrays)
@@ -68,26 +65,138 @@ def correct_costs(
 def apply_prices(table: TableData, prices: Sequence[ModelSpec]) -> TableData:
     """Append each of `prices` to its model's price changes. Models without both list prices are skipped."""
     prices_by_name, pool = {model.name: model for model in prices}, list(table.header.models)
+    changes = table.header.model_changes
     for index, model in enumerate(pool):
         if (own := prices_by_name.get(model.name)) and model.input_price and model.output_price:
             factor = ((own.input_price or 0) / model.input_price + (own.output_price or 0) / model.output_price) / 2
             time_ms = max([0, *(change.effective_time_ms for change in model.price_changes)])
-            change = PriceChange(time_ms, min(max(factor, 1e-6), 1e6), own.input_price, own.output_price)
+            change = PriceChange(
+                time_ms, min(max(factor, 1e-6), 1e6), own.input_price, own.output_price, own.cached_input_price
+            )
             pool[index] = msgspec.structs.replace(model, price_changes=(*model.price_changes, change))
-    return TableData(msgspec.structs.replace(table.header, models=tuple(pool)), table.arrays)
+            changes = tuple(entry for entry in changes if not (entry.is_billed and entry.model == model.name))
+    return TableData(msgspec.structs.replace(table.header, models=tuple(pool), model_changes=changes), table.arrays)
 
 
-def _fit_factors(rows: Predictions, parts: Floats, model_count: int, variances: Floats) -> tuple[Floats, Floats]:
-    """Fit `cost = model_factors[model] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it."""
-    model_factors, factors = np.ones(model_count), np.ones(len(parts))
+def _estimate_cached_shares(table: TableData, rows: Predictions, details: RowDetails) -> Array | None:
+    """Return the firm's share [K + 1] of cached input tokens, or None if its log does not state them."""
+    is_known = (details.cached_tokens_plus_1 > 0) & (details.input_tokens > 0)
+    if not is_known.any():
+        return None
+    lengths, regions = details.input_tokens[is_known].astype(np.float64), rows.table_rows[is_known]
+    cached_lengths, groups = np.minimum(details.cached_tokens_plus_1[is_known] - 1, lengths), table.arrays.slope_groups
+    shares = np.full(len(groups), sum_in_order(cached_lengths) / sum_in_order(lengths))
+    prior_length = _CACHE_PRIOR_ROW_COUNT * sum_in_order(lengths * lengths) / sum_in_order(lengths)
+    for labels in (groups, np.arange(len(groups))):
+        sums, totals = (np.bincount(labels[regions], values, labels.max() + 1) for values in (cached_lengths, lengths))
+        shares[:-1] = ((sums[labels] + prior_length * shares) / (totals[labels] + prior_length))[:-1]
+    return np.asarray(np.minimum(shares, 1), np.float32)
+
+
+def _infer_cached_shares(table: TableData, rows: Predictions, details: RowDetails) -> Array:
+    """Return the share [K + 1] by which the bills of most models charge less for input than for output."""
+    arrays = replace(table.arrays, cached_shares=np.zeros_like(table.arrays.cached_shares))
+    output_factors, input_factors = _fit_bills(TableData(table.header, arrays), rows, details)
+    shares = (1 - input_factors / output_factors) / np.maximum(get_cache_savings(table.header.models), MIN_FACTOR)
+    if not len(shares := shares[rows.models][~np.isnan(shares[rows.models])]):
+        return table.arrays.cached_shares
+    return np.full_like(arrays.cached_shares, np.clip(np.median(shares), 0, 1))
+
+
+def _fit_bills(table: TableData, rows: Predictions, details: RowDetails) -> Floats:
+    """Return [2, M]: the firm's output and input prices over the table's, or NaN for a model without bills."""
+    input_tokens = details.input_tokens.astype(np.float64)
+    usual_tokens, stated_tokens = (
+        input_tokens * table.arrays.cached_shares[rows.table_rows],
+        details.cached_tokens_plus_1,
+    )
+    cached_tokens = np.where(stated_tokens > 0, np.minimum(stated_tokens - 1.0, input_tokens), usual_tokens)
+    columns = details.times_ms.astype(np.int64), input_tokens, cached_tokens, details.output_tokens.astype(np.float64)
+    changes = {change.model: change for change in table.header.model_changes if change.is_billed}
+    factors, order = (
+        np.full((2, len(table.header.models)), np.nan),
+        np.lexsort((details.table_versions, details.times_ms)),
+    )
+    for index in np.unique(rows.models).tolist():
+        model, indices = (
+            table.header.models[index],
+            order[(rows.models == index)[order] & (rows.observed_costs > 0)[order]],
+        )
+        paid = fit_paid_factors(model, BilledRows(*(column[indices] for column in (*columns, rows.observed_costs))))
+        if paid is None:
+            continue
+        factors[:, index] = paid.output_factor, paid.input_factor
+        # The table follows a change in the other firms' bills. It applies to this firm unless its own bills show it.
+        if change := changes.get(model.name):
+            level = 1 + change.size
+            is_shown = any((value * value > level) == (level > 1) for value in (paid.output_factor, paid.step))
+            if is_shown or details.table_versions[indices[-1]] >= change.since_version:
+                factors[:, index] /= level
+    return factors
+
+
+def _fit_answer_lengths(table: TableData, rows: Predictions, details: RowDetails) -> Floats:
+    """Return the firm's answer lengths [M] over the table's."""
+    pool = table.header.models
+    levels = {change.model: 1 + change.size for change in table.header.model_changes if change.is_billed}
+    prices = np.array([(model.current_output_price or 0) * levels.get(model.name, 1) / 1e6 for model in pool])
+    changes = tuple(change for change in table.header.model_changes if not change.is_billed)
+    table = TableData(msgspec.structs.replace(table.header, model_changes=changes), table.arrays)
+    is_used = find_current_rows(table, "cost", rows, details) & (rows.predicted_output_costs > 0)
+    costs, parts = (details.output_tokens * prices[rows.models])[is_used], rows.predicted_output_costs[None, is_used]
+    model_factors, (factor,) = _fit_factors(rows.models[is_used], costs, parts, len(pool), _SHARED_VARIANCES[:1])
+    return np.asarray(model_factors * factor)
+
+
+def _fit_dollars(
+    table: TableData, rows: Predictions, details: RowDetails, has_own_price: Array
+) -> tuple[Floats, float]:
+    """Return [2, M], the factors on answers and prompts, and the length of prompts without a count over the table's."""
+    arrays, pool = table.arrays, table.header.models
+    change_times = np.array([model.price_changes[-1].effective_time_ms if model.price_changes else 0 for model in pool])
+    # A cost of 0 usually stands for an unknown one. A row without a time may precede the latest price change.
+    is_used = (rows.observed_costs > 0) & (rows.predicted_costs > 0) & ~has_own_price[rows.models]
+    is_used &= details.times_ms.astype(np.int64) >= change_times[rows.models]
+    is_used &= find_current_rows(table, "cost", rows, details)
+
+    savings = arrays.cached_shares[rows.table_rows] * get_cache_savings(pool)[rows.models]
+    token_costs, lengths = table.compute_current_costs()[1][rows.models] * (1 - savings), details.input_tokens * 1.0
+    typical_input_costs = (rows.predicted_costs - rows.predicted_output_costs) * (lengths == 0)
+    parts = np.array([rows.predicted_output_costs, token_costs * lengths, typical_input_costs])
+    ratios = rows.observed_costs / np.maximum(sum_in_order(parts.T), 1e-30)
+    for model in np.unique(rows.models[is_used]):
+        is_selected = is_used & (rows.models == model)
+        is_used[is_selected] = 1 / MAX_COST_RATIO < np.median(ratios[is_selected]) < MAX_COST_RATIO
+    variances = _ASSUMED_SPLIT_VARIANCES if arrays.has_assumed_split.all() else _SHARED_VARIANCES
+    model_factors, (output_factor, input_factor, unknown_length_factor) = _fit_factors(
+        rows.models[is_used], rows.observed_costs[is_used], parts[:, is_used], len(pool), variances
+    )
+    price_factors = np.where(has_own_price, 1, model_factors * input_factor)
+    return np.outer([output_factor / input_factor, 1], price_factors), unknown_length_factor / input_factor
+
+
+def _fit_factors(
+    models: Array, costs: Floats, parts: Floats, model_count: int, variances: Floats
+) -> tuple[Floats, Floats]:
+    """Fit `costs = model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it."""
+    model_factors, factors, model_variance = np.ones(model_count), np.ones(len(parts)), 1.0
     for _ in range(_STEP_COUNT):
-        totals = sum_in_order(parts.T * factors)
-        covariates, row_factors = parts / totals * model_factors[rows.models], model_factors[rows.models]
-        errors = rows.observed_costs / totals - row_factors
+        totals, row_factors = sum_in_order(parts.T * factors), model_factors[models]
+        covariates, errors = parts / totals * row_factors, costs / totals - row_factors
         dispersion = (sum_in_order(np.square(errors / row_factors)) + 1) / (len(errors) + 1)
-        posterior = fit_effects(
-            rows.models, covariates, errors + (row_factors - 1) + sum_in_order(covariates.T * (factors - 1)),
-            1 / (dispersion * row_factors * row_factors), _MODEL_VARIANCE * np.eye(model_count), variances,
-        )  # fmt: skip
-        model_factors, factors = (np.maximum(1 + values, _MIN_FACTOR) for values in posterior[:2])
+        targets = errors + (row_factors - 1) + sum_in_order(covariates.T * (factors - 1))
+        weights, columns = 1 / (dispersion * row_factors * row_factors), np.vstack([covariates, targets])
+        # The models' effects are eliminated from the normal equations.
+        sums = np.array([np.bincount(models, weights * values, model_count) for values in columns])
+        model_weights = np.bincount(models, weights, model_count)
+        precisions = model_weights + 1 / model_variance
+        products = sum_in_order(weights * columns[:-1, None] * columns) - sum_in_order(
+            sums[:-1, None] * sums / precisions
+        )
+        coefficients = sum_in_order(invert_matrix(products[:, :-1] + np.diag(1 / variances)) * products[:, -1])
+        effects = (sums[-1] - sum_in_order(sums[:-1].T * coefficients)) / precisions
+        squares = _PRIOR_MODEL_COUNT * _MODEL_VARIANCE + float(sum_in_order(effects * effects))
+        determined_count = max(float(sum_in_order(model_weights / precisions)) - 1, 0)
+        model_variance = max(squares / (_PRIOR_MODEL_COUNT + determined_count), _MODEL_VARIANCE)
+        model_factors, factors = (np.maximum(1 + values, MIN_FACTOR) for values in (effects, coefficients))
     return model_factors, factors

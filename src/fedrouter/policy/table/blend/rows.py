@@ -25,7 +25,7 @@ class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class RowDetails(NamedTuple):
-    """The columns [n] that format version 2 added. 0 stands for an unknown value."""
+    """The columns [n] that format version 2 added, and then the two of version 4. 0 stands for an unknown value."""
 
     input_tokens: NDArray[np.uint64]
     times_ms: NDArray[np.uint64]
@@ -33,13 +33,16 @@ class RowDetails(NamedTuple):
     query_id_hashes: NDArray[np.uint64]
     client_hashes: NDArray[np.uint64]  # A label's digest, or the ID of one of the blend's `label_sets`.
     matter_hashes: NDArray[np.uint64]
+    output_tokens: NDArray[np.uint64]
+    cached_tokens_plus_1: NDArray[np.uint64]
 
     def select_rows(self, selection: NDArray[Any]) -> "RowDetails":
         return RowDetails(*(column[selection] for column in self))
 
 
 # Version 3 has the layout of version 2, and more cautious margins.
-# Version 4 adds `word_mask` and `label_sets`.
+# Version 4 adds `word_mask`, `label_sets` and _TOKEN_COLUMNS, each of which is stored only if it has a value.
+_TOKEN_COLUMNS = ("output_tokens", "cached_tokens_plus_1")
 _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
 _EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
 _COLUMN_DTYPES: dict[str, Any] = {
@@ -58,7 +61,7 @@ class Blend:
     queries: NDArray[np.int8]  # [n, dimension]; from `quantize_embeddings`.
     model_indices: NDArray[np.uint8 | np.uint16]  # [n]; into `header.models`. Before format version 4, uint8.
     quality: NDArray[np.float32]  # [n]
-    costs: NDArray[np.float32]  # [n]; USD as paid. In format version 1, at the price at registration.
+    costs: NDArray[np.float32]  # [n]; USD as paid, or 0 if unknown. In format version 1, at the price at registration.
     details: RowDetails | None = None  # None in format version 1.
     format_version: int = _FORMAT.format_version  # Ignored without `details`.
     # [k, 2]; the ID of a row's several clients or matters, and the digest of one of them.
@@ -84,6 +87,8 @@ class Blend:
         container = _EARLIER_FORMATS.get(bytes(content[len(_FORMAT.magic) :][:2]), _FORMAT)
         header, arrays = container.decode(content)
         detail_names = RowDetails._fields if container.format_version > 1 else ()
+        if detail_names and "input_tokens" in arrays:
+            arrays = dict.fromkeys(_TOKEN_COLUMNS, np.zeros_like(arrays["input_tokens"])) | arrays
         if arrays.keys() - {"label_sets"} != {*_COLUMN_DTYPES, *detail_names}:
             raise InvalidInputError(f"blend has {len(arrays)} arrays, expected {[*_COLUMN_DTYPES, *detail_names]}")
         details = RowDetails(*map(arrays.pop, detail_names)) if detail_names else None
@@ -95,7 +100,10 @@ class Blend:
 
     def to_bytes(self) -> bytes:
         container = replace(_FORMAT, format_version=self.format_version if self.details else 1)
-        return container.encode(self.header, self._get_arrays())
+        arrays = self._get_arrays().items()
+        return container.encode(
+            self.header, {name: array for name, array in arrays if name not in _TOKEN_COLUMNS or array.any()}
+        )
 
     def save(self, path: PathLike) -> None:
         write_file_atomically(path, self.to_bytes())

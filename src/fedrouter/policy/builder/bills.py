@@ -1,0 +1,79 @@
+"""Price changes that nobody has entered, from the firms' bills for known tokens. See journal/token-sums.md."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import ModelChange
+from fedrouter.numerics.arrays import Array
+
+# In log cost. Rounding, cache writes and fees stay within it.
+_MIN_STEP = 0.1
+# The latest periods count, as far back as this many firms need.
+_RECENT_FIRM_COUNT = 8
+# This many firms that pay in full prove that the lower bills of all others are discounts.
+_FULL_PAYER_COUNT = 3
+
+
+class Bills(NamedTuple):
+    """Those under the current list prices. One row per model, firm and period, in that order."""
+
+    models: Array
+    firms: Array
+    periods: Array
+    ratios: Array  # Of the amount to the list price of its tokens.
+
+
+def detect_billed_changes(
+    bills: Bills, pool: Sequence[ModelSpec], known_changes: Sequence[ModelChange], firm_count: int, version: int
+) -> tuple[ModelChange, ...]:
+    """Return a change for each model whose recent bills differ from its list prices."""
+    changes = {change.model: change for change in known_changes}
+    for index in np.unique(bills.models).tolist():
+        rows = Bills(*(column[slice(*bills.models.searchsorted([index, index + 1]))] for column in bills))
+        known = changes.get(name := pool[index].name)
+        known_level = float(np.log1p(known.size)) if known else 0.0
+        if (level := _estimate_level(rows, known_level, firm_count)) is None:
+            continue
+        if abs(level) < _MIN_STEP:
+            changes.pop(name, None)
+            continue
+        is_known = known is not None and abs(level - known_level) < _MIN_STEP
+        changes[name] = ModelChange(
+            model=name,
+            metric="cost",
+            since_version=known.since_version if known and is_known else _find_first_period(rows, known_level, level),
+            detected_version=known.detected_version if known and is_known else version,
+            size=float(np.expm1(level)),
+            query_share=1.0,
+            is_billed=True,
+        )
+    return tuple(changes.values())
+
+
+def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float | None:
+    """Return the log ratio of one model's full price to its list price, or None if too few firms have bills."""
+    latest = np.flatnonzero(np.diff(bills.firms, append=-1))
+    if len(latest) < min(_FULL_PAYER_COUNT, firm_count / 2):
+        return None
+    latest = latest[bills.periods[latest] >= np.sort(bills.periods[latest])[-_RECENT_FIRM_COUNT:][0]]
+    levels, rank = np.log(bills.ratios[latest]), -min(_FULL_PAYER_COUNT, (len(latest) + 2) // 3)
+    if np.quantile(levels, 0.5, method="lower") >= _MIN_STEP:
+        # Firms with a discount pay less than the new price.
+        return float(np.quantile(levels, 0.75, method="lower"))
+    level = min(float(np.sort(levels)[rank]), 0.0)
+    if 2 * np.count_nonzero(np.abs(levels - level) < _MIN_STEP / 2) > firm_count:
+        return level
+    # A discount draws its firm's traffic to the model, so a low bill is a cut only if that firm paid more before.
+    steps = levels - np.log(bills.ratios[bills.firms.searchsorted(bills.firms[latest])])
+    return max(level, min(float(np.sort(steps)[rank]), known_level))
+
+
+def _find_first_period(bills: Bills, old_level: float, level: float) -> int:
+    """Return the first period of the last run in which most bills are nearer to `level` than to `old_level`."""
+    periods, labels = np.unique(bills.periods, return_inverse=True)
+    log_ratios = np.log(bills.ratios)
+    is_old = np.bincount(labels, np.sign(np.abs(log_ratios - level) - np.abs(log_ratios - old_level))) > 0
+    return int(periods[min(np.flatnonzero(is_old).max(initial=-1) + 1, len(periods) - 1)])

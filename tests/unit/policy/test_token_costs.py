@@ -1,0 +1,174 @@
+"""Logs with token counts: the table holds tokens at list prices, and each firm's blend prices them at its own."""
+
+import copy
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from fedrouter import ModelSpec, RoutingTable, build_table, create_blend
+from fedrouter.formats.federation import PriceChange
+from fedrouter.formats.pricing import Prices, TokenUsage, compute_call_cost
+from fedrouter.policy.derivation import derive_table_data
+from tests.support.client_logs import create_rows, summarize_rows
+from tests.support.closed_loop import OUTPUT_TOKENS, ClosedLoop
+
+NAMES = ("a", "b", "c", "d")
+POOL = [
+    ModelSpec(name, input_price=price, output_price=4 * price) for name, price in zip(NAMES, (1, 2, 4, 8), strict=True)
+]
+POOL[1] = msgspec.structs.replace(POOL[1], cached_input_price=1.0)
+LIST_PRICES = np.array([(1, 0.1, 4), (2, 1, 8), (4, 0.4, 16), (8, 0.8, 32)])
+LIST_COSTS = LIST_PRICES @ [3000, 0, 500] / 1e6
+
+
+def create_log(seed, factors=1.0, hit_rate=0.0, models=NAMES, length_factors=1.0, row_count=1500):
+    """Prompts have 3,000 tokens and answers 500 on average. `factors` multiply each model's prices."""
+    rows, rng = create_rows(row_count, seed, range(2), models, 32), np.random.default_rng([seed, 1])
+    indices, input_tokens = np.searchsorted(NAMES, rows.model), np.ceil(3000 * rng.gamma(2, 0.5, row_count)).astype(int)
+    lengths = 500 * np.broadcast_to(length_factors, 4)[indices] * rng.gamma(4, 0.25, row_count)
+    tokens = input_tokens, input_tokens * (rng.random(row_count) < hit_rate), np.ceil(lengths).astype(int)
+    costs = Prices(*(LIST_PRICES * np.reshape(factors, (-1, 1)))[indices].T).compute_base_cost(*tokens)
+    return rows.replace_columns(cost=costs, input_tokens=tokens[0], cached_tokens=tokens[1], output_tokens=tokens[2])
+
+
+def build_from_logs(logs, pool=POOL):
+    summaries = [replace(summarize_rows(log, models=pool), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
+    return build_table(summaries, pool)
+
+
+def get_costs(table, input_tokens=3000, cached_tokens=None):
+    return np.array([entry.cost for entry in table.estimate_models(None, input_tokens, cached_tokens).values()])
+
+
+def blend_log(table, log, **options):
+    return table.apply_blend(create_blend(log, table, **options))
+
+
+@pytest.fixture(scope="module")
+def table():
+    return build_from_logs(create_log(seed, hit_rate=0.5) for seed in range(6))
+
+
+@pytest.mark.parametrize("token_firm_count", [15, 6])
+def test_discounts_do_not_lower_the_shared_cost(token_firm_count):
+    """All firms pay half for `b`, and most for `c`. Their answers differ in length by 15%."""
+    rng, logs = np.random.default_rng(0), []
+    for index in range(15):
+        length_factors = np.exp(0.15 * np.roll([-1, -0.5, 0, 0.5, 1, 0], index)[:4] + rng.normal(0, 0.02, 4))
+        log = create_log(index, [1, 0.3 + 0.03 * index, 0.5 if index % 5 < 3 else 1, 1], length_factors=length_factors)
+        logs.append(log if index < token_firm_count else log.replace_columns(input_tokens=-1, output_tokens=-1))
+    costs = get_costs(build_from_logs(logs))
+    assert costs == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+def test_two_firms_with_tokens_do_not_displace_the_dollars_of_the_others():
+    logs = [create_log(seed).replace_columns(output_tokens=-1) for seed in range(8)]
+    table = build_from_logs([*logs, *(create_log(seed, length_factors=0.05) for seed in (8, 9))])
+    assert get_costs(table) == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+def test_decision_prices_a_request_as_a_call_is_priced(table):
+    answer_tokens = 1e6 * get_costs(table, 1, 0) / LIST_PRICES[:, 2] - 0.25
+    assert answer_tokens == pytest.approx([500] * 4, rel=0.04)
+    for cached_tokens in (0, 30_000, 40_000):
+        usages = (TokenUsage(40_000, cached_tokens, count) for count in answer_tokens)
+        costs = [
+            compute_call_cost(usage, Prices(*prices)).amount for usage, prices in zip(usages, LIST_PRICES, strict=True)
+        ]
+        assert get_costs(table, 40_000, cached_tokens) == pytest.approx(costs, rel=1e-5)
+    assert get_costs(table, 40_000, 50_000).tolist() == get_costs(table, 40_000, 40_000).tolist()
+    assert get_costs(table, 40_000) == pytest.approx(get_costs(table, 40_000, 20_000), rel=0.05)
+
+
+@pytest.mark.parametrize("has_cached_column", [True, False])
+@pytest.mark.parametrize("hit_rate", [0, 0.8])
+def test_blend_takes_the_firms_prices_and_cache_use_from_its_bills(table, hit_rate, has_cached_column):
+    factors = np.array([0.4, 1, 0.7, 1])
+    log = create_log(10, factors, hit_rate, NAMES[:3], row_count=6000)
+    log = log if has_cached_column else log.replace_columns(cached_tokens=-1)
+    own_prices = [ModelSpec("a", input_price=0.4, output_price=1.6)]
+    for blended in (blend_log(table, log), blend_log(table, log, prices=own_prices)):
+        for input_tokens, cached_tokens in ((10, None), (50_000, None), (50_000, 0)):
+            cached = hit_rate * input_tokens if cached_tokens is None else cached_tokens
+            costs = factors * Prices(*LIST_PRICES.T).compute_base_cost(input_tokens, cached, 500)
+            tolerance = 0.05 if has_cached_column or not hit_rate else 0.15
+            assert get_costs(blended, input_tokens, cached_tokens) == pytest.approx(costs, rel=tolerance)
+
+
+def test_blend_has_the_cached_share_of_each_topic(table):
+    log = create_log(10, hit_rate=0.9, row_count=6000)
+    log = log.replace_columns(cached_tokens=log.cached_tokens * (log.client == "client-0"), cost=0)
+    blended = blend_log(table, log)
+    for client, share in (("client-0", 0.9), ("client-1", 0)):
+        query = log.embedding[log.client == client][0]
+        cost, expected = (
+            blended.estimate_models(query, 10**5, count)["a"].cost for count in (None, int(share * 10**5))
+        )
+        assert cost == pytest.approx(expected, abs=0.005)
+
+
+@pytest.mark.parametrize(("new_row_count", "factor", "expected"), [(12, 3, 3), (12, 0.5, 0.5), (1, 10, 1)])
+def test_blend_follows_the_latest_bills_but_no_single_fee(table, new_row_count, factor, expected):
+    rows = create_log(10) + create_log(11, factor, models=["a"], row_count=new_row_count)
+    blended = blend_log(table, rows.replace_columns(timestamp=np.arange(len(rows)) + 1))
+    assert get_costs(blended) == pytest.approx(LIST_COSTS * [expected, 1, 1, 1], rel=0.05)
+
+
+def test_entered_price_keeps_the_firms_discount(table):
+    pool = [msgspec.structs.replace(POOL[0], price_changes=(PriceChange(10**6, 3),)), *POOL[1:]]
+    blend = create_blend(create_log(10, 0.5).replace_columns(timestamp=1), table)
+    later_table = RoutingTable(derive_table_data(table.data, pool, version=2, parent_digest=""))
+    assert get_costs(later_table.apply_blend(blend)) == pytest.approx(LIST_COSTS * [1.5, 0.5, 0.5, 0.5], rel=0.05)
+
+
+@pytest.fixture(scope="module")
+def initial_loop():
+    return ClosedLoop(half_price_firm_count=4, has_output_tokens=True)
+
+
+def get_loop_cost(table):
+    return table.estimate_models(None, 1000)["first"].cost / ((1000 + 2 * OUTPUT_TOKENS) / 1e6)
+
+
+@pytest.mark.parametrize("factor", [3, 0.25])
+def test_unentered_price_applies_once_before_and_after_it_is_entered(initial_loop, factor):
+    loop = copy.deepcopy(initial_loop)
+    old_logs, loop.cost_factors[0] = list(loop.logs), factor
+    loop.run_rounds(1)
+    (change,) = loop.table.header.model_changes
+    assert (change.model, change.metric, change.since_version) == ("first", "cost", 10)
+    assert change.size == pytest.approx(factor - 1, rel=0.01)
+    loop.run_rounds(1)
+    assert get_loop_cost(loop.table) == pytest.approx(factor, rel=0.04)
+    # A firm with a discount keeps it, whether or not it has been billed at the new price.
+    for log in (old_logs[0], loop.logs[0]):
+        assert get_loop_cost(blend_log(loop.table, log)) == pytest.approx(factor / 2, rel=0.08)
+    own_prices = [ModelSpec("first", input_price=factor / 2, output_price=factor)]
+    assert get_loop_cost(blend_log(loop.table, loop.logs[0], prices=own_prices)) == pytest.approx(factor / 2, rel=0.08)
+
+    loop.pool[0] = msgspec.structs.replace(loop.pool[0], price_changes=(PriceChange(10, factor),))
+    entered = RoutingTable(derive_table_data(loop.table.data, loop.pool, version=35, parent_digest=""))
+    assert get_loop_cost(entered) == pytest.approx(factor, rel=0.04)
+    loop.run_rounds(1)
+    assert get_loop_cost(loop.table) == pytest.approx(factor, rel=0.04) and loop.list_changes() == []
+
+
+@pytest.mark.parametrize(("firms", "factor"), [(range(9), 0.5), (range(2), 10), (range(10, 12), 0.1)])
+def test_new_discount_of_most_firms_or_false_bills_of_two_change_no_shared_cost(initial_loop, firms, factor):
+    loop = copy.deepcopy(initial_loop)
+    loop.route_period(2400)
+    for firm in firms:
+        log = loop.logs[firm]
+        loop.logs[firm] = log.replace_columns(cost=log.cost * np.where(log.table_version > 0, factor, 1))
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(1, rel=0.04) and loop.list_changes() == []
+
+
+def test_discounted_firms_that_alone_use_a_model_do_not_lower_its_price(initial_loop):
+    loop = copy.deepcopy(initial_loop)
+    loop.route_period()
+    loop.logs[4:] = [log[(log.table_version < 0) | (log.model != "first")] for log in loop.logs[4:]]
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(1, rel=0.04)
