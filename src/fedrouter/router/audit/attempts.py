@@ -3,14 +3,14 @@
 import contextlib
 import itertools
 from collections.abc import Callable, Iterable, Iterator
-from io import FileIO
 from pathlib import Path
 from typing import NamedTuple
 
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.policy.table.kernels import NO_MODEL
 from fedrouter.router.audit.reader import get_contexts, get_decisions, get_queries, read_records
-from fedrouter.router.audit.segments import has_header, list_segments, read_header
+from fedrouter.router.audit.segments import has_header, read_header
+from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.options import DecisionReason
 
 _CHUNK_ROW_COUNT = 4096
@@ -24,15 +24,18 @@ class _Attempt(NamedTuple):
     reasons: int
 
 
-def find_other_attempts(data_directory: Path, query_ids: Iterable[str], has_answer: Callable[[str], bool]) -> list[str]:
+def find_other_attempts(
+    location: Path | SegmentSource, query_ids: Iterable[str], has_answer: Callable[[str], bool]
+) -> list[str]:
     """Return the short IDs of the other attempts of each request that has a decision among `query_ids`."""
     short_ids, found_ids = {get_short_decision_id(value.strip()) for value in query_ids}, set[str]()
-    stream_ids = {segment.stream_id for segment in list_segments(data_directory)}
+    source = open_source(location)
+    stream_ids = {segment.stream_id for segment in source.list_segments()}
     for stream_id in stream_ids & {value.partition("-")[0] for value in short_ids}:
         requests_by_key: dict[object, list[dict[str, int]]] = {
-            attempt.key: [] for attempt in _read_attempts(data_directory, stream_id) if attempt.decision_id in short_ids
+            attempt.key: [] for attempt in _read_attempts(source, stream_id) if attempt.decision_id in short_ids
         }
-        for attempt in _read_attempts(data_directory, stream_id):
+        for attempt in _read_attempts(source, stream_id):
             if attempt.key in requests_by_key:
                 _add_attempt(requests_by_key[attempt.key], attempt, has_answer)
         for request in itertools.chain(*requests_by_key.values()):
@@ -56,10 +59,10 @@ def _add_attempt(requests: list[dict[str, int]], attempt: _Attempt, has_answer: 
     request[attempt.decision_id] = attempt.model_index
 
 
-def _read_attempts(data_directory: Path, stream_id: str) -> Iterator[_Attempt]:
+def _read_attempts(source: SegmentSource, stream_id: str) -> Iterator[_Attempt]:
     """Yield each record that has a query or a label."""
-    for segment in list_segments(data_directory, stream_id):
-        with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(data_directory)) as file:
+    for segment in source.list_segments(stream_id):
+        with contextlib.suppress(FileNotFoundError), source.open_segment(segment) as file:
             if not has_header(file):
                 continue
             header, index = read_header(file), 0
