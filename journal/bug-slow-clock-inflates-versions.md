@@ -1,4 +1,4 @@
-# A clock that was behind pushes versions into the future (open)
+# A clock that was behind pushes versions into the future
 
 **Found by** an independent tester (a model), on real processes.
 
@@ -14,6 +14,6 @@
 
 The wall clock gives the same readings in two histories: it was behind and has been corrected, or it was ahead, was corrected, and an hour has passed. The second needs the growth. The monotonic clock only moves the ambiguity. An hour on the wall clock and a second on the monotonic one is a correction, or else the resume of a snapshot that is an hour old, and again the second needs the growth. A PostgreSQL server's clock can be the wrong one too, and SQLite has none. A slower growth would shorten the error, but a restored store would then fall behind the versions that an earlier release has issued.
 
-**What limits it.** One node that holds the lost table raises the alarm. The versions are level with the clock again after the length of the step.
+**What limits it.** One node or shared firm store that holds the lost table raises the alarm, and `admin recover` publishes above it. The lead over the clock is half of the time since the last publication before the slow clock's reading, which can be much more than the step: 2.6 days in the test, whose store is 5 days old.
 
-**Test.** `test_unnoticed_restore_publishes_above_a_version_from_after_a_slow_clock` is a strict `xfail`.
+**Status.** It is one way in which the clock can be behind a lost version, and stands with that limit in `docs/guarantees.md`. The safe side is `test_version_from_after_a_slow_clock_raises_the_alarm_on_a_store_that_has_lost_it`.

@@ -10,7 +10,7 @@ import psutil
 import pytest
 from sqlalchemy import delete, update
 
-from fedrouter import Router
+from fedrouter import Router, RouterClient
 from fedrouter.cluster.ports import is_port_listening
 from fedrouter.cluster.processes import poll_until
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, get_change_copy_path
@@ -34,9 +34,12 @@ from tests.support.coordinator import MODELS, find_free_port, run_coordinator
 
 
 @pytest.fixture
-def federation(create_cluster, tmp_path, monkeypatch):
+def federation(request, create_cluster, tmp_path, monkeypatch):
+    """In a test with the mark `replicated`, the node has a shared firm store."""
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "operator"))
     arguments = ["--floor-directory", tmp_path / "floors"]
+    if request.node.get_closest_marker("replicated"):
+        arguments += ["--store-url", request.getfixturevalue("postgres_database_url")]
     federation = Federation(create_cluster(dimension=DIMENSION, router_arguments=arguments))
     federation.publish_round()
     return federation
@@ -247,22 +250,31 @@ def test_refused_poll_counts_only_for_the_node_that_sent_it(create_cluster, tmp_
         wait_until(has_one_recent_poll, 30)
 
 
-_LAST_COPY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no process can reach a later copy")
-
-
-@_LAST_COPY_MARK
-def test_block_from_an_outage_survives_a_reboot_on_an_old_disk(federation, tmp_path):
+@pytest.mark.replicated
+def test_block_from_an_outage_survives_a_reboot_on_an_old_disk(federation, tmp_path, postgres_database_url):
     control = federation.control
     control.kill("coordinator-0")
     control.copy_disk("router-0")
-    run_command("router", "block", "large", "--data-directory", control.get_info("router-0").data_directory)
+    run_command("router", "block", "large", "--store-url", postgres_database_url)
     stop_node_and_restore_its_disk(federation, tmp_path)
     for name in ("coordinator-0", "router-0"):
         control.start(name)
     assert federation.route_query().model != "large"
 
 
-@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=_LAST_COPY_MARK)])
+def test_lone_node_keeps_a_block_from_an_outage_in_a_durable_floor_directory(federation, tmp_path):
+    control = federation.control
+    control.kill("coordinator-0")
+    control.copy_disk("router-0")
+    run_command("router", "block", "large", "--data-directory", control.get_info("router-0").data_directory)
+    control.kill("router-0")
+    control.restore_disk("router-0")
+    erase_third_floors(*tmp_path.glob("floors/*.json"))
+    control.start("router-0")
+    assert federation.route_query().model != "large"
+
+
+@pytest.mark.parametrize("is_rebooted", [False, pytest.param(True, marks=pytest.mark.replicated)])
 def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(federation, tmp_path, is_rebooted):
     control = federation.control
     control.kill("router-0")
@@ -278,11 +290,16 @@ def test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node(
         erase_third_floors(*tmp_path.glob("floors/*.json"))
     control.start("router-0")
     wait_until(lambda: is_port_listening(control.get_info("router-0").ports[0]))
-    assert not poll_until(lambda: 0 < federation.get_served_version() < lost_version, 60)
+    if is_rebooted:
+        assert wait_until(federation.get_served_version) == lost_version
+    else:
+        assert not poll_until(lambda: 0 < federation.get_served_version() < lost_version, 60)
 
 
-@_LAST_COPY_MARK
-def test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind(request, tmp_path, monkeypatch):
+@pytest.mark.parametrize("last_copy", ["client", pytest.param("firm_store", marks=pytest.mark.replicated)])
+def test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind(
+    request, tmp_path, monkeypatch, last_copy
+):
     for name, value in create_trigger_environment(tmp_path / "triggers").items():
         monkeypatch.setenv(name, value)
     federation = request.getfixturevalue("federation")
@@ -290,10 +307,19 @@ def test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind(re
         federation.control.copy_disk(name)
     with step_clocks(["coordinator-0"], 86400):
         lost_version = federation.wait_until_served(federation.admin.retire_model("large").table_version)
-    stop_node_and_restore_its_disk(federation, tmp_path)
-    reboot_coordinator_on_old_disk(federation)
-    federation.control.start("router-0")
-    assert wait_until(federation.get_served_version) >= lost_version
+    router, embedding = federation.cluster.routers[0], [1.0] * DIMENSION
+    with RouterClient([router.url], router.token, timeout_seconds=2) as client:
+        assert client.route(embedding).table_version == lost_version
+        stop_node_and_restore_its_disk(federation, tmp_path)
+        reboot_coordinator_on_old_disk(federation)
+        federation.control.start("router-0")
+        version = wait_until(federation.get_served_version)
+        if last_copy == "firm_store":
+            assert version >= lost_version
+            wait_until(lambda: federation.admin.get_status().restore_alarm)
+        else:  # A lone node cannot tell, but a client that has returned the lost version refuses an earlier one.
+            with pytest.raises(RetryLaterError):
+                client.route(embedding)
 
 
 @pytest.mark.parametrize("command", ["round open", "round close", "table republish {version}"])

@@ -133,10 +133,10 @@ class AdminClient:
             )
         self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
 
-    def create_credentials(self, role: MemberRole, name: str) -> Credentials:
+    def create_credentials(self, role: MemberRole, name: str, firm: str | None = None) -> Credentials:
         """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
         fields = {"role": role, "name": name, "coordinator_urls": tuple(self._connection.list_urls())}
-        return msgspec.structs.replace(self.credentials, **fields, token=generate_token())
+        return msgspec.structs.replace(self.credentials, **fields, token=generate_token(), firm=firm)
 
     def enrol_members(self, weights: Mapping[Credentials, int | None], firm: str | None = None) -> api.Enrolment:
         """Enrol all or none of the credentials. The value is a firm's sample weight, or None for a node of `firm`."""
@@ -157,7 +157,7 @@ class AdminClient:
 
     def add_node(self, name: str, firm: str | None = None) -> Credentials:
         self.update_key_chain()
-        credentials = self.create_credentials("node", name)
+        credentials = self.create_credentials("node", name, firm)
         self.enrol_members({credentials: None}, firm)
         return credentials
 

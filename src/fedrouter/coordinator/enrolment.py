@@ -29,7 +29,7 @@ def enrol_members(
 ) -> Enrolment:
     """Enrol members given as name -> (credentials path, sample weight). Nodes may belong to `firm`."""
     paths = {name: path for name, (path, _) in members.items()}
-    with _lock_output(paths.values()), issue_credentials(client, role, paths) as issued:
+    with _lock_output(paths.values()), issue_credentials(client, role, paths, firm) as issued:
         return client.enrol_members({credentials: members[credentials.name][1] for credentials in issued}, firm)
 
 
@@ -77,7 +77,9 @@ def _has_content(path: Path) -> bool:
 
 
 @contextmanager
-def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str, Path]) -> Iterator[list[Credentials]]:
+def issue_credentials(
+    client: AdminClient, role: MemberRole, paths: Mapping[str, Path], firm: str | None = None
+) -> Iterator[list[Credentials]]:
     """Yield the credentials of each name, saved in its path. New files are deleted if the block is refused.
 
     The files are written first: the coordinator keeps only digests, so a token that was enrolled but not saved
@@ -92,7 +94,7 @@ def issue_credentials(client: AdminClient, role: MemberRole, paths: Mapping[str,
             if identity != (role, name, client.credentials.public_key):
                 raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
         else:
-            credentials = new_files[path] = client.create_credentials(role, name)
+            credentials = new_files[path] = client.create_credentials(role, name, firm)
         issued[path] = credentials
     if len({str(path).casefold() for path in paths.values()}) < len(paths):
         raise InvalidInputError("two names differ only in letter case, so their credential files could collide")

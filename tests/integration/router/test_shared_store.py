@@ -4,13 +4,17 @@ import contextlib
 import json
 import shutil
 import signal
+import time
 
 import pytest
 
 from fedrouter.embedders import resolve_embedder
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
 from fedrouter.formats.files import create_volatile_directory
+from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.blend import publish_blend
+from fedrouter.router.state.table_loader import TableLoader
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
 from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings
@@ -190,6 +194,51 @@ def test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end(firm)
     assert (report["is_verified"], report["replayed_count"], report["silent_nodes"]) == (True, 30, [])
     assert report["gaps"] == [{"stream_id": stream_id, "first_sequence": 20, "count": None, "cause": "crash"}]
     assert firm.run_command("audit", "explain", decisions[-1]["decision_id"])["model"] == decisions[-1]["model"]
+
+
+def test_orderly_stop_sends_the_last_records(firm):
+    (node,) = firm.start_nodes("node")
+    route_queries(node)
+    node.process.terminate()
+    node.process.wait()
+    shutil.rmtree(node.data_directory)
+    report = firm.run_command("audit", "replay")
+    assert (report["replayed_count"], report["gaps"]) == (10, [])
+
+
+def test_fallback_grade_for_a_lost_nodes_blend_gets_its_estimates_from_the_store(firm):
+    lost_node, other_node = firm.create_node("lost"), firm.start_nodes("other")[0]
+    (blend := create_blend(firm.table)).save(blend_path := firm.directory / "own.blend")
+    lost_node.command.append(f"--blend={blend_path}")
+    route_queries(lost_node.start().wait_for_version(1))
+    firm.run_command("audit", "replay")
+    reboot_node(lost_node, "empty")
+    settings = NodeSettings(
+        credentials=firm.publisher.credentials, data_directory=other_node.data_directory, store_url=firm.store_url
+    )
+    with settings.store:
+        table = TableLoader(settings).find_table(1, get_blend_prefix(blend.digest))
+    assert table.to_bytes() == firm.table.apply_blend(blend).to_bytes()
+
+
+def test_store_deletes_expired_audit_records_and_keeps_the_latest_table(firm):
+    (node,) = firm.start_nodes("node")
+    route_queries(node)
+    firm.publisher.publish_table(2)
+    route_queries(node.wait_for_version(2))
+    assert firm.run_command("audit", "replay")["table_versions"] == [1, 2]
+    ((day_count,),) = run_statement(firm.store_url, "SELECT min(expiry_ms) / 86400000.0 FROM audit_segments")
+    assert float(day_count) == pytest.approx(time.time() / 86400 + 30, abs=0.01)
+    # As if 40 days had passed since the last use of table 1, and 35 since that of table 2.
+    for statement in (
+        "UPDATE audit_segments SET expiry_ms = expiry_ms - 40 * 86400000::bigint WHERE name LIKE '%-1.audit'",
+        "UPDATE table_versions SET record_time_ms = record_time_ms - 35 * 86400000::bigint",
+        "UPDATE files SET expiry_ms = expiry_ms - CASE name WHEN 'tables/1' THEN 80 ELSE 35 END * 86400000::bigint",
+    ):
+        run_statement(firm.store_url, statement)
+    wait_until(lambda: run_statement(firm.store_url, "SELECT name FROM files") == [("tables/2",)])
+    report = firm.run_command("audit", "replay")
+    assert (report["replayed_count"], [gap["cause"] for gap in report["gaps"]]) == (10, ["rotated"])
 
 
 def count_replayed_records(firm, node):

@@ -320,8 +320,8 @@ def test_restore_that_fails_after_its_last_commit_can_be_repeated(driver, postgr
     assert open_driver(tmp_path / "restored").run(recover_store, api.Request()).table_version > version
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the correction of a slow clock passes for elapsed time")
-def test_unnoticed_restore_publishes_above_a_version_from_after_a_slow_clock(open_driver, tmp_path):
+def test_version_from_after_a_slow_clock_raises_the_alarm_on_a_store_that_has_lost_it(open_driver, tmp_path):
+    """The clock is behind that version, so only a node or a firm store that holds it can tell."""
     initialize_coordinator(tmp_path / "store", MODELS, ["http://127.0.0.1:1"])
     driver = open_driver(tmp_path / "store")
     driver.add_firms(x=100)
@@ -331,4 +331,6 @@ def test_unnoticed_restore_publishes_above_a_version_from_after_a_slow_clock(ope
         driver.now_ms += step_ms
         lost_version = driver.publish_round().version
     restored = open_driver(tmp_path / "snapshot", driver.now_ms + 60_000)
-    assert restored.publish_round(seed=1).version > lost_version
+    with pytest.raises(RestoreDetectedError, match=str(lost_version)):
+        check_proof(restored.store, driver.read_table(lost_version)[1])
+    assert restored.run(recover_store, api.Request()).table_version > lost_version

@@ -76,6 +76,7 @@ class GatewayServer:
             **self._node_keywords,
         )
         TableLoader(self._settings)
+        self._settings.store.check_owner()
         self._reloader = ConfigReloader(config_path, self._prepare_judge)
         signal.signal(signal.SIGHUP, lambda *_: self._reloader.request_reload())
         # This keeps the active version while no worker lives, so that a replacement serves at once.

@@ -21,6 +21,7 @@ from fedrouter.router.audit.label_sets import LABEL_SETS_FILE_NAME, format_label
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.audit import upload_closed_stream
 from fedrouter.router.state.locks import hold_lock, open_private_file
 from fedrouter.router.storage.log_files import append_content, flush_file
 from fedrouter.router.storage.record_log import RecordLog
@@ -69,7 +70,7 @@ class AuditWriter:
         self._written_label_sets: set[bytes] = set()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
         self.log = RecordLog("audit", self._write_group, close_files=self._close_stream, report_stall=report_stall)
-        self.close = self.log.close
+        self._settings = settings
 
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Queue the first `row_count` of `rows`, which start at `next_sequence`. Return False if they are dropped.
@@ -87,6 +88,10 @@ class AuditWriter:
             self._pending_label_sets.clear()
         self.next_sequence += row_count
         return is_queued
+
+    def close(self) -> None:
+        self.log.close()
+        upload_closed_stream(self._settings, self.stream_id)
 
     def abandon_segment(self) -> None:
         """Close the file without changing it, as a forked child must do with its parent's segment."""

@@ -10,7 +10,13 @@ from prometheus_client.registry import Collector
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.state import counters
-from fedrouter.router.state.shared_state import AUDIT_START_MS, LAST_CONTACT_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.state.shared_state import (
+    AUDIT_START_MS,
+    LAST_CONTACT_MS,
+    STORE_UPLOAD_MS,
+    SYNC_FAILURE_COUNT,
+    SharedState,
+)
 from fedrouter.router.state.sync_state import SyncState, get_sync_state
 
 CONTENT_TYPE = b"text/plain; version=0.0.4; charset=utf-8"
@@ -50,6 +56,11 @@ class _NodeCollector(Collector):
                 self._get_word(LAST_CONTACT_MS) / 1000,
             ),
             ("audit_start_timestamp_seconds", "The oldest audit record.", self._get_word(AUDIT_START_MS) / 1000),
+            (
+                "store_sync_timestamp_seconds",
+                "Latest upload to a shared store.",
+                self._get_word(STORE_UPLOAD_MS) / 1000,
+            ),
             ("blended", "1 if the firm's blend corrects the table.", bool(table and table.blend_digest)),
             ("workers", "Configured worker processes.", len(self._rows)),
         ):

@@ -79,7 +79,9 @@ class RouterServer:
         for index in range(len(self._listeners)):
             workers[f"http-{index}"] = functools.partial(self._run_worker, index)
         # Verifying a table or flushing the audit log must not delay the replies of a worker on the same core.
-        supervise_workers(workers, on_stop=self._close_inherited_files, background_names=["sync"])
+        # But with a shared store, that process must send the audit log in time, also while the cores are saturated.
+        background_names = [] if self._settings.store.is_shared else ["sync"]
+        supervise_workers(workers, on_stop=self._close_inherited_files, background_names=background_names)
 
     def _run_follower(self, heartbeat: Heartbeat) -> None:
         self._close_inherited_files()

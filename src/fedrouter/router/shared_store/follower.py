@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import controls, files
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, StoreUnavailableError
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Block, Blocks
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -25,6 +26,7 @@ from fedrouter.router.shared_store.blend import BlendExchange
 from fedrouter.router.shared_store.tables import record_table
 from fedrouter.router.state.block_list import BlockList, get_judge_model_path
 from fedrouter.router.state.locks import get_file_signature, open_private_file
+from fedrouter.router.state.shared_state import STORE_UPLOAD_MS, SYNC_FAILURE_COUNT, SharedState
 
 _POLL_INTERVAL_SECONDS = 0.5
 _UPLOAD_INTERVAL_SECONDS = 1.0
@@ -38,8 +40,9 @@ _logger = logging.getLogger(__name__)
 class StoreFollower:
     """Each of `loops` needs a thread, so that a long transfer delays no block."""
 
-    def __init__(self, settings: NodeSettings, count_failure: Callable[[], None]) -> None:
-        self._settings, self._store, self._count_failure = settings, settings.store, count_failure
+    def __init__(self, settings: NodeSettings, words: SharedState) -> None:
+        self._settings, self._store, self._words = settings, settings.store, words
+        self._stop_mutex = threading.Lock()
         self._block_list, self._erasures = BlockList(settings), ErasureCopies(settings)
         self._blend = BlendExchange(settings)
         self._stop_event, self._upload_event = threading.Event(), threading.Event()
@@ -73,7 +76,9 @@ class StoreFollower:
         self._first_poll_event.wait()
 
     def stop(self) -> None:
-        self._stop_event.set()
+        """Afterwards no thread uses the shared words, so the caller may close them."""
+        with self._stop_mutex:
+            self._stop_event.set()
         self._upload_event.set()
         self._first_poll_event.set()
 
@@ -151,9 +156,12 @@ class StoreFollower:
 
     def _upload_audit(self) -> None:
         assert self._state is not None
-        revision = self._state.revision
+        revision, time_ms = self._state.revision, get_time_ms()
         self._uploader.upload_segments()
         self._report.audit_revision = revision
+        with self._stop_mutex:
+            if not self._stop_event.is_set():
+                self._words.set_word(STORE_UPLOAD_MS, time_ms)
 
     def _finish_erasures(self) -> None:
         assert self._state is not None
@@ -168,10 +176,12 @@ class StoreFollower:
         try:
             step()
         except (FedRouterError, OSError) as error:
-            if not self._stop_event.is_set():
-                self._count_failure()
-                if name not in self._failed_steps:
-                    _logger.warning("firm store sync failed", extra={"step": name, "error": str(error)})
+            with self._stop_mutex:
+                if self._stop_event.is_set():
+                    return False
+                self._words.set_word(SYNC_FAILURE_COUNT, self._words.get_word(SYNC_FAILURE_COUNT) + 1)
+            if name not in self._failed_steps:
+                _logger.warning("firm store sync failed", extra={"step": name, "error": str(error)})
             self._failed_steps.add(name)
             return False
         if name in self._failed_steps:

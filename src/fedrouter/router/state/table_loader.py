@@ -12,6 +12,7 @@ from pathlib import Path
 import numpy as np
 
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
+from fedrouter.firm_store import files
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.migrations.table_views import convert_to_version_2, limit_format_version
@@ -54,6 +55,7 @@ class TableLoader:
         self._loaded_path = self._prepared_path = ""
         self._loaded_table: RoutingTable | None = None
         self._unstored_blend: Blend | None = None
+        self._load_stored_table = functools.lru_cache(8)(self._fetch_stored_table)
         self._load_served_table = functools.lru_cache(8)(
             functools.partial(load_served_table, settings.data_directory, settings.credentials)
         )
@@ -104,10 +106,29 @@ class TableLoader:
         return table
 
     def find_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
-        """Return the table of an earlier decision, or None if the data directory lacks it or its blend."""
-        table, blend_digest = self._loaded_table, ""
+        """Return the table of an earlier decision, or None if neither the node nor a shared store has it."""
+        table = self._loaded_table
         if table is not None and (table.version, get_blend_prefix(table.blend_digest)) == (version, blend_prefix):
             return table
+        return self._find_local_table(version, blend_prefix) or self._find_stored_table(version, blend_prefix)
+
+    def _find_stored_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
+        if (store := self._settings.store).is_shared:
+            name = files.get_table_name(version)
+            for entry in (
+                store.run(files.list_file_names, f"{name}/{blend_prefix.hex()}") if any(blend_prefix) else [name]
+            ):
+                with contextlib.suppress(NotFoundError):
+                    return self._load_stored_table(entry)
+        return None
+
+    def _fetch_stored_table(self, name: str) -> RoutingTable:
+        if not (content := self._settings.store.run(files.load_file, name)):
+            raise NotFoundError(f"the firm store lacks {name}")  # The cache keeps no exception.
+        return RoutingTable.from_bytes(content)
+
+    def _find_local_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
+        blend_digest = ""
         if any(blend_prefix):
             paths = (self._settings.data_directory / "blends").glob(f"{blend_prefix.hex()}*.blend")
             if not (blend_digest := next((path.stem for path in paths), "")):

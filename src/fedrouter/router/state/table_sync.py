@@ -66,7 +66,7 @@ class TableFollower:
         self._maintain_table = maintain_table
         self._settings = settings
         self._state = state
-        self._firm = StoreFollower(settings, self._count_failure) if settings.store.is_shared else None
+        self._firm = StoreFollower(settings, state) if settings.store.is_shared else None
         self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes, self._firm)
         self._erasures = ErasureFollower(settings)
         self._lock_files: dict[Path, FileIO] = {}
@@ -190,17 +190,13 @@ class TableFollower:
                 {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
             )
 
-    def _count_failure(self) -> None:
-        with self._lock_changes():
-            self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
-
     def _try_step(self, step: Callable[[], None]) -> bool:
         """Return whether `step` succeeded. A failure is counted, and logged once until the next successful poll."""
         try:
             step()
         except (FedRouterError, OSError) as error:
-            self._count_failure()
             with self._lock_changes():
+                self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
                 if isinstance(error, AuthenticationError | AuthorizationError | SignatureError):
                     self._state.set_word(REFUSED_MS, max(get_time_ms(), self._state.get_word(LAST_CONTACT_MS) + 1))
                 if type(error) not in self._logged_errors:
