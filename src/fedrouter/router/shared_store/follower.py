@@ -20,6 +20,7 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.follower import has_incomplete_entries
 from fedrouter.router.erasure.log import ErasureCopies, exchange_erasures
 from fedrouter.router.erasure.stored import finish_store_erasures
+from fedrouter.router.feedback.stored import GradeSharing
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader
 from fedrouter.router.shared_store.blend import BlendExchange
@@ -30,6 +31,7 @@ from fedrouter.router.state.shared_state import STORE_UPLOAD_MS, SYNC_FAILURE_CO
 
 _POLL_INTERVAL_SECONDS = 0.5
 _UPLOAD_INTERVAL_SECONDS = 1.0
+_KEY_INTERVAL_SECONDS = 0.25
 # `client erase` applies its own entry to the store. Nodes do so if it is still incomplete after this long.
 _ERASURE_INTERVAL_SECONDS = 5.0
 _EXPIRY_INTERVAL_SECONDS = 10.0
@@ -54,9 +56,11 @@ class StoreFollower:
         node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
         self._uploader = AuditUploader(settings, self._report.follower_id)
+        grade_sharing = GradeSharing(settings)
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
             "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
+            "store-grades": lambda: self._repeat(grade_sharing.share_keys_and_files, _KEY_INTERVAL_SECONDS),
             "store-erasures": lambda: self._repeat(self._finish_erasures, _ERASURE_INTERVAL_SECONDS),
             "store-expiry": lambda: self._repeat(self._uploader.delete_expired_records, _EXPIRY_INTERVAL_SECONDS),
         }

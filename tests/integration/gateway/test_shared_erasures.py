@@ -1,0 +1,61 @@
+"""With a shared store, no gateway sends an erased client's text to its judge, whatever its disk or its link."""
+
+import json
+import shutil
+import signal
+import uuid
+
+import psutil
+import pytest
+
+from tests.integration.gateway.test_judge import count_outcomes, encode_reply
+from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import stop_database
+from tests.support.gateway import create_completion
+from tests.support.mock_upstream import reply_with_events
+
+pytestmark = pytest.mark.replicated
+
+
+def test_judge_follows_the_stores_erasures(start_gateway, services, upstream, tmp_path, postgres_server):
+    def is_judged(gateway, client):
+        def count_judged_answers():
+            return count_outcomes(gateway, "graded") + count_outcomes(gateway, "skipped")
+
+        count, marker = count_judged_answers(), uuid.uuid4().hex
+        create_completion(gateway, content=marker, routing={"client": client})
+        wait_until(lambda: count_judged_answers() > count)
+        return sum(marker.encode() in body for _, body, *_ in upstream.requests) > 1
+
+    def open_gateway():
+        upstreams = {model: {"base_url": services.upstream.url} for model in (*services.models, "judge")}
+        upstreams["judge"] |= {"input_price": 1, "output_price": 1}
+        judge = {"model": "judge", "sample_rate": 1, "has_exclusions": False}
+        return start_gateway(upstreams, judge=judge, store_url=store_url)
+
+    def run_firm_command(*arguments):
+        return json.loads(run_command(*arguments, f"--store-url={store_url}", "--json").stdout)
+
+    store_url = postgres_server.create_database()
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    with open_gateway() as gateway:
+        wait_until(lambda: is_judged(gateway, "Roe"))
+        wait_until(lambda: run_firm_command("audit", "replay", f"--credentials={services.federation.credentials_path}"))
+        workers = psutil.Process(gateway.process.pid).children()
+        for worker in workers:
+            worker.send_signal(signal.SIGSTOP)
+        try:
+            assert len(run_firm_command("client", "erase", "--client=Roe", "--unattributed=keep")["silent_nodes"]) == 1
+        finally:
+            with stop_database(postgres_server, store_url):
+                for worker in workers:
+                    worker.send_signal(signal.SIGCONT)
+                assert not is_judged(gateway, "Roe")
+    for name in ("data", "floor"):
+        shutil.rmtree(tmp_path / name)
+    with open_gateway() as gateway:
+        assert not is_judged(gateway, "Roe")
+        wait_until(lambda: is_judged(gateway, "Acme"))
+        assert not is_judged(gateway, "Roe")
+        assert run_firm_command("router", "block", "judge")["blocked_models"] == ["judge"]
+        assert not is_judged(gateway, "Acme")
