@@ -19,50 +19,43 @@ from benchmarks.year import loop
 from benchmarks.year.__main__ import SIZES
 from benchmarks.year.refitted import score_own_router
 from fedrouter.policy.table import blend
-from fedrouter.policy.table.blend import quality, regression, risk
+from fedrouter.policy.table.blend import planning, posterior, topics
+from fedrouter.router.migration.blend_rules import apply_released_rules
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import create_world
 from fedrouter.simulation.year import create_year
 
-compute_prior_covariance = quality.compute_prior_covariance
 
-
-def compute_untried_margins(table, firm_blend, errors: risk.PreferenceErrors, risk_aversion: float) -> np.ndarray:
-    """Ignore the traffic shares: before any feedback, 2.3 standard deviations less a lead that falls with the rows."""
-    lead, untried_shares = 0.2 + 0.8 * 3000 / (3000 + errors.row_counts.sum()), 5 / (5 + errors.row_counts)
-    margins = untried_shares * np.maximum(2.3 * errors.compute_deviations() - lead, 0)
-    return margins * (not firm_blend.details.table_versions.any())
+def replace_prior(change) -> tuple:
+    return blend, "compute_prior", lambda table: change(posterior.compute_prior(table))
 
 
 # Name -> (module, attribute, value).
 VARIANTS = {
     "no cost factors": (blend, "correct_costs", lambda table, *_: table),
-    "no preferences": (blend, "correct_quality", lambda table, *_: table),
-    "no topic effects": (quality, "estimate_topic_effects", lambda *arguments: 0 * arguments[-1]),
-    "no correlations": (
-        quality,
-        "compute_prior_covariance",
-        lambda *arguments: np.diag(compute_prior_covariance(*arguments).diagonal()),
-    ),
-    "fixed prior": (quality, "compute_prior_covariance", lambda table, _: 0.01 * np.eye(len(table.header.models))),
-    "normal prior": (regression, "_DEGREES_OF_FREEDOM", 1e9),
-    "leniency only": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1, 1e-9, 1e-9]),
-    "no routed offset": (quality, "_GRADER_VARIANCES", quality._GRADER_VARIANCES * [1, 1e-9, 1, 1]),
-    "table's margins kept": (quality, "_TRUSTED_ROW_COUNT", 1e18),
-    "outliers count in full": (quality, "_EXCESS_SHARE", 1),
-    "no risk margins": (risk, "_MAX_DEVIATIONS", 1e-9),
-    "equal margins if untried": (risk, "_solve_margins", compute_untried_margins),
-    "more risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(200.0, 40.0, 0.4)}),
-    "less risk aversion": (risk, "RISK_SETTINGS", {3: risk.RiskSettings(10.0, 2.0, 0.4)}),
+    "no linear term": (topics, "_MAX_LINEAR_MODEL_COUNT", 0),
+    "no region effects": (topics, "_fit_cell_effects", lambda *arguments: 0 * arguments[-1]),
+    "no correlations": replace_prior(lambda prior: prior._replace(covariance=np.diag(prior.covariance.diagonal()))),
+    "wide leniency": replace_prior(lambda prior: prior._replace(leniency_variance=0.25)),
+    "normal priors": (posterior, "_DEGREES_OF_FREEDOM", 1e9),
+    "outliers count in full": (posterior, "_PLAUSIBLE_PREFERENCE", 100),
+    "table's margins kept": (planning, "TRUSTED_ROW_COUNT", 1e18),
+    "no risk margins": (planning, "_LEAD_DEVIATIONS", 1e-9),
+    "a lead of 2.8 deviations": (planning, "_LEAD_DEVIATIONS", 2.8),
+    "one aversion": (planning, "_AVERSION_RANGE", (33.0, 33.0)),
+    "no exploration bonus": (planning, "_HORIZON", 0),
 }
 
 
 def score_variants(run: loop.Run, period: int, names: list[str], firm_index: int) -> dict[str, np.ndarray]:
     table = loop.load_table(run.get_table_path(period))
     firm_blend = fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table)
-    tables = {"shared": table, "version 1": table.apply_blend(replace(firm_blend, details=None))}
-    tables["version 2"] = table.apply_blend(replace(firm_blend, format_version=2))
+    tables = {"shared": table}
+    for version, fields in enumerate(({"details": None}, {"format_version": 2}, {"format_version": 3}), 1):
+        tables[f"version {version}"] = fedrouter.RoutingTable(
+            apply_released_rules(table.data, replace(firm_blend, **fields))
+        )
     tables["blend"] = table.apply_blend(firm_blend)
     for name in names:
         with mock.patch.object(*VARIANTS[name]):

@@ -11,6 +11,7 @@ from fedrouter.errors import FedRouterError
 
 if TYPE_CHECKING:
     from fedrouter.client.evaluation.blend_sample import create_blend
+    from fedrouter.client.evaluation.calibration_planner import CalibrationPlanner
     from fedrouter.client.summarize.summarizer import summarize_log
     from fedrouter.formats.federation import ModelSpec
     from fedrouter.formats.summary import Summary
@@ -26,6 +27,7 @@ os.environ.setdefault("ORT_DISABLE_TELEMETRY", "1")
 __all__ = [
     "AsyncRouterClient",
     "BatchDecision",
+    "CalibrationPlanner",
     "Decision",
     "FedRouterError",
     "ModelSpec",
@@ -42,6 +44,7 @@ __all__ = [
 _MODULES_BY_NAME = {
     "AsyncRouterClient": "router.client",
     "BatchDecision": "policy.decision",
+    "CalibrationPlanner": "client.evaluation.calibration_planner",
     "Decision": "policy.decision",
     "ModelSpec": "formats.federation",
     "Router": "router.in_process",

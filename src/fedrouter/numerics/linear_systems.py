@@ -25,3 +25,11 @@ def center_covariance(covariance: Floats, shares: Floats) -> Floats:
     """Return the covariance of the variables less their mean with the weights `shares`."""
     with_mean = sum_in_order(covariance * shares)
     return covariance - with_mean - with_mean[:, None] + sum_in_order(with_mean * shares)
+
+
+def multiply_matrices(left: Floats, right: Floats) -> Floats:
+    """Return `left @ right` to about 6 digits. The factors are rounded to integers, whose sums BLAS cannot round."""
+    limit = float(2 ** ((52 - left.shape[-1].bit_length()) // 2))
+    left_unit = np.abs(left).max(axis=-1, keepdims=True, initial=1e-100) / limit
+    right_unit = np.abs(right).max(axis=0, keepdims=True, initial=1e-100) / limit
+    return np.asarray(np.rint(left / left_unit) @ np.rint(right / right_unit) * left_unit * right_unit)

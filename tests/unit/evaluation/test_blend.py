@@ -67,7 +67,7 @@ def test_firm_that_differs_is_followed_although_the_others_are_alike(blend_table
     assert_allclose(get_shifts(blend_table(create_rows([0.6, -0.6, 0]))), [0.6, -0.6, 0, 0], atol=0.12)
 
 
-@pytest.mark.parametrize(("firm_deviation", "offset", "expected"), [(0.02, 2, 1.4), (0.02, -2, -2), (0.5, 2, 2)])
+@pytest.mark.parametrize(("firm_deviation", "offset", "expected"), [(0.02, 2, 1.2), (0.02, -2, -2), (0.5, 2, 2)])
 def test_preference_far_above_those_of_other_firms_counts_in_part(blend_table, firm_deviation, offset, expected):
     data = change_table(TABLE, firm_covariance=firm_deviation**2 * np.eye(4))
     shifts = get_shifts(blend_table(create_rows([offset, 0, 0]), data))
@@ -162,7 +162,7 @@ def test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it(blend
     estimates = compute_estimates(data, np.stack(grades.embedding), grades.input_tokens.to_numpy())
     grades["quality"] = (np.random.default_rng(2).random(len(grades)) < estimates.quality[:, 3]).astype(float)
     grades["cost"] = estimates.cost[:, 3].astype(float)
-    logs = rows, rows.assign(table_version=1), pd.concat([rows, grades]).assign(table_version=1)
+    logs = rows, rows.assign(table_version=1 * (rows.index < 10)), pd.concat([rows, grades]).assign(table_version=1)
     shared_share, first_share, feedback_share, graded_share = (
         table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows)
         for table in (RoutingTable(data), *(blend_table(log, data) for log in logs))
@@ -185,13 +185,14 @@ def test_uncertain_model_without_traffic_gets_no_margin(blend_table):
 
 
 def test_exploration_aims_at_a_preference_only_with_enough_grades(blend_table):
-    data, rows = change_table(TABLE, firm_covariance=0.25 * np.eye(4)), create_rows(row_count=3000)
+    data = change_table(TABLE, firm_covariance=0.25 * np.eye(4), monitoring_bonuses=0)
+    rows = create_rows(row_count=3000)
     first, later = (
-        blend_table(log, data).data.arrays.quality_deviations.mean(axis=0)
+        blend_table(log, data).data.arrays.monitoring_bonuses.mean(axis=0)
         for log in (rows, rows.assign(table_version=1))
     )
     assert not first.any()
-    assert later[3] > 0.05 > later[:3].max()
+    assert later[3] > 0.25 > later[:3].max()
 
 
 def test_preference_in_some_topics_stays_in_those_topics(blend_table):
@@ -257,3 +258,30 @@ def test_firm_is_not_behind_its_best_tried_models_if_an_untried_one_fails_only_f
     table = blend_table(rows, data)
     choices = list(map(table.models.index, table.route_batch(embeddings, 0).models))
     assert quality[np.arange(2000), choices].mean() > quality[:, :3].max(axis=1).mean() - 0.005
+
+
+def test_preference_that_is_linear_in_the_embedding_is_followed(blend_table):
+    rows, rng = create_rows(), np.random.default_rng(3)
+    embeddings = np.stack(rows.embedding)
+    effects = 3 * embeddings[:, 5] / np.linalg.norm(embeddings, axis=1)
+    shared_scores = logit(compute_estimates(TABLE, embeddings).quality)
+    is_changed = (rows.model == "a").to_numpy()
+    rows.loc[is_changed, "quality"] = 1.0 * (rng.random(len(rows)) < expit(shared_scores[:, 0] + effects))[is_changed]
+    shifts = logit(compute_estimates(blend_table(rows).data, embeddings).quality) - shared_scores
+    assert np.std(shifts[:, 0] - shifts[:, 1] - effects) < 0.35 * effects.std()
+    assert len(blend_table(create_rows()).data.arrays.feature_vectors) == len(TABLE.arrays.feature_vectors)
+
+
+def test_untried_variant_follows_its_family(blend_table):
+    pool = tuple(
+        msgspec.structs.replace(model, family="x") if model.name in ("a", "untried") else model for model in POOL
+    )
+    data = change_table(TABLE, models=pool, firm_covariance=0)
+    shifts = get_shifts(blend_table(create_rows([-1, 0, 0]), data))
+    assert shifts[3] == pytest.approx(shifts[0] / 2, abs=0.02) and shifts[0] < -0.6
+
+
+def test_blend_of_format_version_1_is_served_under_the_current_rules():
+    blend = load_blend(FIXTURE_DIRECTORY / "blend-v1.blend")
+    table = RoutingTable(TABLE).apply_blend(blend)
+    assert table.blend_digest == blend.digest and get_shifts(table).any()

@@ -33,10 +33,9 @@ def create_rows(row_count, seed=0, is_binary=False):
 
 @pytest.fixture
 def blend_rows(tmp_path):
-    def blend_rows(*parts, omitted_row_count=0):
+    def blend_rows(*parts):
         pd.concat(parts).to_parquet(tmp_path / "log.parquet", index=False)
         blend = create_blend(tmp_path / "log.parquet", RoutingTable(TABLE))
-        assert len(blend.quality) == sum(map(len, parts)) - omitted_row_count
         return Blend.from_bytes(blend.to_bytes())
 
     return blend_rows
@@ -54,24 +53,22 @@ def test_small_inverted_log_causes_no_preference(blend_rows, seed):
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
 @pytest.mark.parametrize("grade_count", [1, 400])
-def test_placeholder_log_beside_real_feedback_causes_no_preference(blend_rows, caplog, placeholder, grade_count):
+def test_placeholder_log_beside_real_feedback_causes_no_preference(blend_rows, placeholder, grade_count):
     feedback = create_rows(grade_count, seed=1).assign(table_version=7)
-    blend = blend_rows(create_rows(4000).assign(quality=placeholder), feedback, omitted_row_count=4000)
+    blend = blend_rows(create_rows(4000).assign(quality=placeholder), feedback)
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
-    assert "omits row_count=4000" in caplog.text
 
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
-@KNOWN_ISSUE
 def test_placeholder_beside_real_grades_causes_no_preference(blend_rows, placeholder):
     grades = create_rows(1, seed=1)
     assert_allclose(compute_shifts(blend_rows(create_rows(4000).assign(quality=placeholder), grades)), 0, atol=0.05)
 
 
-@pytest.mark.parametrize(("expression", "omitted_row_count"), [("0.9", 4000), ("1.0", 4000), ("1 - quality", 0)])
-def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression, omitted_row_count):
+@pytest.mark.parametrize("expression", ["0.9", "1.0", "1 - quality"])
+def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression):
     feedback = create_rows(4000, seed=1).assign(table_version=7).eval(f"quality = {expression}")
-    blend = blend_rows(create_rows(2000), feedback, omitted_row_count=omitted_row_count)
+    blend = blend_rows(create_rows(2000), feedback)
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
 
 
@@ -158,7 +155,7 @@ def test_routed_model_that_fails_most_where_the_table_expects_most_is_no_inversi
     log = create_rows(12000).query("model != 'd'")
     log["quality"] = np.clip(0.65 + 10 * (compute_estimates(TABLE, np.stack(log.embedding)).quality[:, 1] - 0.65), 0, 1)
     blend = blend_rows(log, feedback)
-    assert blend.quality[blend.model_indices == 3].max() == pytest.approx(0.4)
+    assert compute_shifts(blend)[3] < compute_shifts(blend)[:3].min() - 1
 
 
 def test_perfect_first_log_is_kept_while_only_other_models_get_feedback(blend_rows):

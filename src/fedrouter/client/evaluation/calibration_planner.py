@@ -1,0 +1,102 @@
+"""Chooses the models on which a firm's next grades are worth most. See journal/adaptive-calibration.md."""
+
+from collections.abc import Collection, Sequence
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from fedrouter.errors import InvalidInputError, check_type
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.blend import Blend, apply_costs, get_details
+from fedrouter.policy.table.blend.planning import TRUSTED_ROW_COUNT, Traffic, compute_grade_values, estimate_sample
+from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior, shift_quality
+from fedrouter.policy.table.reference import compute_estimates
+from fedrouter.policy.table.routing_table import RoutingTable
+
+BATCH_SIZE = 20
+# A sum over fewer grades of one model cannot be uploaded.
+_GROUP_SIZE = 5
+_CHUNK_ROW_COUNT = 1024
+
+
+class CalibrationPlanner:
+    """The firm's posterior under the shared `table`, given the rows of `blend` and those of `add_grades`.
+
+    `embeddings` are a sample of the firm's queries, by default the blend's. `models` lists the models that can be
+    chosen, which are those that the table has evidence on.
+    """
+
+    def __init__(self, table: RoutingTable, blend: Blend | None = None, *, embeddings: ArrayLike | None = None) -> None:
+        check_type("table", table, RoutingTable)
+        self._table, data = table, table.data
+        self._grades = Grades(np.zeros(0, np.intp), np.zeros(0), np.zeros(0), np.zeros(0, bool))
+        queries: Array = np.zeros((0, table.embedding_space.dimension))
+        input_tokens: Array = np.zeros(0)
+        if blend is not None:
+            check_type("blend", blend, Blend)
+            data, _, self._grades = apply_costs(data, blend)
+            queries, input_tokens = blend.queries, get_details(blend).input_tokens
+        if embeddings is not None:
+            queries = self._convert_embeddings(embeddings)
+            input_tokens = np.zeros(len(queries))
+        if not len(queries):
+            raise InvalidInputError("the planner has no query, expected a blend with rows or embeddings")
+        self._prior, self._estimates = compute_prior(data), estimate_sample(data, queries, input_tokens)
+        has_evidence = data.arrays.quality_margins[-1] < NO_EVIDENCE_MARGIN
+        self.models = tuple(np.array(table.models, object)[has_evidence])
+
+    def choose_models(
+        self, count: int = BATCH_SIZE, *, allowed_models: Collection[str] | None = None,
+        budget_per_grade: float = np.inf
+    ) -> list[str]:  # fmt: skip
+        """Return the models of the next `count` grades, or none if `allowed_models` has none of `models`.
+
+        A model whose answers cost more than `budget_per_grade` USD is valued per dollar.
+        """
+        if not (isinstance(count, int | np.integer) and count >= 0 and budget_per_grade > 0):
+            raise InvalidInputError(f"count={count!r} and budget_per_grade={budget_per_grade!r}, expected >= 0 and > 0")
+        if isinstance(allowed_models, str):
+            raise InvalidInputError("allowed_models is a string, expected a list of model names")
+        names = set(self.models).intersection(self.models if allowed_models is None else allowed_models)
+        is_allowed, estimates = np.array([name in names for name in self._table.models]), self._estimates
+        posterior = fit_posterior(self._prior, self._grades)
+        # The grades to come will also lower the table's margins.
+        margins = estimates.margins * (TRUSTED_ROW_COUNT / (2 * TRUSTED_ROW_COUNT + posterior.row_counts))
+        quality = shift_quality(estimates.quality.astype(np.float64), posterior.means).astype(np.float32)
+        traffic = Traffic.from_estimates(estimates._replace(quality=quality, margins=margins.astype(np.float32)))
+        noise_variances = traffic.compute_noise_variances(posterior) / _GROUP_SIZE
+        costs = np.maximum(estimates.cost.mean(axis=0) / budget_per_grade, 1)
+        choices: list[str] = []
+        while names and len(choices) < count:
+            index = int(np.where(is_allowed, compute_grade_values(posterior, traffic) / costs, -1).argmax())
+            choices += [self._table.models[index]] * _GROUP_SIZE
+            # The covariance after these grades does not depend on their scores.
+            column = posterior.covariance[index]
+            reduction = np.outer(column, column) / (column[index] + noise_variances[index])
+            posterior = posterior._replace(covariance=posterior.covariance - reduction)
+        return choices[:count]
+
+    def add_grades(
+        self, embeddings: ArrayLike, models: Sequence[str], quality: ArrayLike, *, is_routed: bool = False
+    ) -> None:
+        """Add one score from 0 to 1 for each row of `embeddings`. Those of other models than `models` are ignored."""
+        queries, indices = self._convert_embeddings(embeddings), {name: i for i, name in enumerate(self._table.models)}
+        try:
+            scores, known_names = np.asarray(quality, np.float64), set(self.models)
+            columns = np.array([indices[name] if name in known_names else -1 for name in models], np.intp)
+        except (TypeError, ValueError):
+            raise InvalidInputError("models must be a list of names, and quality one of numbers") from None
+        if not (scores.shape == columns.shape == (len(queries),) and ((scores >= 0) & (scores <= 1)).all()):
+            raise InvalidInputError(f"expected one model and one quality in 0 to 1 for each of {len(queries)} rows")
+        parts = [self._grades]
+        for rows in np.array_split(np.flatnonzero(columns >= 0), len(columns) // _CHUNK_ROW_COUNT + 1):
+            predicted = compute_estimates(self._table.data, queries[rows]).quality[np.arange(len(rows)), columns[rows]]
+            parts.append(Grades(columns[rows], predicted.astype(float), scores[rows], np.full(len(rows), is_routed)))
+        self._grades = Grades(*map(np.concatenate, zip(*parts, strict=True)))
+
+    def _convert_embeddings(self, embeddings: ArrayLike) -> Array:
+        rows = self._table.convert_embeddings(embeddings, axis_count=2)
+        if not (np.isfinite(rows).all() and rows.any(axis=1).all()):
+            raise InvalidInputError("embeddings has a row that is zero or not finite", "invalid_embedding")
+        return rows

@@ -1,0 +1,150 @@
+"""How a firm's preferences vary with the query: linearly in the embedding, by group of regions, and by region.
+
+Each term is fitted to what the earlier ones leave. Its prior variance is a moment estimate less two standard errors, so
+a firm that is like the others gets none.
+"""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.formats.table import TableArrays
+from fedrouter.numerics.arrays import Array, Floats
+from fedrouter.numerics.linear_systems import multiply_matrices, sum_in_order
+from fedrouter.policy.table.blend.posterior import MIN_SLOPE, Posterior
+from fedrouter.policy.table.reference import apply_quality_link
+
+# The table limits each firm's weight, so the firm's rows can still explain its variance in a region, up to this.
+_MAX_REGION_VARIANCE = 0.2
+# Each model with a linear term adds a feature to every decision.
+_MAX_LINEAR_MODEL_COUNT, _MIN_LINEAR_ROW_COUNT = 11, 100
+_SOLVER_STEP_COUNT = 20
+
+
+def add_preferences(
+    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8], table_rows: NDArray[np.intp],
+    models: NDArray[np.intp],
+) -> TableArrays:  # fmt: skip
+    """Add the posterior's means, and the terms that its rows show. The last three arguments have one entry per row."""
+    arrays, gradients = _add_linear_term(arrays, posterior, queries, models)
+    quality = apply_quality_link(arrays.quality_scores)
+    table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), MIN_SLOPE))
+    levels = (
+        (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
+        (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
+    )
+    effects, precisions = np.zeros(quality.shape), posterior.precisions
+    for topics, min_variances in levels:
+        remainders = gradients - precisions * effects[table_rows, models]
+        effects += _fit_cell_effects(topics[table_rows], models, remainders, precisions, min_variances)[topics]
+    return replace(arrays, quality_scores=(arrays.quality_scores + posterior.means + effects).astype(np.float32))
+
+
+def _estimate_variance(excess: float, information: float) -> float:
+    return max(excess - 2 * math.sqrt(2 * information), 0) / (information + 1e-12)
+
+
+def _sum_all(values: Floats) -> float:
+    return float(sum_in_order(values.ravel()))
+
+
+def _add_linear_term(
+    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8], models: NDArray[np.intp]
+) -> tuple[TableArrays, Floats]:
+    """Add slopes for the T models with the most rows, and one that all share. Also return the remaining gradients."""
+    selected = np.argsort(-posterior.row_counts, kind="stable")[:_MAX_LINEAR_MODEL_COUNT]
+    selected = selected[posterior.row_counts[selected] >= _MIN_LINEAR_ROW_COUNT]
+    if not len(selected):
+        return arrays, posterior.gradients
+    inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries, dtype=np.int64))
+    gradients, precisions = posterior.gradients.copy(), posterior.precisions
+    model_rows = [np.flatnonzero((models == model) & (precisions > 0)) for model in selected]
+    totals = np.array([sum_in_order(precisions[rows]) for rows in model_rows])
+    moments = [
+        _sum_moments(queries[rows] * inverse_norms[rows, None], gradients[rows], precisions[rows])
+        for rows in model_rows
+    ]
+    centers, scores, grams = map(np.array, zip(*moments, strict=True))
+    slopes = _solve_slopes(scores, grams, totals / sum_in_order(totals))
+    if not slopes.any():
+        return arrays, gradients
+    for rows, center, model_slopes in zip(model_rows, centers, slopes[:-1] + slopes[-1], strict=True):
+        products = multiply_matrices(queries[rows].astype(np.float64), model_slopes[:, None])[:, 0]
+        gradients[rows] -= precisions[rows] * (products * inverse_norms[rows] - sum_in_order(model_slopes * center))
+    # A preference is the mean over its model's rows, so each slope is centered on those.
+    loadings = np.vstack([np.eye(len(posterior.means))[selected], np.ones(len(posterior.means))])
+    center = sum_in_order(centers.T * totals) / sum_in_order(totals)
+    scores = arrays.quality_scores.copy()
+    scores[:, selected] += sum_in_order((center - centers) * (slopes[:-1] + slopes[-1]))
+    return _append_features(replace(arrays, quality_scores=scores), slopes, loadings, center), gradients
+
+
+def _sum_moments(queries: Floats, gradients: Floats, precisions: Floats) -> tuple[Floats, Floats, Floats]:
+    """Return the mean of `queries` [n, D], and around it the gradient [D] and the information [D, D] of a slope."""
+    total, roots = sum_in_order(precisions), np.sqrt(precisions)
+    columns = np.column_stack([queries * roots[:, None], roots, gradients / roots])
+    products = multiply_matrices(columns.T, columns)
+    center = products[-2, :-2] / total
+    centered = products[:, :-2] - np.outer(products[:, -2], center)
+    return center, centered[-1], centered[:-2]
+
+
+def _solve_slopes(scores: Floats, grams: Floats, shares: Floats) -> Floats:
+    """Return the ridge estimates [T + 1, D] by conjugate gradients. The last is the slope that all models share."""
+    score, gram = sum_in_order(scores.T), sum_in_order(np.moveaxis(grams, 0, -1))
+    traces, squares = sum_in_order(grams.diagonal(0, 1, 2)), np.array([_sum_all(entry * entry) for entry in grams])
+    excess = _sum_all(np.square(scores - shares[:, None] * score)) - _sum_all(traces * (1 - shares))
+    own_variance = _estimate_variance(excess, _sum_all(squares * np.square(1 - shares)))
+    excess = _sum_all(score * score) - _sum_all(traces + own_variance * squares)
+    variances = np.append(np.full(len(scores), own_variance), _estimate_variance(excess, _sum_all(gram * gram)))
+    deviations = np.sqrt(variances)[:, None]
+    residuals = deviations * np.vstack([scores, score])
+    values, direction, norm = np.zeros_like(residuals), residuals, _sum_all(residuals * residuals)
+    for _ in range(_SOLVER_STEP_COUNT):
+        if norm < 1e-9:
+            break
+        slopes = deviations * direction
+        products = sum_in_order(grams * (slopes[:-1] + slopes[-1])[:, None])
+        image = direction + deviations * np.vstack([products, sum_in_order(products.T)])
+        step = norm / _sum_all(direction * image)
+        values, residuals, last_norm = values + step * direction, residuals - step * image, norm
+        norm = _sum_all(residuals * residuals)
+        direction = residuals + norm / last_norm * direction
+    return np.asarray(deviations * values)
+
+
+def _append_features(arrays: TableArrays, vectors: Floats, loadings: Floats, center: Floats) -> TableArrays:
+    """Add `(query - center) @ vectors.T @ loadings` to the scores, for `vectors` [R, D] and `loadings` [R, M]."""
+    units = np.abs(vectors).max(axis=1, keepdims=True) / 127
+    is_used = units[:, 0] > 0
+    vectors, loadings = np.rint(vectors[is_used] / units[is_used]), (loadings * units)[is_used]
+
+    def append(array: Array, values: Array | float) -> Array:
+        shape = len(array), len(vectors), *array.shape[2:]
+        return np.concatenate([array, np.broadcast_to(values, shape).astype(array.dtype)], axis=1)
+
+    return replace(
+        arrays,
+        feature_vectors=append(arrays.feature_vectors[None], vectors)[0],
+        feature_means=append(arrays.feature_means, sum_in_order(vectors * center)),
+        quality_slopes=append(arrays.quality_slopes, loadings),
+        cost_slopes=append(arrays.cost_slopes, 0),
+        curvature_directions=append(arrays.curvature_directions, 0),
+    )
+
+
+def _fit_cell_effects(
+    topics: NDArray[np.integer], models: NDArray[np.intp], gradients: Floats, precisions: Floats, min_variances: Array
+) -> Floats:
+    """Return each model's effect in each topic, beyond what all models share there, like `min_variances` [T, M]."""
+    shape = min_variances.shape
+    cells = topics * shape[1] + models
+    sums = np.array([np.bincount(cells, values, min_variances.size) for values in (gradients, precisions)], np.float64)
+    scores, precisions = sums.reshape(2, *shape)
+    shares = precisions / np.maximum(sum_in_order(precisions)[:, None], 1e-12)
+    scores, precisions = scores - shares * sum_in_order(scores)[:, None], np.maximum(precisions * (1 - shares), 0)
+    variance = _estimate_variance(_sum_all(scores * scores - precisions), _sum_all(precisions * precisions))
+    variances = np.maximum(variance, min_variances.astype(np.float64))
+    return np.asarray(variances * scores / (1 + variances * precisions))
