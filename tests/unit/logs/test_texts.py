@@ -27,7 +27,7 @@ def extract_text(cell):
     with serve_embeddings() as server:
         embedder = create_embedder(EmbedderSettings(model="m", dimension=8, base_url=server.url))
     problems = np.zeros(1, np.uint8)
-    return extract_texts(pa.array([cell]), np.arange(1), embedder, problems).get(0, problems[0])
+    return extract_texts(pa.array([cell]), np.arange(1), embedder.extract_text, problems).get(0, problems[0])
 
 
 @pytest.mark.parametrize("value", [MESSAGES, tuple(MESSAGES), {"model": "m", "stream": True, "messages": MESSAGES}])

@@ -453,10 +453,7 @@ def test_parquet_text_of_type_string_view_is_read(tmp_path, server):
     assert (read_texts(server, path, EXCLUSION), server.inputs) == ({"excluded": 1}, [ROW["query"]])
 
 
-_EARLIER_KEY_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the label misses the earlier key")
-
-
-@pytest.mark.parametrize("is_uploaded", [True, pytest.param(False, marks=_EARLIER_KEY_MARK)])
+@pytest.mark.parametrize("is_uploaded", [True, False])
 @pytest.mark.parametrize("has_other_text", [False, True])
 def test_erasure_deletes_earlier_vectors_of_another_text_or_directory(tmp_path, server, has_other_text, is_uploaded):
     questions = ["Is the lease of the wind farm valid under the new statute?", "Make it shorter."]

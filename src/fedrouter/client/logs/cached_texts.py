@@ -1,6 +1,8 @@
 """The vectors of a log's texts in the embedding cache, for an embedder that is too slow to run in every pass."""
 
 from collections.abc import Iterable, Sequence
+from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -11,8 +13,10 @@ from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.logs.labels import Labels, join_labels
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
+from fedrouter.client.logs.texts import extract_texts
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.cache import QUERY_ID_MASK, EmbeddingCache, hash_cached_text
+from fedrouter.embedders.messages import extract_query_text
 from fedrouter.formats.federation import EmbeddingSpace
 
 
@@ -84,9 +88,12 @@ class CachedTexts:
 
     def label_earlier_vectors(self, batch: ConvertedBatch) -> None:
         """Call this in place of `embed_rows` for an inline embedder, so that erasure reaches an earlier one's cache."""
-        self.find_erased_texts([batch])
+        # The embedder of an `[embedder]` table has chosen its text from a request by another rule.
+        rows = np.fromiter(batch.texts, np.intp)
+        other_texts = extract_texts(batch.query_cells, rows, extract_query_text, batch.problems.copy())
+        self.find_erased_texts(batches := [batch, replace(batch, texts=other_texts)])
         with EmbeddingCache(self._embedder, self._directory) as cache:
-            cache.record_earlier_identifiers(_list_text_identifiers(batch), self._spaces)
+            cache.record_earlier_identifiers([*{*chain(*map(_list_text_identifiers, batches))}], self._spaces)
 
     def look_up_texts(self, texts: Sequence[str]) -> NDArray[np.float32]:
         """Return the vectors of those `texts` that are in the cache."""

@@ -35,7 +35,7 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     problems = converter.filter_rows(batch, labels)
     converter.release_filter.mark_undecided_rows(labels, problems)
     texts = extract_texts(
-        batch.get_cells("query"), np.flatnonzero(problems == Problem.NONE), converter.embedder, problems
+        batch.get_cells("query"), np.flatnonzero(problems == Problem.NONE), converter.embedder.extract_text, problems
     )
     id_hashes = hash_query_ids(batch.get_cells("query_id"))
     model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)

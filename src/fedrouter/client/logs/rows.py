@@ -69,6 +69,7 @@ class ConvertedBatch:
     unterminated_row: int
     python_cells: dict[int, str]
     is_erased: NDArray[np.bool_]
+    query_cells: pa.Array
 
     def omit_rows(self, rows: list[int], problem: Problem) -> None:
         self.problems[rows] = problem
@@ -227,6 +228,7 @@ class RowConverter:
             batch.unterminated_row,
             find_python_cells(batch.get_cells("query"), texts),
             self.release_filter.find_erased_rows(labels, fields.get("query_id_hashes"), len(problems)),
+            batch.get_cells("query"),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str], NDArray[np.uint64]]:

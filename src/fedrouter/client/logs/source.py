@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.erasure.cache_locations import (
     WORD_COUNTS_FILE_NAME,
+    list_recorded_cache_directories,
     record_cache_directory,
     record_embedding_space,
 )
@@ -185,15 +186,18 @@ class FileLog:
         return self._create_cached_texts(self.embedder, self.word_list)
 
     @cached_property
-    def _earlier_cached_texts(self) -> CachedTexts | None:
-        """The cache that an earlier embedder has left, if the present one is inline."""
+    def _earlier_cached_texts(self) -> list[CachedTexts]:
+        """The caches that earlier embedders have left, if the present one is inline."""
         if not (self._cache_directory and self.embedder and self.embedder.is_inline):
-            return None
-        has_cache = ((self.config.cache_directory or self._cache_directory) / CACHE_FILE_NAME).exists()
-        return self._create_cached_texts(self.embedder) if has_cache else None
+            return []
+        directories = list_recorded_cache_directories(self._cache_directory) | {self.config.cache_directory}
+        paths = sorted(path for path in directories if path and os.access(path / CACHE_FILE_NAME, os.W_OK))
+        return [self._create_cached_texts(self.embedder, directory=path) for path in paths]
 
-    def _create_cached_texts(self, embedder: Embedder, word_list: WordList | None = None) -> CachedTexts:
-        directory, space_names = self.config.cache_directory, [embedder.embedding_space.name]
+    def _create_cached_texts(
+        self, embedder: Embedder, word_list: WordList | None = None, directory: Path | None = None
+    ) -> CachedTexts:
+        directory, space_names = directory or self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
         party_words = word_list.list_party_words() if word_list else frozenset()
@@ -426,7 +430,7 @@ class FileLog:
 
         Call after the ledger is saved: until then, only these vectors link such a row to its sums.
         """
-        if cached_texts := self.cached_texts or self._earlier_cached_texts:
+        for cached_texts in [self.cached_texts] if self.cached_texts else self._earlier_cached_texts:
             cached_texts.delete_erased_texts()
 
     def _read_embedded_batches(
@@ -452,8 +456,8 @@ class FileLog:
                         if batch.is_erased[row] and batch.row_numbers[row] != batch.unterminated_row
                     ]
                     self.report.add_problem(Problem.ERASED, batch.segment.path, batch.row_numbers[omitted_rows])
-            elif batch.texts and self._earlier_cached_texts:
-                self._earlier_cached_texts.label_earlier_vectors(batch)
+            for earlier_cache in self._earlier_cached_texts:
+                earlier_cache.label_earlier_vectors(batch)
             if self.erased_set and not self._accepts_any_model:
                 # Such a row is still usable only if its label is an erased one, which may be the start of another.
                 rows = np.flatnonzero((batch.row_numbers == batch.unterminated_row) & (batch.problems == Problem.NONE))

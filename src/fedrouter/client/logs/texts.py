@@ -2,6 +2,7 @@
 
 import ast
 import re
+from collections.abc import Callable
 
 import msgspec
 import numpy as np
@@ -26,7 +27,7 @@ _MESSAGES_PATTERN = re.compile(
 
 
 def extract_texts(
-    cells: pa.Array, rows: NDArray[np.intp], embedder: Embedder, problems: NDArray[np.uint8]
+    cells: pa.Array, rows: NDArray[np.intp], extract_text: Callable[[object], str], problems: NDArray[np.uint8]
 ) -> dict[int, str]:
     """Return the text to embed for each of `rows` that has one, and replace their entries in `problems`."""
     texts = {}
@@ -39,7 +40,7 @@ def extract_texts(
         is_request = isinstance(value, dict) or (
             isinstance(value, list) and all(isinstance(entry, dict | str) for entry in value)
         )
-        text = embedder.extract_text(value) if is_request else cell.strip() if isinstance(cell, str) else ""
+        text = extract_text(value) if is_request else cell.strip() if isinstance(cell, str) else ""
         if not text or text == "\\N":
             problems[row] = Problem.MISSING_TEXT
         elif "redacted-by-litellm" in text:
@@ -55,7 +56,7 @@ def read_texts(
     batch: RawBatch, rows: NDArray[np.intp], embedder: Embedder, problems: NDArray[np.uint8]
 ) -> dict[int, str]:
     """Do what `extract_texts` does for the column of queries, or take the excerpt that a feedback row has."""
-    texts = extract_texts(batch.get_cells("query"), rows, embedder, problems)
+    texts = extract_texts(batch.get_cells("query"), rows, embedder.extract_text, problems)
     if "excerpt" in batch.cells:
         excerpts = zip(rows.tolist(), list_values(batch.cells["excerpt"].take(rows)), strict=True)
         texts = {row: cell for row, cell in excerpts if cell and isinstance(cell, str)} | texts
