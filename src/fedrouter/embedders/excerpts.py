@@ -18,6 +18,7 @@ _EMPTY_EXCERPT = b"?"
 _PSEUDONYMS = [b"", *(b" party%02x" % value for value in range(1, MAX_NAME_HASH + 1))]
 # Arrows and mathematical operators pass the filter. One stands for the fingerprint of the text around a question.
 _REMAINDER_SYMBOLS = [f" {chr(0x2200 + index)}".encode() for index in range(256)]
+_WORD_BYTES = frozenset(byte for byte in range(256) if byte > 127 or chr(byte).isalnum())
 _MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - len(_PSEUDONYMS[1] + _REMAINDER_SYMBOLS[0])
 
 
@@ -36,9 +37,15 @@ def create_excerpts(texts: Sequence[str], word_filter: WordFilter) -> list[bytes
 
 def _select_question(words: bytes) -> bytes:
     content, ranges, (fingerprint,) = find_questions([words.decode()], len(_REMAINDER_SYMBOLS))
-    question = content[ranges[0, 0] : ranges[0, 1]]
-    if len(question) > _MAX_QUESTION_SIZE:
-        # A part of a word could be another word.
-        question = question[:_MAX_QUESTION_SIZE].decode(errors="ignore").rsplit(maxsplit=1)[0].encode()
+    start, end = ranges[0].tolist()
+    end = min(end, start + _MAX_QUESTION_SIZE)
+    # A range can end inside a word, and a part of a word can be another word.
+    parts = content[start:end].split(b" ")
+    is_first_cut, is_last_cut = (not _is_boundary(content, offset) for offset in (start, end))
+    question = b" ".join(parts[is_first_cut : len(parts) - is_last_cut]) or _EMPTY_EXCERPT
     # Near copies of a document mostly agree in their greatest count, so they remain near copies.
     return question + (_REMAINDER_SYMBOLS[np.abs(fingerprint).argmax()] if fingerprint.any() else b"")
+
+
+def _is_boundary(content: bytes, offset: int) -> bool:
+    return offset in (0, len(content)) or not all(map(_WORD_BYTES.__contains__, content[offset - 1 : offset + 1]))

@@ -17,6 +17,7 @@ from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import LabeledTexts, RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
 from fedrouter.embedders.excerpts import create_excerpts
+from fedrouter.embedders.loading import DEFAULT_EMBEDDER
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import adds_default_allowlist
@@ -25,6 +26,7 @@ from fedrouter.simulation.legal import LegalWorld
 from tests.support.embedder import read_spec_fixture
 from tests.support.logs import serve_embeddings, write_config, write_json_lines
 
+DEFAULT_SPACE = DEFAULT_EMBEDDER.embedding_space
 TOPICS = """lease loan bank merger permit invoice pension wage fence cargo patent visa will deed audit fraud debt bond
     rent tariff union school hotel farm mine ship rail road water port crop fuel drug film song book game code data"""
 
@@ -372,6 +374,12 @@ def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_pa
     assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate] * 2, rel=0.25)
 
 
+def test_feedback_on_texts_is_refused_without_an_embedder(tmp_path):
+    path, space = write_json_lines(tmp_path / "log.jsonl", convert_to_feedback(create_rows(99))), DEFAULT_SPACE
+    with pytest.raises(InvalidLogError, match=r"copy the gateway's \[embedder\] table"):
+        fedrouter.summarize_log(path, firm_id="f", models=["a"], embedding_space=space, state_directory=tmp_path / "s")
+
+
 def test_feedback_without_an_excerpt_is_blended_but_not_uploaded(tmp_path, caplog):
     rows = convert_to_feedback(create_rows(400) + create_rows(99, 1, "arson", matter="7"))
     summary = summarize_text_log(tmp_path, rows[:400] + [row | {"excerpt": None} for row in rows[400:]])
@@ -414,17 +422,24 @@ def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_ag
         assert summarize_rows(rows + repeats, config_text) == query_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: feedback has only the filtered vector")
-def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(tmp_path):
-    rows, erased_rows = create_rows(400), create_rows(100, 1, "for Okafor and Ivanov", matter="7")
+_NO_DIGEST_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the ledger has no digest")
+
+
+@pytest.mark.parametrize("suffix", ["for arson", pytest.param("for Okafor and Ivanov", marks=_NO_DIGEST_MARK)])
+def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(tmp_path, suffix):
+    # Undated rows would be held as suspected duplicates.
+    rows = [row | {"timestamp": "2026-01-01"} for row in create_rows(400) + create_rows(100, 1, suffix, matter="7")]
+    rows, erased_rows = rows[:400], rows[400:]
     log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + erased_rows))
     log.set_default_embedder(read_spec_fixture(1))
     fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=tmp_path / "state")
     erase_rows(tmp_path / "state", {"matter": ["7"]})
-    summarize_text_log(tmp_path, rows)
-    log = open_firm_log(tmp_path, rows)
-    queries = ErasedQueries(LedgerStore(tmp_path / "state").load_ledger(), log.erased_set)
-    assert queries.match_embeddings(log.embedder.embed_texts([row["query"] for row in erased_rows])).all()
+    with LedgerStore(tmp_path / "state").update_ledger() as ledger:
+        ledger.text_digests.count = 0  # Earlier releases recorded none.
+    query_count = summarize_text_log(tmp_path, rows).sizes.sum()
+    pairs = zip(create_rows(100, 2, client=None), erased_rows, strict=True)
+    repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
+    assert summarize_text_log(tmp_path, rows + convert_to_feedback(repeats)).sizes.sum() == query_count
 
 
 def create_german_rows(separator):

@@ -70,6 +70,7 @@ class ConvertedBatch:
     python_cells: dict[int, str]
     is_erased: NDArray[np.bool_]
     query_cells: pa.Array
+    has_excerpts: bool
 
     def omit_rows(self, rows: list[int], problem: Problem) -> None:
         self.problems[rows] = problem
@@ -229,6 +230,7 @@ class RowConverter:
             find_python_cells(batch.get_cells("query"), texts),
             self.release_filter.find_erased_rows(labels, fields.get("query_id_hashes"), len(problems)),
             batch.get_cells("query"),
+            batch.get_cells("excerpt").null_count < len(problems),
         )
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str], NDArray[np.uint64]]:

@@ -325,6 +325,11 @@ class FileLog:
         for index, batch in self._read_embedded_batches(
             models, embedding_space, segment_indices, omits_erased_rows=False
         ):
+            if batch.has_excerpts and not (self.embedder or self._accepts_any_model):
+                raise InvalidLogError(
+                    f"{batch.segment.path} holds feedback on texts, which the client must embed again without the "
+                    "firm's own words; copy the gateway's [embedder] table to the log config, or name the embedder"
+                )
             batch = batch.add_text_digests()
             if self.is_feedback_segment(index):
                 batch = batch.add_fields(is_feedback=np.ones(len(batch.problems), np.bool_))

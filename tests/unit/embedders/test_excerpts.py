@@ -1,0 +1,47 @@
+import numpy as np
+import pytest
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedrouter.embedders import load_embedder, resolve_embedder
+from fedrouter.embedders.excerpts import MAX_EXCERPT_SIZE, create_excerpts
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist, split_words
+from tests.support.prompts import create_document
+
+FILTER = read_allowlist(DEFAULT_ALLOWLIST_PATH)
+
+
+def create_excerpt(text):
+    return create_excerpts([text], FILTER)[0].decode()
+
+
+def test_excerpt_has_the_texts_vector_and_no_name():
+    texts = [f"Did {name} pay $1,250 to waive the GDPR indemnity?" for name in ("Okafor", "okafor", "Ivanov")]
+    excerpts, embedder = list(map(create_excerpt, texts)), load_embedder(resolve_embedder("default"))
+    assert {excerpt[:-2] for excerpt in excerpts} == {"Did pay $0 to waive the GDPR indemnity? party"}
+    np.testing.assert_array_equal(embedder.embed_texts(excerpts), embedder.embed_texts(texts))
+    assert create_excerpt("the lease of Okafor")[-2:] == excerpts[0][-2:] != excerpts[2][-2:]
+
+
+@pytest.mark.parametrize("text", ["", "Договор аренды.", "Kündigung die Vermieter was Mietvertrag", "1 2 3"])
+def test_text_that_loses_most_words_has_none_in_its_excerpt(text):
+    assert create_excerpt(text) == "?"
+
+
+def test_one_question_about_different_documents_gives_different_excerpts():
+    documents = [create_document("contract", size=size) for size in range(3000, 9000, 500)]
+    documents = [" ".join(np.random.default_rng(len(text)).permutation(text.split())) for text in documents]
+    excerpts = [create_excerpt(f"{document}\n\nWho pays the rent?") for document in documents]
+    assert all(excerpt.startswith("Who pays the rent? ") for excerpt in excerpts)
+    assert len({FILTER.filter_text(excerpt) for excerpt in excerpts}) >= 10
+
+
+@settings(max_examples=200)
+@given(
+    st.lists(st.sampled_from(["landlord ", "Okafor ", "tenant", "? ", "\n\n", "“", "\0", "\ud800"]), max_size=9),
+    st.integers(1, 900),
+)
+def test_excerpt_is_bounded_and_has_only_allowed_words_of_the_text(parts, count):
+    excerpt = create_excerpt(text := "".join(parts) * count)
+    assert 0 < len(excerpt.encode()) <= MAX_EXCERPT_SIZE
+    assert {word for word in split_words(excerpt) if word[:5] != "party"} <= set(split_words(FILTER.filter_text(text)))
