@@ -16,7 +16,7 @@ from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_cached_price_sh
 from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
-DEFAULT_INPUT_SHARE = 0.5
+_DEFAULT_INPUT_SHARE = 0.5
 # In a region with low costs, prompts are taken to be shorter rather than answers to be free.
 MAX_INPUT_SHARE = 0.8
 # Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
@@ -38,7 +38,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     if is_known.any():
         equivalent_length = float(np.median(totals[-1, is_known] / token_costs[is_known]))
     else:
-        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / DEFAULT_INPUT_SHARE
+        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / _DEFAULT_INPUT_SHARE
     token_costs = np.where(np.isnan(token_costs), totals[-1] / equivalent_length, token_costs)
     if not lengths.any():
         is_priced = (token_costs > 0) & (totals[-1] > 0)
@@ -51,7 +51,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
             if price_ratio and is_priced[index]
         ]
         assumed_lengths = (
-            np.median(implied_lengths, axis=0) if implied_lengths else DEFAULT_INPUT_SHARE * equivalent_length
+            np.median(implied_lengths, axis=0) if implied_lengths else _DEFAULT_INPUT_SHARE * equivalent_length
         )
         lengths = np.minimum(assumed_lengths, MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)

@@ -12,9 +12,9 @@ from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import SUSPECT_COUNT
+from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
 from fedrouter.policy.derivation import was_free
-from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE
+from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
@@ -68,7 +68,9 @@ def separate_input_costs(
     cached_shares = _estimate_cached_shares(design, evidence, counts * ratios)
 
     counts *= ~has_token_costs[design.models]
-    token_costs *= _estimate_paid_shares(design, pool, counts, token_costs[design.models] * tokens, cut_factors)
+    token_costs *= _estimate_paid_shares(
+        design, pool, token_costs[design.models] * tokens * (counts > 0), cut_factors < 1
+    )
     net_costs = design.costs - token_costs[design.models] * tokens
     net_costs[_find_discounted_sources(design, counts, net_costs).ravel()[design.firm_models]] = 0
     # A cell without token counts is split like its model's median cell, or like that of all models.
@@ -85,25 +87,26 @@ def separate_input_costs(
 
 
 def _estimate_paid_shares(
-    design: Design, pool: Sequence[ModelSpec], counts: Floats, prompt_costs: Floats, cut_factors: Floats
+    design: Design, pool: Sequence[ModelSpec], prompt_costs: Floats, has_price_cut: NDArray[np.bool_]
 ) -> Floats:
-    """Return the share [M] of the list price that prompts cost, for the dollar sums that have input tokens.
+    """Return the share [M] of the list price that prompts cost, for dollar sums whose `prompt_costs` [C] are known.
 
-    Costs below `prompt_costs` [C] are accepted after a detected cut, or from all sources if they are half of the firms.
+    Costs below those are accepted after a detected cut, or from all sources if they are half of the firms.
     """
-    source_counts = _find_discounted_sources(design, counts, design.costs - prompt_costs).sum(axis=0)
-    costs, prompts, free_counts = (
-        np.bincount(design.models, counts * values, design.model_count)
-        for values in (design.costs, prompt_costs, design.costs == 0)
-    )
+    counts, net_costs = design.counts * (prompt_costs > 0) * (design.costs > 0), design.costs - prompt_costs
+    totals, costs, prompts = (design.sum_by_source(counts * values) for values in (1, design.costs, prompt_costs))
+    is_discounted = _find_discounted_sources(design, counts, net_costs)
+    discounted_counts, payer_counts = is_discounted.sum(axis=0), np.count_nonzero(totals, axis=0)
+    is_accepted = (discounted_counts == payer_counts) & (2 * payer_counts >= design.firm_count)
     # The rows of a free period lower every source's costs too.
-    is_common = (
-        (source_counts == design.firm_counts[-1]) & (2 * source_counts >= design.firm_count) & (free_counts == 0)
-    )
-    is_common &= ~np.array(list(map(was_free, pool)))
-    shares = np.where(is_common, DEFAULT_INPUT_SHARE * costs / np.maximum(prompts, MIN_COST), 1)
-    has_cut = (cut_factors < 1) & (source_counts > _MAX_UNDERPAID_SHARE * design.firm_counts[-1])
-    return np.minimum(np.where(has_cut, cut_factors, shares), 1)
+    is_accepted &= ~np.array(list(map(was_free, pool))) & ~np.isin(range(len(pool)), design.models[design.costs == 0])
+    is_accepted |= has_price_cut & (discounted_counts > _MAX_UNDERPAID_SHARE * payer_counts)
+    # Both prices are taken to fall by one factor, and a firm's answers to be as long as those of its other models.
+    output_prices = np.array([model.output_price or 0.0 for model in pool])
+    lengths = np.ma.masked_array(costs - prompts, is_discounted | is_accepted) / (totals * output_prices)
+    list_costs = prompts + totals * np.outer(compute_medians(lengths.T), output_prices)
+    shares = np.ma.masked_array(costs, totals == 0) / np.maximum(list_costs, prompts / MAX_INPUT_SHARE)
+    return np.where(is_accepted, np.minimum(compute_medians(shares), 1), 1)
 
 
 def _estimate_cached_shares(design: Design, evidence: Evidence, weights: Floats) -> Floats:
