@@ -52,8 +52,9 @@ older disk. Of two baselines, that of the store with the later activity counts.
 
 - Replaying the earlier entries over the baseline failed on paper: a logged revocation would end a later token, and a
   coordinator of 0.2 can have changed a logged key. So the baseline names, for each key, the last entry that it includes.
-  The cost: if a price entry of 0.3 was lost, and returns only after the upgrade and behind a later one, its period is not
-  merged. The current price is right.
+  That first dropped the period of a price entry of 0.3 that was lost, and returned only after the upgrade and behind a later
+  one. Such an entry holds its whole history, so its price is now inserted if the baseline's history starts like it and goes
+  on only later. A backdated price would have changed that start.
 - My first date for a baseline was capped at the present, which let an old disk with a future time outrank the current
   store. Future times are now ignored.
 - The first member baseline ended the grace period of a token that an earlier baseline held as current. It now carries the

@@ -20,7 +20,7 @@ from fedrouter.formats.admin_messages import MemberRole
 from fedrouter.formats.changes import COMMAND_KEY_PREFIXES, Change
 from fedrouter.formats.commands import Command, Entry, FormerToken, MemberRecord
 from fedrouter.formats.federation import MAX_MODEL_COUNT, ModelSpec, parse_model_pool
-from fedrouter.formats.migrations.change_entries import decode_earlier_entry
+from fedrouter.formats.migrations.change_entries import decode_earlier_entry, restore_lost_prices
 
 MemberKey = tuple[MemberRole, str]
 
@@ -72,6 +72,10 @@ def list_effective_commands(changes: Iterable[Change]) -> list[LoggedCommand]:
         if isinstance(entry.command, commands.SetBaseline | commands.SetMemberBaseline)
     }
     included_versions = {key: version for versions in baselines.values() for key, version in versions.items()}
+    for index, (change, entry) in enumerate(log):
+        if isinstance(entry.command, commands.SetBaseline):
+            baseline = restore_lost_prices(entry.command, (item.change for item in log))
+            log[index] = LoggedCommand(change, replace(entry, command=baseline))
     return [item for item in log if item.change.version > included_versions.get(item.change.key, -1)]
 
 

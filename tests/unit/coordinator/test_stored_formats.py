@@ -296,7 +296,6 @@ def test_price_that_release_0_3_4_has_backdated_during_a_round_applies_once(tmp_
     assert driver.read_table(version)[0].compute_current_costs()[0][-1] == pytest.approx([0.005, 0.01, 0.01])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline includes every earlier entry of its key")
 def test_price_period_that_was_lost_before_the_upgrade_returns_after_it(tmp_path, open_driver):
     driver = open_migrated_store(open_driver, tmp_path, "later")
     first, last = driver.run(federation.get_status, Request()).models[0].price_changes
@@ -304,3 +303,12 @@ def test_price_period_that_was_lost_before_the_upgrade_returns_after_it(tmp_path
     value = msgspec.json.encode({"price_changes": [first, lost]}).decode()
     driver.run(adopt_changes, [Change(lost.effective_time_ms, "model a price", value).sign(driver.store.private_key)])
     assert driver.run(federation.get_status, Request()).models[0].price_changes == (first, lost, last)
+
+
+def test_lost_price_that_a_backdated_one_has_replaced_stays_replaced(tmp_path, open_driver):
+    driver = open_migrated_store(open_driver, tmp_path, "later")
+    first, last = driver.run(federation.get_status, Request()).models[0].price_changes
+    value = msgspec.json.encode({"price_changes": [first, PriceChange(last.effective_time_ms + 1, 3)]}).decode()
+    change = Change(last.effective_time_ms - 500, "model a price", value).sign(driver.store.private_key)
+    driver.run(adopt_changes, [change])
+    assert driver.run(federation.get_status, Request()).models[0].price_changes == (first, last)

@@ -39,6 +39,34 @@ def decode_earlier_entry(change: Change) -> Entry | None:
     )
 
 
+def restore_lost_prices(baseline: commands.SetBaseline, changes: Iterable[Change]) -> commands.SetBaseline:
+    """Add each price that a restore had lost when a later one was entered. `changes` ascend.
+
+    A history that still starts like an entry's, and goes on only after that entry's price, has not replaced the price.
+    """
+    entries = [
+        change for change in changes if change.key.endswith(" price") and change.key in baseline.included_versions
+    ]
+    if not entries:
+        return baseline
+    pools = {key: msgspec.convert(baseline.fields[key], list[ModelSpec]) for key in ("models", "retired_models")}
+    for change in entries:
+        lost = msgspec.convert(msgspec.json.decode(change.value) | {"name": change.key.split()[1]}, ModelSpec)
+        if lost.price_changes and change.version < baseline.included_versions[change.key]:
+            pools = {key: [_insert_last_price(model, lost) for model in models] for key, models in pools.items()}
+    return msgspec.structs.replace(baseline, fields=baseline.fields | msgspec.to_builtins(pools))
+
+
+def _insert_last_price(model: ModelSpec, lost: ModelSpec) -> ModelSpec:
+    start, later = model.price_changes[: (count := len(lost.price_changes) - 1)], model.price_changes[count:]
+    is_same_start = (model.name, model.get_list_prices(), start) == (
+        lost.name, lost.get_list_prices(), lost.price_changes[:-1],
+    )  # fmt: skip
+    if is_same_start and later and later[0].effective_time_ms > lost.price_changes[-1].effective_time_ms:
+        return msgspec.structs.replace(model, price_changes=(*lost.price_changes, *later))
+    return model
+
+
 def list_earlier_price_changes(changes: Iterable[Change]) -> Iterator[tuple[int, ModelSpec]]:
     """Yield the version of each price command among the ascending `changes`, and the prices that it replaced."""
     models: dict[str, ModelSpec] = {}
