@@ -22,3 +22,5 @@ The ledger was already a manifest that names immutable blocks of 2 MiB. A commit
 A command can be run without `store_url`, so the two ledgers can differ in both directions. Their lists of releases decide. One with an upload that the other lacks wins, and if each has one, the client refuses and changes neither. Erasures do not decide, because the erasure logs apply them again to the winner.
 
 That was not enough at first. An erasure got a random digest, which the coordinator records. A second client that applied the same entry from the store's log got another digest, and would have been refused as a fork. The digest is now derived from the previous one and the entry, under the ledger's key.
+
+A client reads the store and then the coordinator. Another's upload between the two made its ledger look old, which ends `client run` for good. Such a refusal is now a retry if the store's manifest has changed meanwhile.

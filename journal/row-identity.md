@@ -85,6 +85,6 @@ The 3 remaining histories were no accident of one set. On the 6,400 or so sorted
 
 Doubling had stepped from a length that was too short to one that exceeded the log. The 96 rows were counted over overlapping runs of different alignments, which any two sorted logs have.
 
-On 4,000 new histories, with the rules fixed beforehand, none releases a copy that 0.3.4 withheld.
+On 4,000 new histories, with the rules fixed beforehand, none releases a copy that 0.3.4 withheld. Copies are released in 285 of their 2,363 histories with copies, against 810. Of 441 honest sorted logs without row numbers 84 are held, none of them with a timestamp for each row, and of 643 unsorted ones none.
 
-The two that remain among the 16,000 have 6 copies each, with new IDs, beside their originals. In one they are shuffled, repriced and restamped, with binary scores, which is the case under "What nobody recorded"; 0.3.4 withheld all 300 honest new rows with them. In the other they keep their order, their date and their grades, and have rounded costs. Six grades recur by chance in about 1 of 150 such logs, above the limit of 1 in 1,000 for a hold.
+The two that remain among the 16,000 have 6 copies each, with new IDs, beside their originals. In one they are shuffled, repriced and restamped, with binary scores, which is the case under "What nobody recorded"; 0.3.4 withheld all 300 honest new rows with them. In the other they keep their order, their date and their grades, and have rounded costs. At a chance of 1 in 1,000 for a hold, a run of grades needs 7 rows there.

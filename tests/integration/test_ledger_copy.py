@@ -2,6 +2,8 @@
 
 import json
 import shutil
+import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pytest
@@ -13,14 +15,16 @@ from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
+from fedrouter.client.upload.session import LedgerSession
 from fedrouter.client.uploader import upload_log
 from fedrouter.errors import LedgerError, RetryLaterError
 from fedrouter.firm_store import ledger as stored
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.summary import Summary
+from fedrouter.http.transport import CoordinatorConnection
 from tests.integration.test_ledger_replay import Firm
 from tests.support.client_logs import create_rows, get_topic_centers
-from tests.support.cluster import run_command
+from tests.support.cluster import FEDROUTER_COMMAND, run_command
 from tests.support.coordinator import MODELS, run_coordinator
 
 pytestmark = pytest.mark.replicated
@@ -125,6 +129,28 @@ def test_two_clients_take_turns_on_one_ledger(firm):
     first, second = (load_ledger(firm, name) for name in ("state", "other"))
     assert first.header == second.header
     assert (first.header.sequence, first.queries.count) == (4, 1200)
+
+
+def test_client_retries_if_another_uploads_between_its_reads_of_the_store_and_the_coordinator(firm):
+    store = LedgerStore(firm.directory / "state", firm.store_url)
+    with CoordinatorConnection(firm.credentials) as connection, pytest.raises(RetryLaterError), store.hold_lock():
+        firm.upload_file(1, "other")
+        LedgerSession(connection, store).check_ledger(store.load_header())
+
+
+def test_concurrent_commands_upload_once_in_each_round(firm):
+    def run_upload(state_name):
+        options = "--credentials", "firm.json", "--state-directory", state_name, "--store-url", firm.store_url
+        command = [*FEDROUTER_COMMAND, "client", "upload", "logs", *options]
+        return subprocess.run(command, cwd=firm.directory, capture_output=True, timeout=120, check=False).returncode
+
+    with ThreadPoolExecutor(2) as executor:
+        for seed in (1, 2):
+            create_rows(300, seed, models=MODELS).write_parquet(firm.directory / f"logs/{seed}.parquet")
+            round_id = firm.admin.open_round().round_id
+            assert sorted(executor.map(run_upload, ("state", "other"))) in ([0, 0], [0, 75])
+            assert firm.admin.wait_for_round(round_id).state == "published"
+    assert load_ledger(firm, "state").header == load_ledger(firm, "other").header
 
 
 def test_erasure_without_a_state_directory_deletes_a_waiting_embedding_from_the_store(firm):

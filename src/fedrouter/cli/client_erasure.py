@@ -79,16 +79,12 @@ def erase_queries(
             store = LedgerStore(stack.enter_context(TemporaryDirectory(prefix="fedrouter-ledger-")), store_url, member)
             store.fetch_ledger()
             state_directory = store.directory if store.ledger_path.exists() else None
-        elif state_directory:
-            LedgerStore(state_directory, store_url, member).fetch_ledger()
         erasure = FirmErasure(
             state_directory, directories, confirm_unattributed, blend or (), member, cache_directory, dry_run, store_url
         )
         report, copies = erasure.erase_identifiers(
             {"query_id": query_ids, "client": client or (), "matter": matter or ()}
         )
-        if state_directory:
-            LedgerStore(state_directory, store_url, member).fetch_ledger()
     fields = msgspec.structs.asdict(report) | (msgspec.structs.asdict(copies) if copies else {})
     text = format_value({**fields, "uploads": [format_release(record) for record in report.uploads]})
     if not (data_directory or store_url):

@@ -177,7 +177,7 @@ class FirmErasure:
             return ErasureReport()
         return erase_rows(
             self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
-            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
+            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests, store_url=self.store_url,
         )  # fmt: skip
 
     def _erase_copies(
@@ -186,7 +186,7 @@ class FirmErasure:
     ) -> tuple[ErasureReport, CopyReport]:  # fmt: skip
         ledger = Ledger()
         if self.state_directory:
-            with (ledger_store := LedgerStore(self.state_directory)).hold_lock():
+            with (ledger_store := LedgerStore(self.state_directory, self.store_url)).hold_lock():
                 ledger = ledger_store.load_ledger()
         queries = ErasedQueries(ledger, ErasedSet([ErasureEntry(identifiers=entry.identifiers)]))
         has_match = find_unmatched_identifiers(ledger, identifiers) != find_unmatched_identifiers(Ledger(), identifiers)

@@ -36,14 +36,13 @@ class LedgerListing(NamedTuple):
     file_names: set[str]
 
 
-@TOPIC.procedure("read")
-def get_revision(connection: Connection) -> str:
+def _get_revision(connection: Connection) -> str:
     return connection.scalar(select(_manifests.c.revision)) or ""
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
 def list_files(connection: Connection) -> LedgerListing:
-    return LedgerListing(get_revision(connection), set(connection.scalars(select(_files.c.name))))
+    return LedgerListing(_get_revision(connection), set(connection.scalars(select(_files.c.name))))
 
 
 @TOPIC.procedure("read", _TRANSFER_TIMEOUT_SECONDS)
@@ -60,7 +59,7 @@ def load_files(connection: Connection, names: Collection[str]) -> dict[str, byte
 @TOPIC.procedure("shared", _TRANSFER_TIMEOUT_SECONDS)
 def add_files(connection: Connection, expected_revision: str, contents: dict[str, bytes]) -> None:
     """The check keeps a client with an earlier ledger from adding blocks that an erasure has deleted."""
-    _check_revision(connection, expected_revision)
+    check_revision(connection, expected_revision)
     rows = [{"name": name, "content": content} for name, content in contents.items()]
     connection.execute(create_insert(connection, _files).on_conflict_do_nothing(), rows)
 
@@ -70,7 +69,7 @@ def replace_manifest(
     connection: Connection, expected_revision: str, revision: str, content: bytes, block_names: set[str], prefix: str
 ) -> None:
     """Compare and set the manifest, and delete the files under `prefix` but `block_names`."""
-    _check_revision(connection, expected_revision)
+    check_revision(connection, expected_revision)
     connection.execute(delete(_manifests).execution_options(is_erasure=True))
     connection.execute(insert(_manifests).values(revision=revision, content=content))
     stored_names = set(connection.scalars(select(_files.c.name).where(_files.c.name.startswith(prefix))))
@@ -82,8 +81,9 @@ def replace_manifest(
         connection.execute(statement.execution_options(is_erasure=True))
 
 
-def _check_revision(connection: Connection, expected_revision: str) -> None:
-    if get_revision(connection) != expected_revision:
+@TOPIC.procedure("read")
+def check_revision(connection: Connection, expected_revision: str) -> None:
+    if _get_revision(connection) != expected_revision:
         raise _create_conflict_error()
 
 

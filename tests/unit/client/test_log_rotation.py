@@ -59,8 +59,9 @@ def test_rotated_file_is_read_in_the_same_pass(tmp_path, monkeypatch, current_pa
 def test_fingerprint_of_a_file_that_grew_while_it_was_read_is_not_kept(tmp_path, monkeypatch, current_path):
     content = current_path.read_bytes()
     pending_changes = change_before_reading(monkeypatch, lambda: write_rows(current_path, ROWS[1000:], "a"), list)
-    assert count_ledger_rows(tmp_path) == 1010
+    assert count_ledger_rows(tmp_path) == 1000, "a pass ends where the file ended when it was listed"
     assert list(pending_changes) == [list], "an append must not repeat the pass"
+    assert count_ledger_rows(tmp_path) == 1010
     current_path.write_bytes(content)
     assert count_ledger_rows(tmp_path) == 1000
 

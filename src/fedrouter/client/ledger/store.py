@@ -138,7 +138,7 @@ class LedgerStore:
                 raise RetryLaterError(
                     f"state_directory={str(self.directory)!r} is in use by another client run", "ledger_locked"
                 ) from None
-            with self._copy.firm_store if self._copy else nullcontext():
+            with self._copy.synchronize() if self._copy else nullcontext():
                 self._update_directory()
                 yield
 
@@ -151,8 +151,6 @@ class LedgerStore:
         # Imported on use, because those stores save the ledger through this class.
         from fedrouter.client.erasure.stores import finish_erasures
 
-        if self._copy:
-            self._copy.synchronize()
         # Each caller that needs the ledger reports its damage, and a reset continues without it.
         with suppress(FileNotFoundError, LedgerError):
             with self.ledger_path.open("rb") as file:

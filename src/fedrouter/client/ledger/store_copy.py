@@ -1,6 +1,7 @@
 """Keeps a state directory equal to the ledger in a shared firm store. See journal/ledger-copy.md."""
 
 from collections.abc import Iterator
+from contextlib import contextmanager
 from typing import TYPE_CHECKING
 
 import xxhash
@@ -23,15 +24,26 @@ class LedgerCopy:
     """Each commit reaches `firm_store` before the directory, so the directory is ahead only after a run without it."""
 
     def __init__(self, store: "LedgerStore", store_url: str, credentials: Credentials | None) -> None:
-        self._store, self.firm_store = store, FirmStore(store_url, None, credentials)
+        self._store, self._firm_store = store, FirmStore(store_url, None, credentials)
         self._listing = stored.LedgerListing("", set())
 
-    def synchronize(self) -> None:
-        """Replace the earlier of the two ledgers by the later, and log the firm's erasures. Requires the lock."""
-        store, self._listing = self._store, self.firm_store.run(stored.list_files)
+    @contextmanager
+    def synchronize(self) -> Iterator[None]:
+        """Requires the lock. A ledger that seems old because another client has just advanced it needs only a retry."""
+        with self._firm_store:
+            self._merge_ledgers()
+            try:
+                yield
+            except LedgerError:
+                self._firm_store.run(stored.check_revision, self._listing.revision)
+                raise
+
+    def _merge_ledgers(self) -> None:
+        """Replace the earlier of the two ledgers by the later, and log the firm's erasures."""
+        store, self._listing = self._store, self._firm_store.run(stored.list_files)
         content, revision = store.read_intact_manifest(), self._listing.revision
         if revision and not (content and _get_revision(content) == revision):
-            stored_content = self.firm_store.run(stored.load_manifest, revision)
+            stored_content = self._firm_store.run(stored.load_manifest, revision)
             if content and self._is_ahead(
                 *(store.decode_manifest(entry).header for entry in (content, stored_content))
             ):
@@ -42,7 +54,7 @@ class LedgerCopy:
         elif content and not revision:
             self._send_own_ledger(content)
         if content:
-            store.erasure_log.append_entries(self.firm_store.run(load_erasures))
+            store.erasure_log.append_entries(self._firm_store.run(load_erasures))
 
     def save_manifest(self, content: bytes) -> None:
         """Send the blocks and receipts that the store lacks, then compare and set its manifest."""
@@ -50,15 +62,15 @@ class LedgerCopy:
         block_names = self._list_block_names(content)
         names = block_names | {f"uploads/{path.name}" for path in directory.glob("uploads/*.receipt.json")}
         for batch in _split_names(names - stored_names):
-            self.firm_store.run(stored.add_files, revision, {name: (directory / name).read_bytes() for name in batch})
+            self._firm_store.run(stored.add_files, revision, {name: (directory / name).read_bytes() for name in batch})
         new_revision = _get_revision(content)
-        self.firm_store.run(stored.replace_manifest, revision, new_revision, content, block_names, _BLOCK_PREFIX)
+        self._firm_store.run(stored.replace_manifest, revision, new_revision, content, block_names, _BLOCK_PREFIX)
         self._listing = stored.LedgerListing(new_revision, names)
 
     def fetch_block(self, digest: str) -> bytes:
         """Repair a block of the directory. Return nothing if the store has no intact one either."""
         name = _BLOCK_PREFIX + digest
-        content = self.firm_store.run(stored.load_files, [name])[name] if name in self._listing.file_names else b""
+        content = self._firm_store.run(stored.load_files, [name])[name] if name in self._listing.file_names else b""
         if xxhash.xxh3_128_hexdigest(content) != digest:
             return b""
         self._store.write_file(self._store.directory / name, content)
@@ -72,7 +84,7 @@ class LedgerCopy:
         names = {name for name in self._listing.file_names if not name.startswith(_BLOCK_PREFIX)}
         names |= self._list_block_names(content)
         for batch in _split_names({name for name in names if not (self._store.directory / name).exists()}):
-            for name, file_content in self.firm_store.run(stored.load_files, batch).items():
+            for name, file_content in self._firm_store.run(stored.load_files, batch).items():
                 self._store.write_file(self._store.directory / name, file_content)
 
     def _list_block_names(self, content: bytes) -> set[str]:
