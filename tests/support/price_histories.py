@@ -45,6 +45,7 @@ class PriceHistory:
     log_kind: str  # "cumulative", "latest" or "sequential".
     late_round_count: int  # The rounds that are sealed between the change and its entry.
     entry_kind: str  # "plain", "repeated", "corrected", "unfinished", "split" or "restored".
+    has_output_tokens: bool = False
 
 
 def create_price_history(seed):
@@ -171,6 +172,7 @@ class PriceFederation:
             cost=(lengths * prices).sum(axis=1),
             timestamp=times_ms if history.has_timestamps else -1,
             input_tokens=lengths[:, 0] if history.has_token_counts else -1,
+            output_tokens=lengths[:, 1] if history.has_output_tokens else -1,
         )
 
     def _get_prices(self, name, is_new):

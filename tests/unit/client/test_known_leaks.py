@@ -42,11 +42,17 @@ def test_backdated_prices_do_not_show_the_time_of_the_median_row_of_a_cell():
         assert cost_sums[0] == cost_sums[1] > ROWS.cost.sum()
 
 
-@mark_known_leak("with outputs of one length, a cost is a function of the prompt, which the models share")
-def test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_length():
-    rows = ROWS + ROWS[1:].replace_columns(model="large", cost=10 * ROWS.cost[1:], quality=0.5)
-    small_cost, _, large_cost = summarize_rows(rows).cost_sums.sum(axis=0)
-    assert small_cost - large_cost / 10 != pytest.approx(ROWS.cost[0], rel=0.01)
+@pytest.mark.parametrize("answer_cost", [0, 0.02])
+def test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_length(answer_cost):
+    errors = []
+    for seed in range(30):
+        rows = create_rows(20, seed, topics=[0], models=["small"])
+        large_rows = rows[1:].replace_columns(model="large", cost=10 * rows.cost[1:] + answer_cost, quality=0.5)
+        small_cost, _, large_cost = summarize_rows(rows + large_rows).cost_sums.sum(axis=0)
+        assert large_cost == pytest.approx(large_rows.cost.sum(), rel=0.35)
+        errors.append(small_cost - (large_cost - 19 * answer_cost) / 10 - rows.cost[0])
+    # The difference is a worse estimate of that row than the mean of all rows.
+    assert np.std(errors) > 2 * ROWS.cost.std()
 
 
 @mark_known_leak("such copies are as far from each other as the distinct queries of a compact topic")

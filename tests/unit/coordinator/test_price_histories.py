@@ -25,3 +25,15 @@ def test_late_change_of_one_list_price_applies_once(tmp_path, has_token_counts, 
         length_ratios=(1, 1), has_list_prices=True, has_token_counts=has_token_counts, log_kind="latest", model_count=3,
     )  # fmt: skip
     assert PriceFederation(history, tmp_path).run_history()["c"] == pytest.approx(1, rel=0.05)
+
+
+@pytest.mark.parametrize("seed", range(6, 12))
+def test_late_prices_give_the_true_costs_of_token_logs_whatever_the_lengths(seed, tmp_path):
+    """Older rows have the older lengths, so the logs keep only the latest period."""
+    history = replace(
+        create_price_history(seed), has_list_prices=True, has_token_counts=True, has_output_tokens=True,
+        length_ratios=(1.6, 0.7), log_kind="latest", has_absent_firms=False,
+    )  # fmt: skip
+    federation = PriceFederation(history, tmp_path)
+    assert list(federation.run_history().values()) == pytest.approx([1] * history.model_count, rel=0.03)
+    assert not federation.refused_models

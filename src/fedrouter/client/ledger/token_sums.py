@@ -10,6 +10,11 @@ from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
 
+# Points lie on a line if their median error is below this share of their median deviation.
+_MIN_LINE_POINT_COUNT, _MAX_LINE_ERROR = 4, 0.05
+# A rounded sum has steps of this many mean rows.
+_ROUNDING_ROW_COUNT = 4
+
 
 def mark_shared_queries(ledger: Ledger) -> None:
     """Mark, for good, each cell that is not the first cell of all its queries and does not hold just those of it."""
@@ -34,3 +39,35 @@ def withhold_input_tokens(ledger: Ledger, entries: Array) -> None:
     entries["cached_tokens"][members["cell"][find_dominant_members(members["cached_tokens"], members["cell"])]] = np.nan
     entries["input_tokens"][ledger.cells.values["has_shared_queries"] > 0] = np.nan
     entries["cached_tokens"][np.isnan(entries["input_tokens"])] = np.nan
+
+
+def round_shared_costs(ledger: Ledger, first_cell: int) -> None:
+    """Round the dollar sum of each marked cell from `first_cell` on, if its costs follow from its prompts alone.
+
+    That shows as a line through two models' costs on the same queries, as when all answers have one length.
+    """
+    evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    if not cells["has_shared_queries"][first_cell:].any():
+        return
+    voters = np.flatnonzero(evaluations["row_count"] > 0)
+    voters = voters[np.argsort(evaluations["cell"][voters], kind="stable")]
+    first_voters = np.empty(ledger.queries.count, np.intp)
+    first_voters[evaluations["query"][voters[::-1]]] = voters[::-1]
+    members = voters[(evaluations["cell"][voters] >= first_cell) & np.isnan(evaluations["output_tokens"][voters])]
+    members = members[cells["has_shared_queries"][evaluations["cell"][members]] > 0]
+    records = evaluations[members]
+    others, is_rounded = evaluations[first_voters[records["query"]]], np.zeros(len(cells), np.bool_)
+    has_tokens = others["output_tokens"] > 0
+    prompts = np.where(has_tokens, others["input_tokens"], others["cost"]).astype(np.float64)
+    pairs = 2 * (records["model"].astype(np.intp) * len(ledger.header.models) + others["model"]) + has_tokens
+    for pair in np.unique(pairs[records["model"] != others["model"]]):
+        values, costs = prompts[pairs == pair], records["cost"][pairs == pair].astype(np.float64)
+        if len(costs) >= _MIN_LINE_POINT_COUNT and values.std() > 0 and costs.std() > 0:
+            errors = np.polyval(np.polyfit(values, costs, 1), values) - costs
+            error, spread = np.median(np.abs([errors, costs - np.median(costs)]), axis=1)
+            is_rounded[records["cell"][pairs == pair]] |= error < _MAX_LINE_ERROR * spread
+    members = members[is_rounded[records["cell"]] & (records["cost"] > 0)]
+    member_cells = evaluations["cell"][members]
+    log_sums = np.log(np.bincount(member_cells, evaluations["cost"][members])[member_cells])
+    steps = _ROUNDING_ROW_COUNT / cells["size"][member_cells]
+    evaluations["cost"][members] *= np.exp(np.rint(log_sums / steps) * steps - log_sums)

@@ -44,7 +44,7 @@ from fedrouter.client.ledger.retirement import (
 )
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.ledger.token_sums import mark_shared_queries
+from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
 from fedrouter.client.log_source import DescribedLogSource, LogSource, get_row_identity, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
@@ -364,9 +364,11 @@ def _freeze_evidence(
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
     bases = CostBases(ledger, pool, values, members := cutter.select_waiting_evaluations())
     is_cluster_released = _count_grouped_queries(ledger, groups) >= settings.min_centroid_size
+    old_cell_count = ledger.cells.count
     cutter.freeze_cells(members, bases.labels, bases.has_tokens, is_cluster_released)
     bases.convert_costs()
     mark_shared_queries(ledger)
+    round_shared_costs(ledger, old_cell_count)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
         mark_shared_queries(ledger)
