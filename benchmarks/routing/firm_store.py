@@ -57,16 +57,16 @@ def get_cpu_seconds(process):
     return sum(sum(member.cpu_times()[:2]) for member in (process, *process.children()))
 
 
-def measure_node(client, process, embeddings, seconds, count_stored_records=None):
+def measure_node(client, process, rng, shape, seconds, count_stored_records=None):
     """Return the node's CPU share, and the largest age of an answered decision that the store lacked."""
     start_time, cpu_seconds, answer_times, max_lag = time.monotonic(), get_cpu_seconds(process), [], 0.0
     first_count = count_stored_records() if count_stored_records else 0
     for index in range(int(seconds * BATCHES_PER_SECOND)):
         time.sleep(max(0.0, start_time + index / BATCHES_PER_SECOND - time.monotonic()))
-        client.route_batch(embeddings, client=f"client-{index % CLIENT_COUNT}")
+        client.route_batch(rng.standard_normal(shape, np.float32), client=f"client-{index % CLIENT_COUNT}")
         answer_times.append(time.monotonic())
         if count_stored_records and index % 5 == 0:
-            stored_batch_count = (count_stored_records() - first_count) // len(embeddings)
+            stored_batch_count = (count_stored_records() - first_count) // shape[0]
             max_lag = max(max_lag, time.monotonic() - answer_times[min(stored_batch_count, index)])
     time.sleep(2)
     return (get_cpu_seconds(process) - cpu_seconds) / seconds, max_lag
@@ -106,10 +106,10 @@ def main():
 
         poll_until(lambda: connection.execute("SELECT to_regclass('audit_segments')").fetchone()[0], 10)
         for rate in arguments.rates:
-            embeddings = np.random.default_rng(rate).normal(size=(rate // BATCHES_PER_SECOND, 256)).astype(np.float32)
+            rng, shape = np.random.default_rng(rate), (rate // BATCHES_PER_SECOND, 256)
             for _ in range(arguments.repeats):
-                lone_share, _ = measure_node(*lone_node[:2], embeddings, arguments.seconds)
-                share, lag = measure_node(*shared_node[:2], embeddings, arguments.seconds, count_stored_records)
+                lone_share, _ = measure_node(*lone_node[:2], rng, shape, arguments.seconds)
+                share, lag = measure_node(*shared_node[:2], rng, shape, arguments.seconds, count_stored_records)
                 print(f"{rate}/s: cores lone={lone_share:.3f} shared={share:.3f}, largest lag={lag:.2f} s", flush=True)
         record_count = count_stored_records()
         durations = [run_command("router", verb, world.models[0], store_option)[0] for verb in ("block", "unblock") * 3]
