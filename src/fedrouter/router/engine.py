@@ -5,7 +5,7 @@ import logging
 import operator
 import threading
 import time
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -41,6 +41,7 @@ from fedrouter.router.state.file_watcher import FileWatcher, Snapshot
 from fedrouter.router.state.identity import load_identity
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
+from fedrouter.router.text_records import TextRecord, create_text_contexts
 
 _LOAD_RETRY_SECONDS = 0.25
 # After a refused write. A load balancer then sends requests again, and they show whether the disk has space.
@@ -176,19 +177,22 @@ class DecisionEngine:
         return self._record_decisions(table, parameters, contexts, buffers.decisions, buffers.queries, row_count)
 
     def route_query(
-        self, table: RoutingTable, embedding: NDArray[np.float32] | None, options: RouteOptions
-    ) -> Decision:
+        self, table: RoutingTable, embedding: NDArray[np.float32] | None, options: RouteOptions,
+        text_records: Sequence[TextRecord] = (),
+    ) -> Decision:  # fmt: skip
         """Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before replying."""
         parameters, (content, context) = self._query_parameters, self.pack_options(table, options)
         self._query_parameter_bytes[:] = set_token_counts(content, options)
         if embedding is None:
             parameters["ignores_embedding"], embedding = 1, np.zeros(table.embedding_space.dimension, np.float32)
-        rows = self.decide_rows(table, embedding[None], parameters, _convert_context(context), 1)
+        contexts = create_text_contexts(context, text_records) if text_records else _convert_context(context)
+        rows = self.decide_rows(table, embedding[None], parameters, contexts, 1)
         return table.create_decision(rows.decisions, self.token_encoder.encode_id(rows))
 
     def route_batch(
         self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
         input_tokens: ArrayLike | None, step_row_count: int, cached_tokens: ArrayLike | None = None,
+        text_records: Sequence[TextRecord] = (),
     ) -> Iterator[tuple[BatchDecision, list[bytes | memoryview]] | None]:  # fmt: skip
         """Route the rows of one request in steps, between which the caller may use the engine.
 
@@ -199,7 +203,7 @@ class DecisionEngine:
         (content, context), row_count = self.pack_options(table, options), len(embeddings)
         parameters = np.frombuffer(bytearray(content) * row_count, PARAMETER_DTYPE)
         parameters = set_row_parameters(parameters, row_count, input_tokens, cached_tokens=cached_tokens)
-        contexts = _convert_context(context)
+        contexts = create_text_contexts(context, text_records) if text_records else _convert_context(context)
         queries, inverse_norms, features, decisions = table.allocate_buffers(row_count)
         if self._is_exploring:
             self._exploration.mark_rows(parameters, contexts, self.audit_writer.next_sequence, row_count)

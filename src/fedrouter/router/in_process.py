@@ -7,7 +7,7 @@ import os
 import threading
 import time
 import weakref
-from collections.abc import Callable, Collection, Iterable
+from collections.abc import Callable, Collection, Iterable, Sequence
 from numbers import Real
 from pathlib import Path
 from typing import Self, TypeVar, Unpack
@@ -51,6 +51,7 @@ from fedrouter.router.state.shared_state import SharedState
 from fedrouter.router.state.sync_state import SyncState, get_sync_state
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_sync import TableFollower
+from fedrouter.router.text_records import TextRecord, create_text_records
 
 ResultT = TypeVar("ResultT")
 
@@ -207,17 +208,19 @@ class Router:
         return await self.flush_decision_async(self._route_vector(embedding, create_options(cost_weight, keywords)))
 
     def route_with_table_options(
-        self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions]
-    ) -> Decision:
+        self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions],
+        text_records: Sequence[TextRecord] = (),
+    ) -> Decision:  # fmt: skip
         """Call `get_options` with the table that makes the decision. It must not call this Router.
 
+        `text_records` has one entry if `embedding` is that of a text.
         Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before acting on the result.
         """
         with self._mutex:
             engine = self._get_engine()
             table = engine.get_table()
             embedding = None if embedding is None else table.convert_embeddings(embedding, axis_count=1)
-            return engine.route_query(table, embedding, get_options(table))
+            return engine.route_query(table, embedding, get_options(table), text_records)
 
     def flush_decision(self, decision: Decision) -> Decision:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
@@ -301,27 +304,32 @@ class Router:
 
     def _route_text(self, text: str, options: RouteOptions) -> Decision:
         def route_row(
-            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int]
-        ) -> Decision:
+            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int],
+            text_records: list[TextRecord],
+        ) -> Decision:  # fmt: skip
             input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
-            return engine.route_query(table, embeddings[0], msgspec.structs.replace(options, input_tokens=input_tokens))
+            text_options = msgspec.structs.replace(options, input_tokens=input_tokens)
+            return engine.route_query(table, embeddings[0], text_options, text_records)
 
         return self._route_texts([text], route_row)
 
     def _route_texts(
-        self, texts: list[str], route_rows: Callable[[DecisionEngine, RoutingTable, Array, list[int]], ResultT]
+        self,
+        texts: list[str],
+        route_rows: Callable[[DecisionEngine, RoutingTable, Array, list[int], list[TextRecord]], ResultT],
     ) -> ResultT:
         """Embed outside the mutex, and again if a table with another embedder has come into force meanwhile."""
         embedder, embeddings, token_counts = None, np.empty((0, 0), np.float32), list[int]()
+        text_records: list[TextRecord] = []
         while True:
             with self._mutex:
                 engine = self._get_engine()
                 table = engine.get_table()
                 if embedder is engine.get_embedder():
-                    return route_rows(engine, table, embeddings, token_counts)
+                    return route_rows(engine, table, embeddings, token_counts, text_records)
                 embedder = engine.get_embedder()
             embeddings = np.empty((len(texts), table.embedding_space.dimension), np.float32)
-            token_counts = embedder.embed_into(texts, embeddings)
+            token_counts, text_records = embedder.embed_into(texts, embeddings), create_text_records(texts, embedder)
 
     def _start_feedback_queue(self) -> None:
         self._feedback_queue = FeedbackQueue(self._feedback_log)
@@ -354,9 +362,12 @@ class Router:
 def _route_rows(
     options: RouteOptions, input_tokens: ArrayLike | None, cached_tokens: ArrayLike | None, engine: DecisionEngine,
     table: RoutingTable, embeddings: Array, estimated_token_counts: list[int] | None = None,
+    text_records: Sequence[TextRecord] = (),
 ) -> BatchDecision:  # fmt: skip
     input_tokens = estimated_token_counts if input_tokens is None else input_tokens
-    *_, result = engine.route_batch(table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT, cached_tokens)
+    *_, result = engine.route_batch(
+        table, embeddings, options, input_tokens, _BATCH_STEP_ROW_COUNT, cached_tokens, text_records
+    )
     assert result is not None  # The mutex keeps the table from changing.
     batch, id_parts = result
     return msgspec.structs.replace(batch, decision_ids=msgspec.json.decode(b"".join(id_parts)) or ())

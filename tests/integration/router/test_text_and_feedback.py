@@ -13,9 +13,12 @@ import pytest
 import fedrouter
 from fedrouter.cli.client_delivery import ErasureSender
 from fedrouter.embedders import estimate_token_count
+from fedrouter.embedders.excerpts import create_excerpts
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry
-from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.identifiers import get_short_decision_id, parse_hash
+from fedrouter.router.audit.reader import find_record
 from tests.support.cluster import run_command, wait_until
 from tests.support.embedder import get_test_spec, load_test_embedder
 from tests.support.routing import TOKEN, create_blend, create_embeddings, read_feedback_rows
@@ -71,6 +74,29 @@ def test_every_caller_routes_text_like_the_table(publisher, start_node, tmp_path
     decisions = asyncio.run(route_mixed_requests())
     assert decisions[::2] == decisions[1::2] == expected
     assert replay_log(publisher, node)["is_verified"]
+
+
+def test_every_caller_records_the_digest_and_the_excerpt_of_a_text(publisher, start_node, tmp_path):
+    publisher.publish_table(5, embedder=get_test_spec())
+    node, labels = start_node().wait_for_version(5), {"client": "\U0001f600" * 128, "matter": "\U0001f601" * 128}
+    texts = ["Did Okafor breach\nthe lease?", "Что такое аренда?", "Summarize this deed: " + "the tenant pays, " * 9000]
+    excerpts = [excerpt.decode() for excerpt in create_excerpts(texts, load_test_embedder().word_filter)]
+    digests = list(map(compute_text_digest, texts))
+    router = fedrouter.Router(publisher.credentials, tmp_path / "data", floor_directory=tmp_path / "floor")
+    with router, fedrouter.RouterClient(node.url, TOKEN) as client:
+        callers = (router, router.record_feedback, router), (client, client.send_feedback, node)
+        for caller, send_feedback, owner in callers:
+            ids = [caller.route_text(text, **labels).decision_id for text in texts]
+            ids += caller.route_text_batch(texts, **labels).decision_ids
+            ids += [get_short_decision_id(caller.route_text(texts[0]).decision_id)]
+            ids += [caller.route(load_test_embedder().embed_texts(texts)[0]).decision_id]
+            for decision_id in ids:
+                send_feedback(decision_id, quality=1, cost=0.01)
+            rows, expected_digests = read_feedback_rows(owner.data_directory), [*digests, *digests, digests[0], 0]
+            assert [row["excerpt"] for row in rows] == [*excerpts, *excerpts, None, None]
+            assert [parse_hash(row["text_digest"] or "") for row in rows] == expected_digests
+            assert [find_record(owner.data_directory, value).text_digest for value in ids] == expected_digests
+            assert rows[2]["matter"] == labels["matter"] and "Okafor" not in json.dumps(rows)
 
 
 def test_embedder_and_blend_change_under_traffic(publisher, start_node):

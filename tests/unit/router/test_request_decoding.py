@@ -19,6 +19,7 @@ from fedrouter.router.context import pack_context
 from fedrouter.router.serving import batch_decoding
 from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch
 from fedrouter.router.serving.request_decoding import QueryDecoder
+from fedrouter.router.text_records import create_text_contexts, create_text_records
 
 pytestmark = pytest.mark.filterwarnings("ignore:overflow encountered")
 
@@ -42,7 +43,7 @@ TOKENS = st.sampled_from([b'"', b"\\", b"[", b"]", b",", b"{", b"}", b":", b"1",
 
 
 class HashEmbedder:
-    is_inline = True
+    is_inline, word_filter = True, None
 
     def embed_into(self, texts, vectors):
         vectors[: len(texts)] = list(map(hash_text, texts))
@@ -80,6 +81,9 @@ def check_bodies(decoder, bodies):
         expected_parameters = hash_fields(fields.get("cost_weight"), fields.get("allowed_models"), *counts)
         assert decoder.parameters[row].tobytes() == expected_parameters
         expected_context = pack_context(fields.get("client"), fields.get("matter"), True, 0)
+        if "query" in fields:
+            records = create_text_records([fields["query"]], HashEmbedder)
+            expected_context = create_text_contexts(expected_context, records).tobytes()
         assert decoder.contexts[row].tobytes().startswith(expected_context)
     return [index not in errors for index in range(len(bodies))]
 

@@ -440,6 +440,7 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     pairs = zip(create_rows(100, 2, client=None), erased_rows, strict=True)
     repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
     assert summarize_text_log(tmp_path, rows + convert_to_feedback(repeats)).sizes.sum() == query_count
+    assert LedgerStore(tmp_path / "state").load_ledger().waiting_queries.count < 100
 
 
 def create_german_rows(separator):

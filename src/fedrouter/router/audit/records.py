@@ -10,14 +10,14 @@ from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import DECISION_DTYPE, MASK_SIZE, PARAMETER_DTYPE
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
 from fedrouter.router.byte_kernels import copy_bytes
-from fedrouter.router.context import CONTEXT_DTYPE
+from fedrouter.router.context import CONTEXT_DTYPE, LABELS_SIZE_OFFSET
 
 # Offsets and sizes in 32-bit words. A record has only those words of `allowed_mask` that its table's models need.
 _TIME_OFFSET = 2
 _PARAMETER_OFFSET = 4
 _PARAMETER_SIZE, _DECISION_SIZE = PARAMETER_DTYPE.itemsize // 4, DECISION_DTYPE.itemsize // 4
 _MASK_END = (cast(Any, PARAMETER_DTYPE.fields)["allowed_mask"][1] + MASK_SIZE) // 4
-_CONTEXT_SIZE = CONTEXT_DTYPE.itemsize
+_CONTEXT_SIZE = LABELS_SIZE_OFFSET  # With the text's digest.
 # Before format version 5. Each rank has one byte of `ranking`.
 _VERSION_4_FIELDS = [
     ("parameters", [
@@ -55,6 +55,7 @@ def get_record_dtype(dimension: int, model_count: int, format_version: int = AUD
             ("time_ms", "<u8"),
             *([("parameters", parameters), ("decision", DECISION_DTYPE)] if format_version > 4 else _VERSION_4_FIELDS),
             *([("context", CONTEXT_DTYPE)] if format_version > 1 else []),
+            *([("text_digest", "<u8")] if format_version > 4 else []),
             ("query", "u1", (dimension + 3) // 4 * 4),
         ]
     )

@@ -16,6 +16,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch, is_raw_batch
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state.counters import RequestCounters
+from fedrouter.router.text_records import TextRecord, create_text_records
 
 MAX_BATCH_BODY_SIZE = 128 << 20
 
@@ -121,20 +122,21 @@ class BatchRouter:
                 body, table.embedding_space.dimension
             )
             options.check_version(engine.get_table().version)
-        embedder, embeddings = None, rows
+        embedder, embeddings, text_records = None, rows, list[TextRecord]()
         # Between two steps, a new table may come into force, and with it another embedder.
         while True:
             table, factor = engine.get_table(), self._get_step_factor()
             if isinstance(rows, list) and embedder is not engine.get_embedder():
                 embedder = engine.get_embedder()
-                embeddings, token_counts = yield from _embed_texts(embedder, rows, factor * _EMBEDDING_STEP_SIZE)
+                step_size = factor * _EMBEDDING_STEP_SIZE
+                embeddings, token_counts, text_records = yield from _embed_texts(embedder, rows, step_size)
                 input_tokens = token_counts if input_tokens is None else input_tokens
                 continue
             if not isinstance(rows, list):
                 engine.check_vector_options(options)
             embeddings = table.convert_embeddings(embeddings, axis_count=2)
             for result in engine.route_batch(
-                table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT, cached_tokens
+                table, embeddings, options, input_tokens, factor * _STEP_ROW_COUNT, cached_tokens, text_records
             ):
                 if result is not None:
                     return result
@@ -149,12 +151,14 @@ def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview]
 
 def _embed_texts(
     embedder: Embedder, texts: list[str], min_step_size: int
-) -> Generator[Awaitable[None] | None, None, tuple[NDArray[np.float32], list[int]]]:
-    """Return the embeddings and the estimated token counts."""
+) -> Generator[Awaitable[None] | None, None, tuple[NDArray[np.float32], list[int], list[TextRecord]]]:
+    """Return the embeddings, the estimated token counts and the text records."""
     embeddings = np.empty((len(texts), embedder.embedding_space.dimension), np.float32)
     token_counts: list[int] = []
+    text_records: list[TextRecord] = []
 
     def embed_step(end: int) -> None:
+        text_records.extend(create_text_records(texts[len(token_counts) : end], embedder))
         token_counts.extend(embedder.embed_into(texts[len(token_counts) : end], embeddings[len(token_counts) :]))
 
     step_size = 0
@@ -165,4 +169,4 @@ def _embed_texts(
             if embedder.is_inline:
                 embed_step(end)
             yield None if embedder.is_inline else asyncio.to_thread(embed_step, end)
-    return embeddings, token_counts
+    return embeddings, token_counts, text_records

@@ -22,6 +22,7 @@ from fedrouter.router.serving.decision_encoding import DecisionEncoder
 from fedrouter.router.serving.load_shedding import LoadShedder
 from fedrouter.router.serving.request_decoding import QueryDecoder, RouteRequest, decode_embedding, decode_route_request
 from fedrouter.router.state.counters import RequestCounters
+from fedrouter.router.text_records import create_text_records
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
 _MAX_QUEUE_LENGTH = MAX_TOKEN_ROW_COUNT
@@ -215,7 +216,9 @@ class QueryQueue:
             if request.input_tokens is None:
                 request = msgspec.structs.replace(request, input_tokens=token_count)
             table = engine.get_table()
-        return encode_json_reply(await engine.flush_decision_async(engine.route_query(table, embeddings[0], request)))
+        text_records = create_text_records([request.query], embedder) if request.query and embedder else ()
+        decision = engine.route_query(table, embeddings[0], request, text_records)
+        return encode_json_reply(await engine.flush_decision_async(decision))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)

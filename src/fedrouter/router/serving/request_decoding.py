@@ -24,6 +24,7 @@ from fedrouter.router.serving.body_parsing import (
     SLOT_COUNT,
     load_body_parsing,
 )
+from fedrouter.router.text_records import create_text_records, write_text_records
 
 MAX_ROUTE_BODY_SIZE = 2 << 20
 
@@ -162,7 +163,9 @@ class QueryDecoder:
         return errors
 
     def _embed_texts(self, texts: list[str], rows: list[int], is_in_order: bool) -> None:
-        estimates = self._get_embedder().embed_into(texts, self.embeddings if is_in_order else self._text_embeddings)
+        embedder = self._get_embedder()
+        estimates = embedder.embed_into(texts, self.embeddings if is_in_order else self._text_embeddings)
+        write_text_records(self.contexts, rows, create_text_records(texts, embedder))
         if not is_in_order:
             self.embeddings[rows] = self._text_embeddings[: len(texts)]
         token_counts = self._token_counts
