@@ -39,3 +39,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has spent its monthly_budget, and uses the cheapest model or refuses requests."
+  # A drop counts if it exceeds 0.05 by three standard errors, which are at most 0.5 / sqrt(count) for grades from 0 to 1.
+  # A bad table lowers the mean of all grades, and a provider's change those of one model.
+  - name: fedrouter-gateway-grades
+    interval: 5m
+    rules:
+      - alert: GatewayGradesFalling
+        expr: >-
+          sum (increase(fedrouter_gateway_graded_quality_sum[14d] offset 1h))
+            / sum (increase(fedrouter_gateway_graded_quality_count[14d] offset 1h))
+          - sum (increase(fedrouter_gateway_graded_quality_sum[1h]))
+            / sum (increase(fedrouter_gateway_graded_quality_count[1h]))
+          > 0.05 + 1.5 * sqrt(
+            1 / sum (increase(fedrouter_gateway_graded_quality_count[1h]))
+            + 1 / sum (increase(fedrouter_gateway_graded_quality_count[14d] offset 1h)))
+        labels: {severity: warning}
+        annotations:
+          summary: "The last hour's grades are {{ $value | printf \"%.2f\" }} below those of the two weeks before. See /report."
+      - alert: GatewayGradesFallingSlowly
+        expr: >-
+          sum (increase(fedrouter_gateway_graded_quality_sum[14d] offset 1d))
+            / sum (increase(fedrouter_gateway_graded_quality_count[14d] offset 1d))
+          - sum (increase(fedrouter_gateway_graded_quality_sum[1d]))
+            / sum (increase(fedrouter_gateway_graded_quality_count[1d]))
+          > 0.05 + 1.5 * sqrt(
+            1 / sum (increase(fedrouter_gateway_graded_quality_count[1d]))
+            + 1 / sum (increase(fedrouter_gateway_graded_quality_count[14d] offset 1d)))
+        labels: {severity: warning}
+        annotations:
+          summary: "The last day's grades are {{ $value | printf \"%.2f\" }} below those of the two weeks before. See /report."
+      - alert: GatewayModelGradesFalling
+        expr: >-
+          sum by (model) (increase(fedrouter_gateway_graded_quality_sum[14d] offset 1d))
+            / sum by (model) (increase(fedrouter_gateway_graded_quality_count[14d] offset 1d))
+          - sum by (model) (increase(fedrouter_gateway_graded_quality_sum[1d]))
+            / sum by (model) (increase(fedrouter_gateway_graded_quality_count[1d]))
+          > 0.05 + 1.5 * sqrt(
+            1 / sum by (model) (increase(fedrouter_gateway_graded_quality_count[1d]))
+            + 1 / sum by (model) (increase(fedrouter_gateway_graded_quality_count[14d] offset 1d)))
+        labels: {severity: warning}
+        annotations:
+          summary: "The last day's grades of {{ $labels.model }} are {{ $value | printf \"%.2f\" }} below those of the two weeks before. See /report."

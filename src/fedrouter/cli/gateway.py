@@ -8,7 +8,7 @@ from pathlib import Path
 from typing import Annotated
 
 import typer
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from fedrouter.cli import gateway_keys
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, format_value, print_result, print_start
@@ -71,20 +71,30 @@ def report_spend(
     month: Annotated[str | None, typer.Option(help="YYYY-MM, in UTC. The default is the current month.")] = None,
     baseline_model: Annotated[str | None, typer.Option(help="Estimate the saving against this model.")] = None,
     csv_path: Annotated[Path | None, typer.Option("--csv", help="Write one row per model, labels and user.")] = None,
-    html_path: Annotated[Path | None, typer.Option("--html", help="Write the report as a page.")] = None,
+    html_path: Annotated[Path | None, typer.Option("--html", help="Write the page that /report shows.")] = None,
+    client: Annotated[str | None, typer.Option(help="Also list the providers that got this client's text.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Print a month's spend by model, client, matter and user."""
+    """Print a month's spend by model, client, matter, team and user, and the results of shadow mode or a holdout."""
+    from fedrouter.firm_store.core import FirmStore
     from fedrouter.formats.usage import get_month
+    from fedrouter.integrations.report.overview import UsageReader
+    from fedrouter.integrations.report.page import format_recipients, render_page
     from fedrouter.integrations.usage.report import create_report
 
     report = create_report(data_directory, month or get_month(time.time()), baseline_model, store_url)
     if csv_path is not None:
         write_file_atomically(csv_path, report.format_csv().encode("utf-8-sig"))  # Excel needs the byte order mark.
-    if html_path is not None:
-        write_file_atomically(html_path, report.render_page().encode())
-    sections = ["\n".join(report.describe_total()), *map(format_value, report.format_tables().values())]
-    print_result(report, as_json, "\n\n".join(sections))
+    with FirmStore(store_url, data_directory) as store:
+        reader = UsageReader(store, data_directory, report.month)
+        findings, recipients = reader.read_findings(), reader.read_recipients(client) if client else None
+        if html_path is not None:
+            write_file_atomically(html_path, render_page(reader.read_overview(baseline_model, client)).encode())
+    sections = ["\n".join([*report.describe_total(), *findings.describe_results()])]
+    sections += map(format_value, report.format_tables().values())
+    if recipients is not None:
+        sections.append(format_value(format_recipients(recipients) or "No call is recorded under that client."))
+    print_result(asdict(report) | asdict(findings) | {"recipients": recipients}, as_json, "\n\n".join(sections))
 
 
 @app.command("simulate-models")

@@ -18,6 +18,7 @@ from sqlalchemy import (
     ColumnElement,
     Connection,
     Double,
+    Executable,
     Index,
     Table,
     Text,
@@ -247,15 +248,22 @@ def list_totals(
     statement = select(*(totals.c[name] for name in (*KEY_NAMES, *SUM_NAMES)))
     if periods is not None:
         statement = statement.where(bulk.is_in(connection, totals.c.period, periods))
+    rows, additions = sum_missing_records(connection, statement, local_records)
+    additions = [total for total in additions if periods is None or total.period in periods]
+    return merge_totals([*(UsageTotal(*row) for row in rows), *additions])
+
+
+def sum_missing_records(
+    connection: Connection, statement: Executable, local_records: Sequence[UsageRecord]
+) -> tuple[list[Sequence[Any]], list[UsageTotal]]:
+    """Return the rows of `statement`, and the totals of those `local_records` that the store lacked when it ran."""
     missing_records = _index_records(connection, local_records)
     while True:
         stored_ids = {record.decision_id for record in find_records(connection, missing_records)}
-        result = [UsageTotal(*row) for row in connection.execute(statement).all()]
+        rows: list[Sequence[Any]] = list(connection.execute(statement).all())
         # In PostgreSQL, each statement sees the commits before it.
         if len(find_records(connection, missing_records)) == len(stored_ids):
-            break
-    additions = sum_records(record for key, record in missing_records.items() if key not in stored_ids)
-    return merge_totals([*result, *(total for total in additions if periods is None or total.period in periods)])
+            return rows, sum_records(record for key, record in missing_records.items() if key not in stored_ids)
 
 
 @TOPIC.procedure("read")

@@ -40,6 +40,7 @@ class UsageTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
     expected_quality: float = 0.0
     routed_cost: float = 0.0
     routed_quality: float = 0.0
+    trial_size: int = 0
     grade_count: int = 0
     quality_sum: float = 0.0
 

@@ -16,6 +16,7 @@ from fedrouter.formats.pricing import CostSource
 Outcome = Literal["answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding"]
 
 FIRM_SCOPE = "firm"
+TRIAL_GROUP_COUNT = 64
 
 
 class Caller(NamedTuple):
@@ -36,7 +37,8 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     A cost at list prices has the version of the table that stated them, and `price_factor`, its ratio to the cost at
     the registered prices. `is_substituted` means that the provider let another model answer. `decision_id` is the
     short ID, with a suffix such as `-judge` for a decision's other calls. The `routed_` fields hold what routing would
-    have chosen for a request that another model answers. `quality` is the answer's latest grade.
+    have chosen for a request that another model answers. `quality` is the answer's latest grade. Both arms of a
+    holdout have a random `trial_group` from 1, and a `trial_size` that does not depend on the model.
     """
 
     decision_id: str
@@ -66,6 +68,7 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_holdout: bool = False
     trial_group: int = 0
     quality: float | None = None
+    trial_size: int = 0
 
     def get_caller(self) -> Caller:
         return Caller(self.user, self.team, self.key)

@@ -20,7 +20,7 @@ class RoutingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, k
     when_budget_spent: BudgetPolicy = DEFAULT_BUDGET_POLICY
 
 
-class DecisionReport(msgspec.Struct, frozen=True, gc=False):
+class DecisionReport(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     """What a caller learns about the decision for the model that answered. docs/gateway.md describes each field."""
 
     model: str
@@ -37,6 +37,7 @@ class DecisionReport(msgspec.Struct, frozen=True, gc=False):
     input_tokens: int
     is_embedded: bool
     provider: str = ""
+    routed_model: str = ""
 
     def create_headers(self) -> dict[str, str]:
         return {

@@ -1,5 +1,6 @@
 """One request through its attempts."""
 
+import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -81,13 +82,11 @@ class RoutedRequest:
     Each attempt is a decision of its own, from the table in force at its time. The rules act only through the
     decision's `allowed_models` and `cost_weight`, so the audit log replays it. `fields` has no routing parameters.
     With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
-    Only `allowed_providers` receive its text. `trial_fields` go into its usage records, and `conversation_tag` into
-    the PreviousTurn of the next request.
+    Only `allowed_providers` receive its text. `conversation_tag` goes into the next request's PreviousTurn.
     """
 
     is_retry = False
     allowed_providers: AllowedProviders = None
-    trial_fields: Mapping[str, Any] = {}
     conversation_tag = 0
     previous_turn: PreviousTurn | None = None
     _may_add_model = True
@@ -175,7 +174,9 @@ class RoutedRequest:
             self._select_models(table := owner.node.table)
             if table.embedding_space != self._space:
                 embedder = owner.get_embedder(table)
-                self._embedding = await owner.embed_messages(embedder, messages) if self.may_embed() else None
+                if (may_embed := self.may_embed()) and owner.embedder_provider is not None and not embedder.is_inline:
+                    await self._record_embedding(owner.embedder_provider)
+                self._embedding = await owner.embed_messages(embedder, messages) if may_embed else None
                 self._space = embedder.embedding_space
             reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
             try:
@@ -228,6 +229,12 @@ class RoutedRequest:
         is_billed = may_be_billed or bool(reported and reported.cost)
         self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent)
 
+    def end_token_count(self, attempt: Attempt, is_sent: bool) -> None:
+        """In place of `end_attempt`, for a call that only counts tokens."""
+        self._owner.stalls.exempt_call(attempt.call)
+        record = attempt.estimate.mark_unbilled(is_sent)
+        self._owner.usage.append_record(replace(record, outcome="token_count") if is_sent else record)
+
     def record_failure(self, attempt: Attempt, kind: ErrorKind, retry_after_seconds: float = 0.0) -> None:
         self._owner.stalls.discard_call(attempt.call)
         name = attempt.endpoint.name if kind is ErrorKind.PROVIDER else attempt.decision.model
@@ -275,6 +282,15 @@ class RoutedRequest:
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
         return record
+
+    async def _record_embedding(self, provider: str) -> None:
+        """A hosted embedder receives the text before there is a decision, so the record has an ID of its own."""
+        labels = self._options.client or "", self._options.matter or ""
+        record = UsageRecord(f"{secrets.token_hex(10)}-0-embedding", int(time.time()), "", *labels, 0, 0, 0, 0.0, False)
+        self._owner.usage.append_record(
+            replace(record, outcome="embedding", provider=provider, **self.caller._asdict())
+        )
+        await self._owner.usage.wait_until_logged()
 
     def _compute_highest_reservation(self) -> float:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
@@ -327,7 +343,6 @@ class RoutedRequest:
         record = UsageRecord(
             get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage,
             "answer", *self.caller, decision.provider or "", decision.expected_cost, decision.expected_quality,
-            **self.trial_fields,
         )  # fmt: skip
         if self.profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.
@@ -368,7 +383,7 @@ class RoutedRequest:
         names = [endpoint.name for endpoint in self._list_endpoints(model)] if scope is PROVIDER_SCOPE else [model]
         return all(self._probe_times_by_scope.get(scope, {}).get(name, now) > now for name in names)
 
-    def _decide(self, now: float) -> tuple[Decision, "_Preference"] | None:
+    def _decide(self, now: float) -> tuple[Decision, "Preference"] | None:
         """Use the first preference in which a model passes the node's blocks, `min_quality` and `max_cost`.
 
         Return None if a table of another embedding space has come into force.
@@ -378,8 +393,8 @@ class RoutedRequest:
             for scope in (PROVIDER_SCOPE, self._refusal_scope)
             if (probe_times := self._owner.circuits.get_open_circuits(scope))
         }
-        preferences: list[_Preference] = []
-        rejected_preferences: list[_Preference] = []
+        preferences: list[Preference] = []
+        rejected_preferences: list[Preference] = []
 
         def get_options(table: RoutingTable) -> RouteOptions:
             if table is not self._table:
@@ -406,27 +421,27 @@ class RoutedRequest:
                 self._owner.record_embedder_failure(error)
                 self._embedding = None
 
-    def _list_preferences(self, now: float) -> Iterator["_Preference"]:
+    def _list_preferences(self, now: float) -> Iterator["Preference"]:
         """Yield the working endpoints of the tried models, then the untried models, then the other endpoints."""
         reasons = self._reasons | DecisionReason.FALLBACK | DecisionReason.OTHER_ENDPOINT
         models = [name for name in self._spare_endpoints if name in self._capable_models and self._list_endpoints(name)]
         skipped = [name for name in models if self._is_skipped(PROVIDER_SCOPE, name, now)]
-        yield from (_Preference((name,), (), reasons) for name in reversed(models) if name not in skipped)
+        yield from (Preference((name,), (), reasons) for name in reversed(models) if name not in skipped)
         yield from (entry for entry in self._list_untried_preferences(now) if entry.models or not models)
-        yield from (_Preference((name,), (), reasons) for name in skipped)
+        yield from (Preference((name,), (), reasons) for name in skipped)
 
-    def _list_untried_preferences(self, now: float) -> Iterator["_Preference"]:
+    def _list_untried_preferences(self, now: float) -> Iterator["Preference"]:
         """Yield the conversation's model if it is held, then the models with closed circuits, then all."""
         all_models, reasons = self._capable_models, self._reasons
         if self.refusals_by_model:
             all_models = [name for name in all_models if self._may_add_model and name not in self.refusals_by_model]
             reasons |= DecisionReason.FALLBACK
-        widest = preferred = working = _Preference(tuple(all_models), (), reasons)
+        widest = preferred = working = Preference(tuple(all_models), (), reasons)
         for scope in self._probe_times_by_scope:
             if skipped := tuple(name for name in preferred.models if self._is_skipped(scope, name, now)):
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
                 models = tuple(name for name in preferred.models if name not in skipped)
-                preferred = _Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
+                preferred = Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
                 working = preferred if scope is PROVIDER_SCOPE else working
         preferred, working = (entry if entry.models else widest for entry in (preferred, working))
         if (turn := self.previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
@@ -444,7 +459,7 @@ class RoutedRequest:
             yield self._apply_loss_limit(preferred)
         yield self._apply_loss_limit(widest)
 
-    def _apply_loss_limit(self, preference: "_Preference") -> "_Preference":
+    def _apply_loss_limit(self, preference: "Preference") -> "Preference":
         """Count the loss from the best eligible model, also if that has failed, as `Decision.fallback_models` does.
 
         If no model within the limit is left, the one with the highest quality answers.
@@ -479,7 +494,7 @@ class RoutedRequest:
         saving = compute_cache_saving(turn, self._models[turn.model], estimates[turn.model].cost, input_tokens)
         return should_hold_model(turn.model, estimates, saving, self._cost_weight)
 
-    def _create_options(self, preference: "_Preference") -> RouteOptions:
+    def _create_options(self, preference: "Preference") -> RouteOptions:
         options = replace(
             self._options, allowed_models=preference.models,
             input_tokens=min(self.profile.input_tokens, MAX_INPUT_TOKENS),
@@ -500,7 +515,7 @@ def _read_user(fields: Mapping[str, Any]) -> str:
     return "".join(filter(str.isprintable, user[:_MAX_USER_LENGTH])) if isinstance(user, str) else ""
 
 
-class _Preference(msgspec.Struct, frozen=True, gc=False):
+class Preference(msgspec.Struct, frozen=True, gc=False):
     """A set of models to decide among. `skipped_models` were left out for their open circuits."""
 
     models: tuple[str, ...]
@@ -508,5 +523,5 @@ class _Preference(msgspec.Struct, frozen=True, gc=False):
     reasons: DecisionReason
     max_quality_loss: float | None = None  # It replaces the request's.
 
-    def hold_model(self, model: str, reason: DecisionReason) -> "_Preference":
-        return _Preference((model,), self.skipped_models, self.reasons | reason)
+    def hold_model(self, model: str, reason: DecisionReason) -> "Preference":
+        return Preference((model,), self.skipped_models, self.reasons | reason)

@@ -51,7 +51,7 @@ def test_report_and_budget_span_workers_and_restarts(start_gateway, upstream, se
     rows = [(row["client"], round(row["cost"], 6), round(row["saving"], 6)) for row in report["clients"]]
     assert rows == [("Acme", 0.05, 0.03), ("Beta", 0.04, 0)]
     text = run_command(*arguments, "--csv", tmp_path / "spend.csv", "--html", tmp_path / "spend.html").stdout
-    assert "3 requests cost $0.0900" in text and "saving of $0.0300" in (tmp_path / "spend.html").read_text()
+    assert "3 requests cost $0.0900" in text and "saving</dt><dd>$0.0300" in (tmp_path / "spend.html").read_text()
     assert len((tmp_path / "spend.csv").read_text().splitlines()) == 4
 
     with start_gateway(upstreams, **settings) as gateway:

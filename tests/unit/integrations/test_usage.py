@@ -23,6 +23,8 @@ from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import UsageRecord, get_day, get_month
+from fedrouter.integrations.report.overview import UsageReader
+from fedrouter.integrations.report.page import render_page
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
 from fedrouter.integrations.shared_memory import get_map_path
@@ -98,7 +100,8 @@ def test_report_sums_one_month(directory, store_url):
     assert {row.client: row.saving for row in report.clients} == pytest.approx({"=<b>Beta": 0, "": 1, "Acme": 0.8})
     assert (report.total.cost, report.total.estimated_count) == (3.75, 1)
     assert next(csv.DictReader(io.StringIO(report.format_csv())))["client"] == "'=<b>Beta"
-    assert "=&lt;b&gt;Beta" in report.render_page()
+    with FirmStore(store_url, directory) as store:
+        assert "=&lt;b&gt;Beta" in render_page(UsageReader(store, directory, "2027-2").read_overview("large", None))
     # "small" has no prices. Its requests have as many tokens as the one of "large".
     assert get_report("2027-02", "small").total.saving == pytest.approx(0.75 - 3)
     assert get_report("2026-01").rows == []

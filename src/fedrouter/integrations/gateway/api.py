@@ -12,6 +12,7 @@ from fedrouter.integrations.gateway.access import AccessControl, Permission, com
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.openapi import Model, ModelList, create_openapi_document
+from fedrouter.integrations.gateway.report_page import ReportPage
 from fedrouter.integrations.gateway.requests import HeadFields, read_head_fields
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
@@ -36,7 +37,9 @@ class GatewayApi:
         self._router, self._completions, self._metrics, self._access = router, completions, metrics, access
         render_metrics = functools.partial(metrics.render_text, router)
         probes = ProbeEndpoints(self._get_table, self._get_readiness, render_metrics, create_openapi_document())
+        report = ReportPage(router.node.store, access, lambda: completions.config.settings.baseline_model)
         self._endpoints = probes.endpoints | {
+            b"/report": (b"GET", Endpoint(report.start_reply)),
             b"/v1/feedback": (b"POST", Endpoint(self._start_feedback, MAX_FEEDBACK_BODY_SIZE)),
             b"/v1/blend": (b"PUT", create_blend_endpoint(router.node.blend_path)),
             b"/v1/erasures": (b"POST", create_erasure_endpoint(router.node.settings)),

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import time
+from collections.abc import Callable
 from typing import Protocol, cast
 
 import msgspec
@@ -41,6 +42,7 @@ from fedrouter.integrations.rules.provider_errors import (
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.text_router import TextRouter
+from fedrouter.integrations.trials import HoldoutRequest, ShadowRequest
 
 _WATCH_INTERVAL_SECONDS = 0.1
 # Per interval, so that a backlog leaves time for new requests.
@@ -122,7 +124,7 @@ class CompletionService:
                 request = restrict_request(request, fields, grant, self.config)
                 if head.path.endswith(_TOKEN_COUNT_SUFFIX):
                     self._rate_limiter.admit_request(grant.rate_limits, 0)
-                    return await count_tokens(request, functools.partial(self._start_routing, request, grant))
+                    return await count_tokens(request, lambda: self._start_routing(request, grant, is_completion=False))
                 routing = self._start_routing(request, grant)
                 routing.is_retry = fields.is_retry
                 if grant.rate_limits:
@@ -141,9 +143,18 @@ class CompletionService:
         for call in self._calls:
             call.upstream.interrupt_stream()
 
-    def _start_routing(self, request: ModelRequest, grant: Grant) -> RoutedRequest:
-        options = request.options if request.model == AUTO_MODEL else narrow_models(request.options, (request.model,))
-        routing = RoutedRequest(self._router, request.api, request.fields, options, request.header_lines, grant.caller)
+    def _start_routing(self, request: ModelRequest, grant: Grant, is_completion: bool = True) -> RoutedRequest:
+        settings, options, is_named = self.config.settings, request.options, request.model != AUTO_MODEL
+        create_routing: Callable[..., RoutedRequest] = RoutedRequest
+        if settings.shadow and is_completion:
+            create_routing = functools.partial(
+                ShadowRequest, request.model if is_named else str(settings.baseline_model)
+            )
+        elif is_named:
+            options = narrow_models(options, (request.model,))
+        elif settings.holdout_share:
+            create_routing = functools.partial(HoldoutRequest, str(settings.baseline_model), settings.holdout_share)
+        routing = create_routing(self._router, request.api, request.fields, options, request.header_lines, grant.caller)
         routing.allowed_providers = self.config.client_rules.find_providers(options.client)
         return routing
 

@@ -36,6 +36,7 @@ class Upstream(ModelEndpoint):
     def __init__(self, model: str, settings: EndpointSettings, name: str | None = None) -> None:
         self.model, self.upstream_model = model, settings.model or model
         self.timeout_seconds = settings.timeout_seconds or _DEFAULT_TIMEOUT_SECONDS
+        self.uses_stated_cost = settings.uses_stated_cost is not False
         # `stream_options` makes a chat stream report its usage. It is sent from this time on.
         self.stream_options_time = math.inf if "stream_options" in settings.unsupported else -math.inf
         try:

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 import numpy as np
 from prometheus_client import generate_latest
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric, SummaryMetricFamily
 from prometheus_client.registry import Collector
 
 from fedrouter.integrations.gateway.reloading import MAX_MODEL_NAME_COUNT
@@ -38,8 +38,7 @@ class GradeOutcome(enum.IntEnum):
     FAILED = -2
 
 
-_DURATION_OFFSET = len(Outcome)
-_UPSTREAM_COUNTER_COUNT = _DURATION_OFFSET + 1
+_DURATION_OFFSET, _GRADE_COUNT_OFFSET, _QUALITY_OFFSET, _UPSTREAM_COUNTER_COUNT = range(len(Outcome), len(Outcome) + 4)
 _EMBEDDER_FAILURE_INDEX = -1
 
 
@@ -73,6 +72,12 @@ class GatewayMetrics(Collector):
         self._values[offset + outcome] += 1
         self._values[offset + _DURATION_OFFSET] += int(duration_seconds * 1e6)
 
+    def count_quality(self, model: str, quality: float) -> None:
+        """Another gateway may have answered, with a model that this one lacks."""
+        if (offset := self._offsets.get(model)) is not None:
+            self._values[offset + _GRADE_COUNT_OFFSET] += 1
+            self._values[offset + _QUALITY_OFFSET] += round(quality * 1e6)
+
     def count_embedder_failure(self) -> None:
         self._values[_EMBEDDER_FAILURE_INDEX] += 1
 
@@ -88,9 +93,13 @@ class GatewayMetrics(Collector):
         calls = CounterMetricFamily(_PREFIX + "upstream_calls", "Ended upstream calls.", labels=["model", "outcome"])
         seconds = CounterMetricFamily(_PREFIX + "upstream_seconds", "Duration of those calls.", labels=["model"])
         circuits = GaugeMetricFamily(_PREFIX + "upstream_failing", "1 while its circuit is open.", labels=["model"])
+        qualities = SummaryMetricFamily(
+            _PREFIX + "graded_quality", "Grades of callers and the judge.", labels=["model"]
+        )
         failing_models = self._router.get_failing_models()
         for model, offset in self._offsets.items():
             seconds.add_metric([model], totals[offset + _DURATION_OFFSET] / 1e6)
+            qualities.add_metric([model], totals[offset + _GRADE_COUNT_OFFSET], totals[offset + _QUALITY_OFFSET] / 1e6)
             for outcome in Outcome:
                 calls.add_metric([model, outcome.name.lower()], totals[offset + outcome])
             circuits.add_metric([model], model in failing_models)
@@ -105,7 +114,7 @@ class GatewayMetrics(Collector):
         grades = CounterMetricFamily(_PREFIX + "judged_answers", "Answers sampled for the judge.", labels=["outcome"])
         for grade_outcome in GradeOutcome:
             grades.add_metric([grade_outcome.name.lower()], totals[grade_outcome])
-        yield from (calls, seconds, circuits, endpoints, grades)
+        yield from (calls, seconds, circuits, endpoints, grades, qualities)
         yield GaugeMetricFamily(
             _PREFIX + "budget_cost_weight", "The lowest cost_weight that keeps the budget.",
             self._router.usage.budget_cost_weight,

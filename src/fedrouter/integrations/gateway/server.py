@@ -131,6 +131,7 @@ class GatewayServer:
         await _wait_for_table(router)
         config = self._reloader.active
         text_router = TextRouter(router, self.embedder, config.settings.upstreams, config.settings)
+        text_router.on_grade = self._metrics.count_quality
         text_router.usage.start_syncing()
         access = AccessControl(router.store, self._data_directory, self._token, text_router.usage.set_budgets)
         completions = CompletionService(text_router, config, self._metrics, access.rate_limiter)

@@ -43,6 +43,7 @@ class EndpointSettings(ModelSettings, frozen=True, kw_only=True):
     ca_certificate: Path | None = None
     proxy: str | None = None
     allow_plain_http: bool | None = None
+    uses_stated_cost: bool | None = None
 
     def __post_init__(self) -> None:
         super().__post_init__()
@@ -117,12 +118,19 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
     teams: Mapping[Name, Limits] = {}
     clients: Mapping[Name, ClientSettings] = {}
     requires_client: bool = False
+    baseline_model: ModelName | None = None
+    # Off by default, because it routes nothing. Turn it on to preview routing. See journal/holdout.md.
+    shadow: bool = False
+    # Off by default, because that share forgoes the saving. Turn it on to measure it. See journal/holdout.md.
+    holdout_share: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.0
     judge: JudgeSettings | None = None
     node: NodeOptions = msgspec.field(default_factory=NodeOptions)
 
     def __post_init__(self) -> None:
         if AUTO_MODEL in self.upstreams:
             raise ValueError(f"an upstream cannot be named {AUTO_MODEL!r}")
+        if (self.shadow or self.holdout_share or self.baseline_model) and self.baseline_model not in self.upstreams:
+            raise ValueError(f"baseline_model={self.baseline_model!r}, expected one of {list(self.upstreams)}")
         if self.judge is not None and self.judge.model not in self.upstreams:
             raise ValueError(f"[judge] has model={self.judge.model!r}, expected one of {list(self.upstreams)}")
 

@@ -44,6 +44,6 @@ async def _fetch_count(request: ModelRequest, routing: RoutedRequest) -> TokenCo
                 raise TransferError(f"status={reply.status}")
             return msgspec.json.decode(await reply.read_body(), type=TokenCount)
     finally:
-        routing.end_attempt(attempt, may_be_billed=False)
+        routing.end_token_count(attempt, is_sent=reply is not None and reply.has_connected())
         if reply is not None:
             reply.close()

@@ -72,6 +72,7 @@ class UpstreamCall:
         # The Messages API states a substitution in its usage.
         self._may_substitute = request.api is not MESSAGES_API and bool(list_upstream_fallbacks(request.fields))
         self.answer = Answer(request.api)
+        self.answer.usage.uses_stated_cost = upstream.uses_stated_cost
         self.events: list[bytes] = []
         self._hides_usage = (
             request.is_stream

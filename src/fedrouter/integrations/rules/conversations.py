@@ -8,7 +8,7 @@ from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.policy.decision import ModelEstimate
 
 # For a model without prices: a typical answer costs as much as this many input tokens.
-_TYPICAL_ANSWER_INPUT_TOKENS = 2000
+TYPICAL_ANSWER_INPUT_TOKENS = 2000
 
 
 class PreviousTurn(NamedTuple):
@@ -26,7 +26,7 @@ def compute_cache_saving(turn: PreviousTurn, settings: ModelSettings, expected_c
         return 0.0
     cached_tokens = min(turn.token_count, input_tokens)
     if settings.input_price is None or settings.cached_input_price is None:
-        cached_share = cached_tokens / (input_tokens + _TYPICAL_ANSWER_INPUT_TOKENS)
+        cached_share = cached_tokens / (input_tokens + TYPICAL_ANSWER_INPUT_TOKENS)
         return (1 - DEFAULT_CACHED_PRICE_SHARE) * cached_share * expected_cost
     return cached_tokens * (settings.input_price - settings.cached_input_price) / 1e6
 

@@ -5,10 +5,8 @@ import io
 from collections import defaultdict
 from collections.abc import Sequence
 from datetime import UTC, datetime
-from importlib import resources
 from pathlib import Path
 
-import jinja2
 import msgspec
 
 from fedrouter.errors import InvalidInputError, NotFoundError
@@ -21,8 +19,8 @@ from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.usage.call_log import list_directories
 from fedrouter.integrations.usage.reading import list_gaps, list_totals
 
-_LABEL_NAMES = ("model", "client", "matter", "user")
-_SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost")
+_LABEL_NAMES = ("model", "client", "matter", "user", "team")
+_SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost", "grade_count", "quality_sum")
 # For a model without prices, whose rate comes from its own requests.
 _RELATIVE_PRICES = Prices(input_price=1.0, cached_input_price=1.0, output_price=4.0)
 _BILLED_OUTCOMES = ("answer", "unanswered", "judge")
@@ -46,10 +44,13 @@ class ReportRow(msgspec.Struct, frozen=True):
     cost: float
     saving: float | None
     user: str
+    team: str
+    grade_count: int
+    quality_sum: float
 
 
 class SpendReport(msgspec.Struct, frozen=True):
-    """`rows` has one entry for each model, client, matter and user. All rows are in descending order of cost."""
+    """`rows` has one entry for each model, client, matter, user and team. All rows are in descending order of cost."""
 
     month: str
     baseline_model: str | None
@@ -58,37 +59,38 @@ class SpendReport(msgspec.Struct, frozen=True):
     clients: list[ReportRow]
     matters: list[ReportRow]
     users: list[ReportRow]
+    teams: list[ReportRow]
     rows: list[ReportRow]
     gaps: list[Gap]
 
     def describe_total(self) -> list[str]:
         total = self.total
-        sentences = [f"In {self.month} (UTC), {total.request_count:,} requests cost {_format_dollars(total.cost)}."]
+        sentences = [f"In {self.month} (UTC), {total.request_count:,} requests cost {format_dollars(total.cost)}."]
         if total.saving is not None:
             sentences.append(
                 f"With {self.baseline_model} alone, the same tokens would have cost about "
-                f"{_format_dollars(total.cost + total.saving)}: an estimated saving of {_format_dollars(total.saving)}."
+                f"{format_dollars(total.cost + total.saving)}: an estimated saving of {format_dollars(total.saving)}."
             )
         if total.estimated_count:
             sentences.append(
                 f"The cost of {total.estimated_count:,} calls is an estimate, because the model lacks a price that "
                 "applies, or the provider's usage was missing or inconsistent."
             )
-        for gap in self.gaps:
-            lease = f" Its lease of {_format_dollars(gap.lease)} counts as spent." if gap.lease else ""
-            sentences.append(
-                f"Gap: a worker on {gap.node or 'an unnamed node'} has not reached the store since "
-                f"{datetime.fromtimestamp(gap.time, UTC):%Y-%m-%d %H:%M:%S}, so its later calls are missing.{lease}"
-            )
-        return sentences
+        return [*sentences, *map(describe_gap, self.gaps)]
 
     def format_tables(self) -> dict[str, list[dict[str, str]]]:
-        """Return the cells that the text and the page show, by title and column."""
+        """Return the cells that the text shows, by title and column."""
         groups = ("By model", self.models, ("model",)), ("By client", self.clients, ("client",))
+        by_team = "By team", self.teams * any(row.team for row in self.teams), ("team",)
         by_user = "By user", self.users * any(row.user for row in self.users), ("user",)
         return {
             title: [_format_cells(row, label_names) for row in rows]
-            for title, rows, label_names in (*groups, ("By matter", self.matters, ("client", "matter")), by_user)
+            for title, rows, label_names in (
+                *groups,
+                ("By matter", self.matters, ("client", "matter")),
+                by_team,
+                by_user,
+            )
             if rows
         }
 
@@ -99,35 +101,41 @@ class SpendReport(msgspec.Struct, frozen=True):
         writer.writerows((self.month, *map(_format_csv_cell, msgspec.structs.astuple(row))) for row in self.rows)
         return output.getvalue()
 
-    def render_page(self) -> str:
-        source = resources.files(__package__).joinpath("report.html").read_text(encoding="utf-8")
-        template: jinja2.Template = jinja2.Template(source, autoescape=True, undefined=jinja2.StrictUndefined)
-        return template.render(report=self, label_names=_LABEL_NAMES)
-
 
 def create_report(
     data_directory: PathLike | None, month: str, baseline_model: str | None = None, store_url: str | None = None
 ) -> SpendReport:
     """With `store_url`, the report covers the whole firm, and `data_directory` only adds what the store lacks."""
-    try:
-        month = datetime.strptime(month, "%Y-%m").strftime("%Y-%m")
-    except ValueError:
-        raise InvalidInputError(f"month={month!r}, expected YYYY-MM") from None
-    directory = None if data_directory is None else Path(data_directory)
+    month, directory = parse_month(month), None if data_directory is None else Path(data_directory)
     with FirmStore(store_url, directory) as store:
         if directory and not store.is_shared and not any(map(Path.is_dir, list_directories(directory))):
             raise NotFoundError(f"data_directory={str(directory)!r} has no usage record of a gateway or plug-in")
         totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]
         prices_by_model, gaps = store.run(usage.get_prices), list_gaps(store, directory, month)
-    prices = None if baseline_model is None else _estimate_paid_prices(totals, baseline_model, prices_by_model)
+    prices = None if baseline_model is None else estimate_paid_prices(totals, baseline_model, prices_by_model)
     rows = [_create_row(total, baseline_model, prices) for total in totals]
-    groupings = (("model",), ("client",), ("client", "matter"), ("user",), _LABEL_NAMES)
-    models, clients, matters, users, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
+    groupings = (("model",), ("client",), ("client", "matter"), ("user",), ("team",), _LABEL_NAMES)
+    models, clients, matters, users, teams, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
     total = _sum_rows(("",) * len(_LABEL_NAMES), rows)
-    return SpendReport(month, baseline_model, total, models, clients, matters, users, finest_rows, gaps)
+    return SpendReport(month, baseline_model, total, models, clients, matters, users, teams, finest_rows, gaps)
 
 
-def _estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_model: dict[str, Prices]) -> Prices:
+def describe_gap(gap: Gap) -> str:
+    lease = f" Its lease of {format_dollars(gap.lease)} counts as spent." if gap.lease else ""
+    return (
+        f"Gap: a worker on {gap.node or 'an unnamed node'} has not reached the store since "
+        f"{datetime.fromtimestamp(gap.time, UTC):%Y-%m-%d %H:%M:%S}, so its later calls are missing.{lease}"
+    )
+
+
+def parse_month(month: str) -> str:
+    try:
+        return datetime.strptime(month, "%Y-%m").strftime("%Y-%m")
+    except ValueError:
+        raise InvalidInputError(f"month={month!r}, expected YYYY-MM") from None
+
+
+def estimate_paid_prices(totals: Sequence[UsageTotal], model: str, prices_by_model: dict[str, Prices]) -> Prices:
     """Scale the prices of `model` to what its own requests cost, which the provider may have reported."""
     prices = prices_by_model.get(model, _RELATIVE_PRICES)
     totals = [total for total in totals if total.outcome == "answer"]
@@ -145,14 +153,17 @@ def _compute_cost(total: UsageTotal, prices: Prices) -> float:
     return prices.compute_base_cost(total.input_tokens, total.cached_tokens, total.output_tokens)
 
 
-def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:
+def estimate_saving(total: UsageTotal, baseline_model: str | None, prices: Prices) -> float:
     """With the baseline model alone, there would have been no overhead."""
-    request_count, saving = 0, -total.cost
-    if total.outcome == "answer":
-        request_count = total.call_count
-        saving = 0.0 if prices is None or total.model == baseline_model else _compute_cost(total, prices) - total.cost
+    if total.outcome != "answer":
+        return -total.cost
+    return 0.0 if total.model == baseline_model else _compute_cost(total, prices) - total.cost
+
+
+def _create_row(total: UsageTotal, baseline_model: str | None, prices: Prices | None) -> ReportRow:
+    saving = None if prices is None else estimate_saving(total, baseline_model, prices)
     fields = {name: getattr(total, name) for name in (*_LABEL_NAMES, *_SUM_NAMES)}
-    return ReportRow(**fields, request_count=request_count, saving=None if prices is None else saving)
+    return ReportRow(**fields, request_count=total.call_count * (total.outcome == "answer"), saving=saving)
 
 
 def _group_rows(rows: Sequence[ReportRow], label_names: Sequence[str]) -> list[ReportRow]:
@@ -171,11 +182,11 @@ def _sum_rows(labels: tuple[str, ...], rows: Sequence[ReportRow]) -> ReportRow:
 
 def _format_cells(row: ReportRow, label_names: Sequence[str]) -> dict[str, str]:
     cells = {name: getattr(row, name) or "(none)" for name in label_names}
-    cells |= {"requests": f"{row.request_count:,}", "cost": _format_dollars(row.cost)}
-    return cells if row.saving is None else cells | {"saving": _format_dollars(row.saving)}
+    cells |= {"requests": f"{row.request_count:,}", "cost": format_dollars(row.cost)}
+    return cells if row.saving is None else cells | {"saving": format_dollars(row.saving)}
 
 
-def _format_dollars(amount: float) -> str:
+def format_dollars(amount: float) -> str:
     """Amounts below one dollar have four decimals, because one request often costs less than a cent."""
     return f"{'-' * (amount <= -0.00005)}${abs(amount):,.{4 if abs(amount) < 1 else 2}f}"
 
