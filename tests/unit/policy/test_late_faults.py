@@ -34,9 +34,6 @@ def test_change_that_all_firms_report_flags_no_firm(loop):
     assert loop.publish_table() == {}
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="change detection takes a new discount of most firms for a price cut"
-)
 def test_new_discount_of_most_firms_does_not_lower_the_shared_cost(loop):
     loop.route_period(2400)
     for firm, log in enumerate(loop.logs[:9]):

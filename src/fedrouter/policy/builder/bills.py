@@ -14,7 +14,7 @@ _MIN_STEP = 0.1
 # The latest periods count, as far back as this many firms need.
 _RECENT_FIRM_COUNT = 8
 # This many firms that pay in full prove that the lower bills of all others are discounts.
-_FULL_PAYER_COUNT = 3
+FULL_PAYER_COUNT = 3
 
 
 class Bills(NamedTuple):
@@ -56,10 +56,10 @@ def detect_billed_changes(
 def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float | None:
     """Return the log ratio of one model's full price to its list price, or None if too few firms have bills."""
     latest = np.flatnonzero(np.diff(bills.firms, append=-1))
-    if len(latest) < min(_FULL_PAYER_COUNT, firm_count / 2):
+    if len(latest) < min(FULL_PAYER_COUNT, firm_count / 2):
         return None
     latest = latest[bills.periods[latest] >= np.sort(bills.periods[latest])[-_RECENT_FIRM_COUNT:][0]]
-    levels, rank = np.log(bills.ratios[latest]), -min(_FULL_PAYER_COUNT, (len(latest) + 2) // 3)
+    levels, rank = np.log(bills.ratios[latest]), -min(FULL_PAYER_COUNT, (len(latest) + 2) // 3)
     if np.quantile(levels, 0.5, method="lower") >= _MIN_STEP:
         # Firms with a discount pay less than the new price.
         return float(np.quantile(levels, 0.75, method="lower"))

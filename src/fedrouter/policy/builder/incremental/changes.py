@@ -15,6 +15,7 @@ from scipy.special import expit, ndtri
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
+from fedrouter.policy.builder.bills import FULL_PAYER_COUNT
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, ContrastFunction, PeriodComparison
 from fedrouter.policy.builder.incremental.residuals import TableResiduals
@@ -224,6 +225,12 @@ class _ModelHistory:
             return 0, np.zeros(self.shifts.shape[1]), False
         best = int(np.argmax(log_factors))
         steps = expit(_CHANGE_LOG_ODDS + log_factors[best]) * self._estimate_steps(tests[best])
+        if self._comparison.metric is COST and steps @ self._topics.query_shares < 0:
+            # A few firms that still pay in full show that the others have a new discount.
+            starts = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
+            periods = int(starts[starts < candidates[best]].max(initial=0)), candidates[best]
+            if self._comparison.count_unchanged_firms(self._model, periods[0], periods[1], steps) >= FULL_PAYER_COUNT:
+                return 0, np.zeros_like(steps), False
         # People chose the first logs' models, often by a query's difficulty, so all later periods can differ from them.
         is_after_first_logs = candidates[best] == 1 and self._comparison.metric is QUALITY
         if log_factors[best] >= _MIN_RECORDED_LOG_BAYES_FACTOR * (1 + is_after_first_logs):

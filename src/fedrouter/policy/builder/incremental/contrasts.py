@@ -18,6 +18,7 @@ _MAX_TRIMMED_FIRM_COUNT, _FIRMS_PER_TRIMMED_FIRM = 2, 4
 _TABLE_ERROR_VARIANCE = 0.25**2
 _MIN_PRECISION = 1e-9
 _SWEEP_COUNT = 6
+_MIN_STANDARD_SCORE = 4.0
 
 
 class Metric(NamedTuple):
@@ -124,6 +125,19 @@ class PeriodComparison:
         rows = rows.merge_rows(rows.firms)
         levels[rows.firms] = self.metric.link(rows.observed) - self.metric.link(rows.predicted)
         return levels
+
+    def count_unchanged_firms(self, model: int, first_period: int, period: int, steps: Array) -> int:
+        """Return the number of firms whose results from `first_period` on rule out the `steps` of topics at `period`."""
+        rows = self._select_rows(model, range(first_period, self._rows.periods.max(initial=0) + 1))
+        rows = rows._replace(periods=(rows.periods >= period).astype(np.intp))
+        later = rows.select_rows(rows.periods == 1)
+        sums, counts = (np.bincount(later.firms, later.counts * x, self._firm_count) for x in (steps[later.topics], 1))
+        rows, firm_steps = rows.merge_rows(rows.firms, rows.periods), sums / np.maximum(counts, _MIN_PRECISION)
+        values = np.full((2, 2, self._firm_count), _MIN_PRECISION)
+        values[:, rows.periods, rows.firms] = self._compute_residuals(rows)
+        differences, errors = values[0, 1] - values[0, 0], np.sqrt((1 / values[1]).sum(axis=0) + _FIRM_VARIANCE)
+        is_far = np.abs(differences - firm_steps) > _MIN_STANDARD_SCORE * errors
+        return int(np.count_nonzero(is_far & (np.abs(differences) < np.abs(firm_steps) / 2)))
 
     def _contrast_sides(self, sides: Observations, is_in_table: bool, trimmed_topics: Array | bool) -> Contrast:
         levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
