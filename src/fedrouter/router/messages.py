@@ -51,6 +51,7 @@ class FeedbackKeywords(TypedDict, total=False):
     client: str | None
     matter: str | None
     input_tokens: int | None
+    cached_tokens: int | None
     output_tokens: int | None
     grader: str | None
 

@@ -127,7 +127,7 @@ class PeriodComparison:
         return levels
 
     def count_unchanged_firms(self, model: int, first_period: int, period: int, steps: Array) -> int:
-        """Return the number of firms whose results from `first_period` on rule out the `steps` of topics at `period`."""
+        """Count the firms whose results from `first_period` on rule out the topics' `steps` at `period`."""
         rows = self._select_rows(model, range(first_period, self._rows.periods.max(initial=0) + 1))
         rows = rows._replace(periods=(rows.periods >= period).astype(np.intp))
         later = rows.select_rows(rows.periods == 1)
