@@ -18,6 +18,7 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.integrations.shared_memory import get_map_path
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.usage import delete_stored_turns
 
 _SHARED_MAP_NAMES = "circuits", "conversations"
 LITELLM_KEY = "sk-local-test-key-5d1c9a7e30b84f62"
@@ -114,7 +115,7 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
 
 def clear_shared_memory(data_directory):
     """Close every circuit and forget every conversation, so that tests can share one gateway or Router."""
-    (data_directory / "conversations.v1").unlink(missing_ok=True)
+    delete_stored_turns(data_directory)
     clear_volatile_state(data_directory)
 
 

@@ -4,14 +4,16 @@ import time
 from datetime import UTC, datetime
 from unittest import mock
 
-from sqlalchemy import update
+from sqlalchemy import delete, update
 
-from fedrouter.firm_store import usage
+from fedrouter.firm_store import conversations, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.usage.call_log import open_logs
 from fedrouter.integrations.usage.reading import find_record, list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
+from tests.support.cluster import wait_until
 
 FEBRUARY = int(datetime(2027, 2, 1, tzinfo=UTC).timestamp())
 
@@ -39,6 +41,20 @@ def age_heartbeats(store):
     """Let the time pass after which a silent writer counts as lost."""
     statement = update(usage.writers).values(heartbeat_time=usage.writers.c.heartbeat_time - usage.SILENCE_SECONDS - 1)
     store.run(usage.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount))
+
+
+def delete_stored_turns(data_directory):
+    def has_logged_turns():
+        with open_logs(data_directory) as logs:
+            return any(entry.turns for files in logs for entry in files.read_entries())
+
+    if (data_directory / "usage").exists():
+        wait_until(lambda: not has_logged_turns())
+        statement = delete(conversations.turns)
+        with FirmStore(None, data_directory) as store:
+            store.run(
+                conversations.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount)
+            )
 
 
 def find_usage_record(data_directory, decision_id, store_url=None):

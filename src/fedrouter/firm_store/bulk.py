@@ -1,23 +1,56 @@
-"""Statements that take any number of rows as one JSON parameter.
+"""Statements that move any number of rows in a few steps.
 
-`executemany` releases the interpreter's lock for each row, and must win it back from a busy event loop each time.
+`executemany`, and each row of a result in SQLite, releases the interpreter's lock, which a busy event loop then keeps.
 """
 
 import functools
+import itertools
 from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
-from sqlalchemy import Column, ColumnElement, Connection, CursorResult, Table, Text, bindparam, text
+from sqlalchemy import Column, ColumnElement, Connection, Select, Table, Text, bindparam, func, select, text
 from sqlalchemy.dialects import postgresql
+
+# Few sizes keep SQLite's cache of prepared statements effective. Its limit is 32,766 parameters.
+_SQLITE_ROW_COUNTS = (1024, 256, 64, 16)
 
 
 def insert_rows(
-    connection: Connection, table: Table, rows: Sequence[object], clause: str, names: Sequence[str] = ()
-) -> CursorResult[Any]:
-    """Each row encodes as an array of the columns `names`, by default all. `clause` starts with ON CONFLICT."""
-    statement = _create_insert(connection.dialect.name == "postgresql", table, tuple(names or table.c.keys()), clause)
-    return connection.exec_driver_sql(statement, (_encode_json(rows),))
+    connection: Connection, table: Table, rows: Sequence[Sequence[object]], clause: str, names: Sequence[str] = ()
+) -> None:
+    """Each row has the columns `names`, by default all. `clause` starts with ON CONFLICT."""
+    names, start = tuple(names or table.c.keys()), 0
+    if connection.dialect.name == "postgresql":
+        connection.exec_driver_sql(_create_postgres_insert(table, names, clause), (_encode_json(rows),))
+        return
+    while remaining_count := len(rows) - start:
+        count = next((count for count in _SQLITE_ROW_COUNTS if count <= remaining_count), remaining_count)
+        values = tuple(itertools.chain.from_iterable(rows[start : start + count]))
+        connection.exec_driver_sql(_create_sqlite_insert(table, names, clause, count), values)
+        start += count
+
+
+def insert_new_rows(connection: Connection, table: Table, rows: Sequence[Sequence[object]]) -> set[object]:
+    """Return the keys that were new. The first column is the key, and no two rows share one."""
+    key = table.c[0]
+    if connection.dialect.name == "postgresql":
+        statement = _create_postgres_insert(
+            table, tuple(table.c.keys()), f"ON CONFLICT DO NOTHING RETURNING {key.name}"
+        )
+        return set(connection.exec_driver_sql(statement, (_encode_json(rows),)).scalars().all())
+    keys = {row[0] for row in rows}  # SQLite has only one writer.
+    keys -= set(connection.scalars(select(key).where(is_in(connection, key, keys))))
+    insert_rows(connection, table, rows, "ON CONFLICT DO NOTHING")
+    return keys
+
+
+def select_rows(connection: Connection, statement: Select[Any]) -> Sequence[Sequence[Any]]:
+    """In SQLite, a number keeps only 15 digits."""
+    if connection.dialect.name == "postgresql":
+        return connection.execute(statement).all()
+    content = connection.scalars(select(func.json_group_array(func.json_array(*statement.subquery().c)))).one()
+    return msgspec.json.decode(content, type=list[list[Any]])
 
 
 def format_upsert(table: Table, assignments: Iterable[str]) -> str:
@@ -47,15 +80,16 @@ def is_in(connection: Connection, column: Column[Any], values: Iterable[object])
 
 
 @functools.cache
-def _create_insert(is_postgres: bool, table: Table, names: tuple[str, ...], clause: str) -> str:
-    values = [f"json_extract(value, '$[{index}]')" for index in range(len(names))]
-    source = "json_each(?)"
-    if is_postgres:
-        values = [f"CAST(value ->> {index} AS {_get_postgres_type(table.c[name])})" for index, name in enumerate(names)]
-        source = "jsonb_array_elements(CAST(%s AS jsonb))"
-    columns = ", ".join(map(_quote, names))
-    # Without WHERE, SQLite would read ON CONFLICT as part of a join.
-    return f"INSERT INTO {table.name} ({columns}) SELECT {', '.join(values)} FROM {source} WHERE true {clause}"
+def _create_postgres_insert(table: Table, names: tuple[str, ...], clause: str) -> str:
+    values = (f"CAST(value ->> {index} AS {_get_postgres_type(table.c[name])})" for index, name in enumerate(names))
+    source = f"SELECT {', '.join(values)} FROM jsonb_array_elements(CAST(%s AS jsonb))"
+    return f"INSERT INTO {table.name} ({', '.join(map(_quote, names))}) {source} {clause}"
+
+
+@functools.cache
+def _create_sqlite_insert(table: Table, names: tuple[str, ...], clause: str, row_count: int) -> str:
+    rows = ", ".join([f"({', '.join('?' * len(names))})"] * row_count)
+    return f"INSERT INTO {table.name} ({', '.join(map(_quote, names))}) VALUES {rows} {clause}"
 
 
 @functools.cache

@@ -2,6 +2,7 @@
 
 from collections.abc import Collection, Sequence
 
+from msgspec.structs import astuple
 from sqlalchemy import BigInteger, Column, Connection, Double, Table, Text, delete, select
 
 from fedrouter.firm_store import bulk
@@ -32,7 +33,7 @@ _REPLACE_OLDER = (
 @TOPIC.procedure("shared")
 def add_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
     turns_by_key = {turn.key: turn for turn in new_turns}
-    bulk.insert_rows(connection, turns, [turns_by_key[key] for key in sorted(turns_by_key)], _REPLACE_OLDER)
+    bulk.insert_rows(connection, turns, sorted(map(astuple, turns_by_key.values())), _REPLACE_OLDER)
 
 
 @TOPIC.procedure("read", LOOKUP_TIMEOUT_SECONDS)

@@ -4,16 +4,18 @@ import weakref
 
 from sqlalchemy import Connection, Engine
 
-from fedrouter.firm_store.erasures import count_erasures, load_erasures
+from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.formats.erasure_log import ErasedSet
 
 _cache: "weakref.WeakKeyDictionary[Engine, tuple[int, ErasedSet]]" = weakref.WeakKeyDictionary()
+_NO_ERASURES = 0, ErasedSet()
 
 
 def get_erased_set(connection: Connection) -> ErasedSet:
     """This costs one statement while the log is unchanged."""
-    count, erased_set = _cache.get(connection.engine, (0, ErasedSet()))
-    if count != count_erasures(connection):
+    count, erased_set = _cache.get(connection.engine, _NO_ERASURES)
+    # Compiling the statement anew would cost more than running it.
+    if count != connection.exec_driver_sql("SELECT count(*) FROM erasures").scalar():
         entries = load_erasures(connection)
         _cache[connection.engine] = len(entries), (erased_set := ErasedSet(entries))
     return erased_set

@@ -88,5 +88,5 @@ def _read_states(connection: Connection, writer_id: str, keys: Collection[Accoun
     months, scopes = map(set, zip(*keys, strict=True))
     is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)
     statement = statement.select_from(_SPEND_BY_WRITER).where(is_selected).group_by(spend.c.month, spend.c.scope)
-    states = {(row[0], row[1]): ScopeState(*row[2:]) for row in connection.execute(statement)}
+    states = {(row[0], row[1]): ScopeState(*row[2:]) for row in bulk.select_rows(connection, statement)}
     return {key: states.get(key, ScopeState()) for key in keys}

@@ -155,9 +155,8 @@ def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> list
     """Return those that were new, as stored. This adds to no sum."""
     records_by_id = _index_records(connection, batch)
     # One order for all writers prevents deadlocks.
-    rows = [records_by_id[key] for key in sorted(records_by_id)]
-    result = bulk.insert_rows(connection, records, rows, "ON CONFLICT DO NOTHING RETURNING decision_id")
-    return [records_by_id[key] for key in result.scalars().all()]
+    new_ids = bulk.insert_new_rows(connection, records, [astuple(records_by_id[key]) for key in sorted(records_by_id)])
+    return [record for key, record in records_by_id.items() if key in new_ids]
 
 
 def _index_records(connection: Connection, batch: Sequence[UsageRecord]) -> dict[str, UsageRecord]:
@@ -198,7 +197,8 @@ def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list
     old_records = [record for row in rows if (record := UsageRecord(*row)).quality != grades[record.decision_id]]
     new_records = [replace(record, quality=grades[record.decision_id]) for record in old_records]
     if new_records:
-        bulk.insert_rows(connection, records, new_records, bulk.format_upsert(records, ["quality = excluded.quality"]))
+        clause = bulk.format_upsert(records, bulk.format_replacements(["quality"]))
+        bulk.insert_rows(connection, records, list(map(astuple, new_records)), clause)
     return [*sum_records(new_records), *(total.negate() for total in sum_records(old_records))]
 
 

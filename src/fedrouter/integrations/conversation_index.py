@@ -26,6 +26,8 @@ from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
 
 _HALF_WORD_MASK = 2**32 - 1
 _PROMPT_KEY_SECONDS = 86_400
+# A query has a fixed cost of about a millisecond of CPU time, so it waits to fill while requests overlap.
+_FULL_GROUP_SIZE = 256
 # A nonzero tag has a second entry in the hash table, with the same time.
 _TAG_KEY_MASK = compute_key("tag")
 
@@ -100,9 +102,16 @@ class ConversationIndex:
         """Without the store, a conversation keeps its model only on the machine of its last turn."""
         if self._process_id != os.getpid():
             self._process_id = os.getpid()
-            self._lookups = RecordLog("conversations", self._run_lookups, refusal_tick_count=TIMEOUT_TICK_COUNT)
-        lookup = _Lookup(keys)
-        if not (self._store.is_shared and self._usage.start_syncing().is_offline):
+            self._lookups = RecordLog(
+                "conversations",
+                self._run_lookups,
+                refusal_tick_count=TIMEOUT_TICK_COUNT,
+                full_group_size=_FULL_GROUP_SIZE,
+            )
+        lookup, writer = _Lookup(keys), self._usage.start_syncing()
+        if not (self._store.is_shared or writer.is_offline):
+            await writer.wait_for_commit(writer.start_commit())  # The hash table may have dropped a recent turn.
+        if not (self._store.is_shared and writer.is_offline):
             with contextlib.suppress(RetryLaterError):
                 await self._lookups.wait_until_finished(self._lookups.append_record(lookup))
         return lookup.turns

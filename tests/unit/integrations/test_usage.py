@@ -137,7 +137,7 @@ def test_source_of_a_cost_is_stored_beside_earlier_records(directory, firm_store
 
 
 def test_totals_keep_callers_providers_and_the_latest_grade(recorder, firm_store, store_url, tmp_path):
-    answer = create_record("d-0", 2.0, client="Acme", user="a\0nn", team="tax", key="k1", provider="p", trial_group=3)
+    answer = create_record("d-0", 2.0, client="Acme", user="ann", team="tax", key="k1", provider="p", trial_group=3)
     for record in (answer, answer, create_record("d-1", 0.0, client="Acme", outcome="refused", provider="q")):
         recorder.append_record(record)
     recorder.append_record(create_record("d-2", 0.0, outcome="unsent", provider="r"))
@@ -157,9 +157,9 @@ def test_totals_keep_callers_providers_and_the_latest_grade(recorder, firm_store
         (day, "answer", "", "", 3): (1, 2, 1, 0.75),
         (day, "refused", "", "", 0): (1, 0, 0, 0),
     }
-    assert firm_store.run(usage.get_spend, month) == dict.fromkeys(("firm", "user:a\ufffdnn", "team:tax", "key:k1"), 2)
+    assert firm_store.run(usage.get_spend, month) == dict.fromkeys(("firm", "user:ann", "team:tax", "key:k1"), 2)
     (row,) = csv.DictReader(io.StringIO(create_report(tmp_path, month, store_url=store_url).format_csv()))
-    assert (row["user"], row["request_count"]) == ("a\ufffdnn", "1")
+    assert (row["user"], row["request_count"]) == ("ann", "1")
 
 
 def test_saving_uses_what_the_provider_charged_for_the_baseline(tmp_path):

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+from fedrouter.client.grade_copy import update_grade_copy
 from fedrouter.client.ledger.checkpoint import Checkpoint, get_checkpoint_path, load_checkpoint
 from fedrouter.client.ledger.state import LedgerHeader, Release
 from fedrouter.client.ledger.store import RESET_ADVICE, LedgerStore
@@ -17,6 +18,7 @@ from fedrouter.errors import (
     RetryLaterError,
     SignatureError,
 )
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
@@ -152,4 +154,7 @@ def open_session(
 ) -> Iterator[LedgerSession]:
     store = LedgerStore(state_directory, store_url, connection.credentials)
     with store.hold_lock():
+        if store_url:
+            with FirmStore(store_url, None, connection.credentials) as firm_store:
+                update_grade_copy(firm_store, store.directory)
         yield LedgerSession(connection, store)

@@ -51,7 +51,9 @@ class Writer:
         self._has_dropped_entries = self._is_renewal_due = False
         self._heartbeat_time = -math.inf
         self._snapshot_state: object = None
-        self._commits = RecordLog[None]("usage_store", self._commit_group, refusal_tick_count=TIMEOUT_TICK_COUNT)
+        self._commits = RecordLog[None](
+            "usage_store", self._commit_group, refusal_tick_count=TIMEOUT_TICK_COUNT, full_group_size=MAX_BATCH_SIZE
+        )
         self.wait_until_logged, self.abandon_files = self._log.wait_until_written, self._log.abandon_files
 
     def append_record(self, record: UsageRecord, is_open: bool = False) -> None:

@@ -120,7 +120,7 @@ class FeedbackFiles:
 
     def __init__(self, data_directory: Path, retention_days: int | None) -> None:
         self._directory, self._index_directory = data_directory / "feedback", data_directory / "feedback-index"
-        self._retention_days = retention_days
+        self._data_directory, self._retention_days = data_directory, retention_days
         self._erasure_log = open_erasure_log(data_directory)
         # Uploads can name the directory before the first row. A full disk must not stop the node.
         with contextlib.suppress(OSError):
@@ -139,7 +139,7 @@ class FeedbackFiles:
                 return self._append_new_rows(file, path, _open_index(index_path), rows)
 
     def read_lines(self) -> Iterator[bytes]:
-        for path in list_feedback_files(self._directory.parent):
+        for path in list_feedback_files(self._data_directory):
             with path.open("rb") as file:
                 yield from file
 
@@ -159,14 +159,14 @@ class FeedbackFiles:
             offsets[key] = size + len(content)
             _encode_into(rows[row_index], content, -1)
             content += b"\n"
-        record_clock_offset(self._directory.parent, os.path.basename(path))
+        record_clock_offset(self._data_directory, os.path.basename(path))
         append_content(file, size, memoryview(content))
         index.add_offsets(file, offsets, size + len(content))
         return errors
 
     def _is_expired(self, path: Path, status: os.stat_result) -> bool:
         """A file is named after the day of its decisions, and can hold a later grade."""
-        data_directory, retention_seconds = self._directory.parent, 86400 * (self._retention_days or 0)
+        data_directory, retention_seconds = self._data_directory, 86400 * (self._retention_days or 0)
         first_kept_day = datetime.fromtimestamp(get_retention_time(data_directory) - retention_seconds, UTC).date()
         is_unchanged = is_file_expired(data_directory, path.name, status.st_mtime, retention_seconds)
         return is_unchanged and path.stem < str(first_kept_day)
@@ -174,7 +174,7 @@ class FeedbackFiles:
     def _delete_expired_files(self, new_path: Path) -> None:
         for path in set(self._directory.glob("????-??-??.jsonl")) - {new_path} if self._retention_days else ():
             if delete_expired_file(path, functools.partial(self._is_expired, path)):
-                delete_clock_offset(self._directory.parent, path.name)
+                delete_clock_offset(self._data_directory, path.name)
         for index_path in self._index_directory.glob("*.sqlite"):
             path = self._directory / f"{index_path.name[:10]}.jsonl"
             if not path.exists() or (path != new_path and path.stat().st_mtime < time.time() - FEEDBACK_WINDOW_SECONDS):

@@ -65,12 +65,14 @@ class FeedbackIndex:
         self._connection.executescript(_SCHEMA)
         self._recent_offsets: dict[str, int] = {}
         self.size, self._tail_digest = 0, b""
+        self._needs_database = True  # Otherwise `_recent_offsets` covers the whole file.
 
     def read_new_rows(self, file: FileIO) -> None:
         """Add the rows that other processes have written."""
         if self._tail_digest != _hash_tail(file, self.size):
             self._recent_offsets = {}
             self.add_offsets(file, {}, self._read_stored_size(file))
+            self._needs_database = self.size > 0
         if self.size == file.seek(0, os.SEEK_END):
             return
         with open(file.fileno(), "rb", _READ_SIZE, closefd=False) as reader:
@@ -90,7 +92,8 @@ class FeedbackIndex:
     def find_rows(self, file: FileIO, keys: list[str]) -> dict[str, StoredEvaluation]:
         # One statement takes all keys, because each step of a statement releases and takes the interpreter lock.
         statement = "SELECT offset FROM json_each(?) AS entry CROSS JOIN offsets ON offsets.key = entry.value"
-        offsets = [offset for (offset,) in self._connection.execute(statement, [_encode_json(keys)])]
+        entries = self._connection.execute(statement, [_encode_json(keys)]) if self._needs_database else ()
+        offsets = [offset for (offset,) in entries]
         offsets += [self._recent_offsets[key] for key in keys if key in self._recent_offsets]
         rows = (parse_row(os.pread(file.fileno(), _MAX_ROW_SIZE, offset).partition(b"\n")[0]) for offset in offsets)
         return {row.get_key(): row for row in rows if row}
@@ -105,7 +108,7 @@ class FeedbackIndex:
             with self._connection as connection:
                 connection.execute(statement, [_encode_json(self._recent_offsets), self._read_stored_size(file)])
                 connection.execute("UPDATE progress SET indexed_size = ?, tail_digest = ?", [size, self._tail_digest])
-            self._recent_offsets = {}
+            self._recent_offsets, self._needs_database = {}, True
 
     def close(self) -> None:
         self._connection.close()

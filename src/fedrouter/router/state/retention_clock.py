@@ -1,5 +1,6 @@
 """The time by which stored rows expire."""
 
+import os
 import time
 from contextlib import suppress
 from pathlib import Path
@@ -49,12 +50,12 @@ def record_clock_offset(data_directory: Path, name: str) -> None:
     If the coordinator's clock is ahead, either may be the wrong one, so the file gets a second time.
     """
     offset_seconds = (read_stored_word(data_directory, COORDINATOR_TIME_MS) or 0) / 1000 - time.time()
-    path, stored_seconds = _get_offset_path(data_directory, name), _read_clock_offset(data_directory, name)
     if offset_seconds <= _MAX_STEP_SECONDS:
-        if stored_seconds:
-            path.unlink(missing_ok=True)
-    elif abs(offset_seconds - stored_seconds) > _MAX_STEP_SECONDS / 2:
-        create_private_directory(path.parent)
+        # Every write passes here, and a Path costs several times as much as the system call.
+        if os.access(f"{data_directory}/{_OFFSET_DIRECTORY_NAME}", os.F_OK):
+            delete_clock_offset(data_directory, name)
+    elif abs(offset_seconds - _read_clock_offset(data_directory, name)) > _MAX_STEP_SECONDS / 2:
+        create_private_directory((path := _get_offset_path(data_directory, name)).parent)
         write_file_atomically(path, b"%d" % offset_seconds)
 
 

@@ -110,9 +110,13 @@ class _WordFile:
 def read_stored_word(data_directory: Path, index: int) -> int | None:
     """Read a word without joining the node. Return None if no node has used `data_directory`."""
     try:
-        return int.from_bytes((data_directory / STATE_FILE_NAME).read_bytes()[8 * index : 8 * index + 8], sys.byteorder)
+        descriptor = os.open(f"{data_directory}/{STATE_FILE_NAME}", os.O_RDONLY)
     except FileNotFoundError:
         return None
+    try:
+        return int.from_bytes(os.pread(descriptor, 8, 8 * index), sys.byteorder)
+    finally:
+        os.close(descriptor)
 
 
 def write_stored_word(path: Path, index: int, value: int) -> None:

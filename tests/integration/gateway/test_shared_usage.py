@@ -1,0 +1,217 @@
+"""Two gateways on one PostgreSQL: usage, budgets, grades and conversations under round robin and through failures."""
+
+import asyncio
+import contextlib
+import csv
+import itertools
+import json
+import shutil
+from concurrent.futures import ThreadPoolExecutor
+
+import httpx
+import psutil
+import pytest
+
+from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.identifiers import get_short_decision_id
+from tests.integration.gateway.conftest import SETTINGS
+from tests.support.cluster import run_command, wait_until
+from tests.support.firm_store import run_statement, stop_database
+from tests.support.gateway import clear_volatile_state, format_toml, read_feedback_rows, run_gateway
+from tests.support.mock_upstream import reply_with_answer
+from tests.support.usage import sum_costs
+
+pytestmark = pytest.mark.replicated
+
+# An answer has 2 output tokens.
+ANSWER_COST = 1 / 64
+QUESTION = {"role": "user", "content": "Draft a lease. " * 400}
+
+
+@pytest.fixture
+def store_url(postgres_database_url):
+    return postgres_database_url
+
+
+@pytest.fixture
+def start_gateways(services, upstream, store_url, tmp_path):
+    """Each gateway has its own token, so only the store lets it read another's decision IDs."""
+
+    def start_gateways(names="ab", **settings):
+        prices = {"base_url": upstream.url, "input_price": 0, "output_price": 5e5 * ANSWER_COST}
+        settings = {"embedder": services.embedder, "upstreams": dict.fromkeys(services.models, prices)} | settings
+        gateways = []
+        for name in names:
+            (tmp_path / name).mkdir(exist_ok=True)
+            config_text = format_toml(SETTINGS | {"store_url": store_url} | settings)
+            gateways.append(stack.enter_context(run_gateway(tmp_path / name, services.federation, config_text)))
+        return gateways
+
+    with contextlib.ExitStack() as stack:
+        yield start_gateways
+
+
+def send_chat(gateway, messages=(QUESTION,), routing=None, **fields):
+    body = {"model": "auto", "messages": list(messages), "max_tokens": 8, "fedrouter": routing, **fields}
+    return gateway.http.post("/v1/chat/completions", json=body)
+
+
+def fetch_decision(gateway, *arguments, **fields):
+    return send_chat(gateway, *arguments, **fields).raise_for_status().json()["fedrouter"]
+
+
+def send_grade(gateway, decision, quality=0.5):
+    return gateway.http.post(
+        "/v1/feedback", json={"decision_id": decision["decision_id"], "quality": quality}
+    ).status_code
+
+
+def spend_budget(gateway):
+    """Return the number of answers before the first 402."""
+    statuses = (send_chat(gateway).status_code for _ in itertools.count())
+    answers = list(itertools.takewhile(lambda status: status != 402, statuses))
+    assert set(answers) <= {200}
+    return len(answers)
+
+
+def lose_machine(gateway):
+    processes = [process := psutil.Process(gateway.process.pid), *process.children(recursive=True)]
+    for process in processes:
+        process.kill()
+    gateway.process.wait()
+    clear_volatile_state(gateway.data_directory)
+    shutil.rmtree(gateway.data_directory)
+    gateway.data_directory.mkdir()
+
+
+def read_grades(store_url, state_directory):
+    with FirmStore(store_url) as store:
+        update_grade_copy(store, state_directory)
+    return read_feedback_rows(get_copy_directory(state_directory))
+
+
+def run_report(store_url, *arguments):
+    return json.loads(run_command("gateway", "report", "--store-url", store_url, "--json", *arguments).stdout)
+
+
+def test_round_robin_keeps_conversations_grades_and_one_report(start_gateways, services, upstream, store_url, tmp_path):
+    gateways, decisions = start_gateways(), []
+    for index, is_stream in itertools.product(range(1, 4), (False, True)):
+        first, second = gateways[index % 2], gateways[1 - index % 2]
+        model, call_id = services.models[index], f"call_{index}{is_stream}abcdefgh"
+        upstream.handlers[model] = reply_with_answer(call_id)
+        send_chat(first, routing={"allowed_models": [model]}, stream=is_stream).raise_for_status()
+        call = {"id": call_id, "type": "function", "function": {"name": "search", "arguments": "{}"}}
+        messages = [
+            QUESTION,
+            {"role": "assistant", "tool_calls": [call]},
+            {"role": "tool", "tool_call_id": call_id, "content": "found"},
+        ]
+        decisions.append(fetch_decision(second, messages, {"client": "Acme"}, user="ann"))
+        assert (decisions[-1]["model"], decisions[-1]["reasons"]) == (model, ["held_for_tool_exchange"])
+        assert [send_grade(gateway, decisions[-1]) for gateway in (first, second)] == [200, 200]
+        assert send_grade(second, decisions[-1], 0.75) == 409
+    rows = read_grades(store_url, tmp_path / "state")
+    assert [(row["query_id"], row["cost"]) for row in rows] == [
+        (get_short_decision_id(decision["decision_id"]), ANSWER_COST) for decision in decisions
+    ]
+    report = run_report(store_url, "--csv", tmp_path / "spend.csv")
+    assert (report["total"]["request_count"], report["total"]["cost"], report["gaps"]) == (12, 12 * ANSWER_COST, [])
+    with (tmp_path / "spend.csv").open(encoding="utf-8-sig") as file:
+        assert {(row["user"], row["client"]) for row in csv.DictReader(file)} == {("ann", "Acme"), ("", "")}
+
+    erasure = json.loads(
+        run_command(
+            "client", "erase", "--store-url", store_url, "--client=Acme", "--unattributed=keep", "--json"
+        ).stdout
+    )
+    assert (erasure["feedback_row_count"], erasure["usage_record_count"]) == (6, 6)
+    assert read_grades(store_url, tmp_path / "state") == [] and send_grade(gateways[0], decisions[0]) == 404
+    assert [(row["client"], row["cost"]) for row in run_report(store_url)["clients"]] == [("", 12 * ANSWER_COST)]
+
+
+def test_conversation_keeps_its_model_for_the_cache_on_another_gateway(start_gateways, services, upstream):
+    prices = {"base_url": upstream.url, "input_price": 1e4, "cached_input_price": 0, "output_price": 0}
+    first, second = start_gateways(upstreams=dict.fromkeys(services.models, prices))
+    fetch_decision(first, routing={"allowed_models": services.models[2:3]})
+    lose_machine(first)
+    decision = fetch_decision(
+        second, [QUESTION, {"role": "assistant", "content": "one two"}, {"role": "user", "content": "Go on"}]
+    )
+    assert (decision["model"], decision["reasons"]) == (services.models[2], ["held_for_cache"])
+
+
+def test_one_budget_holds_over_both_gateways_with_long_concurrent_calls(start_gateways, services, upstream, store_url):
+    async def reply_slowly(request, fields):
+        await asyncio.sleep(0.3)
+        return await reply_with_answer()(request, fields)
+
+    upstream.handlers = dict.fromkeys(services.models, reply_slowly)
+    with ThreadPoolExecutor(40) as executor:
+        answer_count = sum(executor.map(spend_budget, start_gateways(monthly_budget=2) * 20))
+    assert answer_count == len(upstream.requests) == 2 / ANSWER_COST
+    assert sum_costs(None, store_url) == 2
+
+
+def test_lost_machine_loses_no_completed_call_and_no_grade(start_gateways, upstream, store_url, tmp_path):
+    def send_until_lost():
+        with contextlib.suppress(httpx.TransportError):
+            while True:
+                completed_decisions.append(decision := fetch_decision(lost_gateway))
+                assert send_grade(lost_gateway, decision) == 200
+                graded_decisions.append(decision)
+
+    def list_ids(decisions):
+        return {get_short_decision_id(decision["decision_id"]) for decision in decisions}
+
+    (lost_gateway, gateway), completed_decisions, graded_decisions = start_gateways(monthly_budget=6), [], []
+    with ThreadPoolExecutor(8) as executor:
+        senders = [executor.submit(send_until_lost) for _ in range(8)]
+        wait_until(lambda: len(graded_decisions) >= 30)
+        lose_machine(lost_gateway)
+        for sender in senders:
+            sender.result()
+    assert list_ids(completed_decisions) <= {
+        row[0] for row in run_statement(store_url, "SELECT decision_id FROM usage_records")
+    }
+    assert list_ids(graded_decisions) <= {row["query_id"] for row in read_grades(store_url, tmp_path / "state")}
+    assert {send_grade(gateway, decision) for decision in completed_decisions} == {200}
+    assert len(read_grades(store_url, tmp_path / "state")) == len(completed_decisions)
+
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(spend_budget, [gateway, *start_gateways("a", monthly_budget=6)] * 2))
+    report = run_report(store_url)
+    (gap,) = report["gaps"]
+    assert len(upstream.requests) * ANSWER_COST <= 6 * 1.01
+    assert report["total"]["cost"] + gap["lease"] == pytest.approx(6, rel=0.01)
+    # At most 8 open calls of 8 tokens each, and half of the busy writers' headroom.
+    assert gap["lease"] <= 8 * 4 * ANSWER_COST + 0.05 * 6
+
+
+def test_outage_lets_completions_go_on_and_refuses_grades(start_gateways, postgres_server, store_url, tmp_path):
+    gateways = start_gateways(monthly_budget=1000)
+    decisions = [fetch_decision(gateway) for gateway in gateways]
+    with stop_database(postgres_server, store_url):
+        decisions += [fetch_decision(gateway) for gateway in gateways * 10]
+        assert [send_grade(gateway, decision) for gateway in gateways for decision in decisions[:4]] == [503] * 8
+        # The log of a killed worker outlasts the outage too.
+        psutil.Process(gateways[0].process.pid).children()[0].kill()
+    wait_until(lambda: sum_costs(None, store_url) == 22 * ANSWER_COST)
+    assert {send_grade(gateway, decision) for decision in decisions for gateway in gateways} == {200}
+    assert len(read_grades(store_url, tmp_path / "state")) == 22
+    wait_until(lambda: run_statement(store_url, "SELECT count(*) FROM usage_writers WHERE NOT is_closed") == [(2,)])
+
+
+def test_lone_gateway_joins_the_store_with_its_spend_and_grades(start_gateways, store_url, tmp_path):
+    (lone_gateway,) = start_gateways("a", store_url="", monthly_budget=4 * ANSWER_COST)
+    decisions = [fetch_decision(lone_gateway) for _ in range(3)]
+    assert send_grade(lone_gateway, decisions[0]) == 200
+    lone_gateway.process.terminate()
+    lone_gateway.process.wait()
+    gateway = start_gateways(monthly_budget=4 * ANSWER_COST)[1]
+    assert spend_budget(gateway) == 1
+    wait_until(lambda: read_grades(store_url, tmp_path / "state"))
+    wait_until(lambda: send_grade(gateway, decisions[1]) == 200)
+    assert send_grade(gateway, decisions[0], 0.75) == 409
+    assert run_report(store_url)["total"]["request_count"] == 4

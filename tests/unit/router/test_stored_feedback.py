@@ -1,0 +1,97 @@
+"""Grades in a shared firm store, and the client's copy of them."""
+
+import time
+from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
+
+import pytest
+
+import fedrouter
+from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
+from fedrouter.errors import RetryLaterError
+from fedrouter.firm_store import grades
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.router.in_process import Router
+from tests.support.cluster import wait_until
+from tests.support.gateway import read_feedback_rows
+from tests.support.routing import create_embeddings
+from tests.support.usage import stop_store
+
+pytestmark = pytest.mark.replicated
+
+
+@pytest.fixture
+def router(open_router, publisher, postgres_database_url, monkeypatch):
+    monkeypatch.setattr(grades, "CHUNK_ROW_COUNT", 10)
+    publisher.publish_table(5)
+    return open_router(store_url=postgres_database_url)
+
+
+def add_grades(router, count, seed=0):
+    for embedding in create_embeddings(count, seed=seed):
+        router.record_feedback(router.route(embedding).decision_id, 0.5, 0.01)
+
+
+def test_nodes_store_each_grade_once(router, publisher, postgres_database_url, tmp_path):
+    decision_ids = [router.route(embedding).decision_id for embedding in create_embeddings(25)]
+    wait_until(lambda: router.store.run(grades.load_decision_keys))
+    settings = {"store_url": postgres_database_url, "floor_directory": tmp_path / "other-floor"}
+    with Router(publisher.credentials_path, tmp_path / "other", **settings) as other, ThreadPoolExecutor(8) as executor:
+        calls = [
+            executor.submit(node.record_feedback, key, 1, 0.01) for key in decision_ids for node in (router, other)
+        ]
+        assert len({call.result().decision_id for call in calls}) == 25
+    update_grade_copy(router.store, tmp_path / "state")
+    assert len(read_feedback_rows(get_copy_directory(tmp_path / "state"))) == 25
+
+
+def test_client_fetches_only_the_chunks_that_changed(router, tmp_path):
+    def list_fetched_chunks():
+        with mock.patch.object(store, "run", wraps=store.run) as run:
+            update_grade_copy(store, tmp_path / "state")
+        return [call.args[1] for call in run.call_args_list if call.args[0] is grades.read_chunk]
+
+    store, copy_directory = FirmStore(router.settings.store_url), get_copy_directory(tmp_path / "state")
+    add_grades(router, 25)
+    assert [list_fetched_chunks() for _ in range(2)] == [[0, 1, 2], []]
+    add_grades(router, 1, seed=1)
+    store.run(grades.delete_grades, list(store.run(grades.read_chunk, 0))[:3])
+    assert list_fetched_chunks() == [0, 2]
+    (copy_directory / "feedback/00000001.jsonl").unlink()
+    assert list_fetched_chunks() == [1]
+    assert len(read_feedback_rows(copy_directory)) == 23
+
+
+def test_outage_uses_an_earlier_copy_and_refuses_without_one(router, tmp_path):
+    add_grades(router, 3)
+    update_grade_copy(store := FirmStore(router.settings.store_url), tmp_path / "state")
+    with stop_store(store):
+        update_grade_copy(store, tmp_path / "state")
+        with pytest.raises(RetryLaterError):
+            update_grade_copy(store, tmp_path / "new-state")
+    assert len(read_feedback_rows(get_copy_directory(tmp_path / "state"))) == 3
+
+
+def test_summary_counts_the_copy_and_a_linked_file_once(open_router, publisher, postgres_database_url, tmp_path):
+    publisher.publish_table(5)
+    with open_router() as lone_router:
+        add_grades(lone_router, 60)
+    router = open_router(store_url=postgres_database_url)
+    add_grades(router, 60, seed=1)
+
+    def count_copied_rows():
+        update_grade_copy(router.store, tmp_path / "state")
+        return len(read_feedback_rows(get_copy_directory(tmp_path / "state")))
+
+    wait_until(lambda: count_copied_rows() == 120)
+    log, models = tmp_path / "data/feedback", list(router.table.models)
+    summary = fedrouter.summarize_log(log, firm_id="f", models=models, state_directory=tmp_path / "state")
+    assert 100 <= summary.sizes.sum() <= 120
+
+
+def test_old_grades_expire(router, open_router, postgres_database_url):
+    with mock.patch.object(grades, "time", mock.Mock(time=lambda: time.time() - 3 * 86_400)):
+        add_grades(router, 4)
+    add_grades(router, 2, seed=1)
+    add_grades(open_router(store_url=postgres_database_url, feedback_retention_days=2), 1, seed=2)
+    assert len(router.store.run(grades.read_chunk, 0)) == 3
