@@ -45,6 +45,7 @@ from fedrouter.router.erasure.log import append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, RecordStore, read_feedback_ids
 from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_records
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
+from fedrouter.router.shared_store.audit import StoredSegments
 from fedrouter.router.state.release_lock import check_release
 
 # Holds a log of the unattributed decisions that await the user's answer. `client run` may deliver the erasure to the
@@ -118,7 +119,8 @@ class FirmErasure:
 
     def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
         query_ids = identifiers.get("query_id", ())
-        attempt_ids = [value for path in self.data_directories for value in self._list_other_attempts(path, query_ids)]
+        paths = [*self.data_directories, *[None] * bool(self._shared_store)] if query_ids else []
+        attempt_ids = sorted({value for path in paths for value in self._list_other_attempts(path, query_ids)})
         identifiers = {**identifiers, "query_id": [*query_ids, *attempt_ids]}
         entry = create_erasure_entry(identifiers)
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
@@ -147,20 +149,20 @@ class FirmErasure:
             )
         return report, copies
 
-    def _open_store(self, data_directory: Path) -> FirmStore:
+    def _open_store(self, data_directory: Path | None) -> FirmStore:
         return self._shared_store or FirmStore(None, data_directory)
 
-    def _list_other_attempts(self, data_directory: Path, query_ids: Sequence[str]) -> list[str]:
-        """A gateway's or plug-in's reply names only one decision of its request."""
+    def _list_other_attempts(self, data_directory: Path | None, query_ids: Sequence[str]) -> list[str]:
+        """A gateway's or plug-in's reply names only one decision of its request. None stands for the shared store."""
         store, read_graded_ids = self._open_store(data_directory), functools.cache(read_feedback_ids)
 
         @functools.cache
         def has_answer(decision_id: str) -> bool:
-            return has_answer_record(store, data_directory, decision_id) or decision_id in read_graded_ids(
-                data_directory
+            return has_answer_record(store, data_directory, decision_id) or (
+                data_directory is not None and decision_id in read_graded_ids(data_directory)
             )
 
-        return find_other_attempts(data_directory, query_ids, has_answer)
+        return find_other_attempts(data_directory or StoredSegments(store), query_ids, has_answer)
 
     def _list_local_records(self) -> list[RecordStore]:
         return [store for path in self.data_directories for store in (AuditStore(path), FeedbackStore(path))]

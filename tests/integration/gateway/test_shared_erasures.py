@@ -12,7 +12,7 @@ from tests.integration.gateway.test_judge import count_outcomes, encode_reply
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import stop_database
 from tests.support.gateway import create_completion
-from tests.support.mock_upstream import reply_with_events
+from tests.support.mock_upstream import reply_with_error, reply_with_events
 
 pytestmark = pytest.mark.replicated
 
@@ -59,3 +59,16 @@ def test_judge_follows_the_stores_erasures(start_gateway, services, upstream, tm
         assert not is_judged(gateway, "Roe")
         assert run_firm_command("router", "block", "judge")["blocked_models"] == ["judge"]
         assert not is_judged(gateway, "Acme")
+
+
+def test_erasure_of_a_decision_takes_its_requests_failed_attempt(
+    start_gateway, services, upstream, postgres_database_url
+):
+    upstream.handlers[services.models[0]] = reply_with_error(500)
+    upstreams = {model: {"base_url": services.upstream.url} for model in services.models}
+    with start_gateway(upstreams, store_url=postgres_database_url) as gateway:
+        decision_id = create_completion(gateway, routing={"client": "Roe"}).fedrouter["decision_id"]
+        assert upstream.requested_models == list(services.models[:2])
+        options = f"--store-url={postgres_database_url}", "--unattributed=keep", "--json"
+        report = json.loads(run_command("client", "erase", f"--query-id={decision_id}", *options).stdout)
+    assert report["audit_record_count"] == 2

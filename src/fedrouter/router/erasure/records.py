@@ -80,7 +80,8 @@ class RecordChunk(NamedTuple):
             digests = _select_digests(entry, kind)
             set_ids = {value for value, members in self.label_table.items() if not digests.isdisjoint(members)}
             is_erased |= _find_values(values, digests | set_ids)
-        return np.asarray(is_erased & (self.label_values.any(axis=0) | self.embeddings.any(axis=1)))
+        is_erased[is_erased] = self.label_values[:, is_erased].any(axis=0) | self.embeddings[is_erased].any(axis=1)
+        return is_erased
 
     def list_identifiers(self, is_selected: Array) -> set[Identifier]:
         identifiers = {Identifier("query_id", digest) for digest in self.id_digests[is_selected].tolist()}
@@ -122,8 +123,9 @@ class RecordStore(abc.ABC):
 
     def read_embeddings(self, entry: ErasureEntry) -> Iterator[NDArray[np.float32]]:
         for chunk in self.read_chunks():
-            if (is_selected := chunk.find_erased(entry) & chunk.embeddings.any(axis=1)).any():
-                yield chunk.embeddings[is_selected]
+            embeddings = chunk.embeddings[chunk.find_erased(entry)]
+            if (has_query := embeddings.any(axis=1)).any():
+                yield embeddings[has_query]
 
     def redact_records(self, entry: ErasureEntry) -> int:
         record_count = 0
@@ -223,6 +225,8 @@ def _select_digests(entry: ErasureEntry, kind: str) -> frozenset[int]:
 
 
 def _find_values(column: Array, values: frozenset[int]) -> NDArray[np.bool_]:
+    if not values:
+        return np.zeros(len(column), np.bool_)
     return np.fromiter(map(values.__contains__, column.tolist()), np.bool_, len(column))
 
 

@@ -54,10 +54,14 @@ def find_unattributed_records(
     known_array = np.fromiter(known_digests, np.uint64)
     for store in stores:
         for chunk in store.read_chunks():
-            is_known = np.isin(chunk.id_digests, known_array) & chunk.is_decision & chunk.embeddings.any(axis=1)
-            for index in np.flatnonzero(
-                ~chunk.find_erased(entry) & (is_known | match_records(chunk.embeddings, chunk.text_digests))
-            ):
+            is_candidate = ~chunk.find_erased(entry)
+            if store.name == AuditStore.name:
+                # A grade inherits these labels, so it needs no such record. Comparing queries takes most of the time.
+                is_candidate &= ~find_other_labels(entry, *(chunk.label_values != 0))
+            rows = np.flatnonzero(is_candidate)
+            embeddings = chunk.embeddings[rows]
+            is_known = np.isin(chunk.id_digests[rows], known_array) & chunk.is_decision[rows] & embeddings.any(axis=1)
+            for index in rows[is_known | match_records(embeddings, chunk.text_digests[rows])]:
                 has_labels, digest = chunk.label_values[:, index] != 0, int(chunk.id_digests[index])
                 if chunk.is_decision[index]:
                     has_labels = labels_by_digest.setdefault(digest, has_labels)

@@ -10,7 +10,7 @@ from fedrouter.errors import FedRouterError, InvalidAuditLogError
 from fedrouter.firm_store import audit, files
 from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.formats.erasure_log import merge_entries
+from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
 from fedrouter.router.audit.label_sets import LabelTable, read_label_table
 from fedrouter.router.audit.reader import get_record_size
 from fedrouter.router.audit.segments import (
@@ -43,6 +43,7 @@ class AuditUploader:
         self._settings, self._store, self._directory = settings, settings.store, settings.data_directory
         self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
         self._erasure_count = 0
+        self._incomplete_entries: tuple[str | None, list[ErasureEntry]] = "", []
         self._clear_cache()
 
     def upload_segments(self, stream_id: str = "") -> None:
@@ -103,7 +104,9 @@ class AuditUploader:
 
     def _read_records(self, segment: Segment, file: FileIO, header_content: bytes, start: int, end: int) -> bytes:
         """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""
-        entries = self._erasure_log.list_incomplete_entries(AuditStore.name)
+        if (signature := get_file_signature(self._erasure_log.path)) != self._incomplete_entries[0]:
+            self._incomplete_entries = signature, self._erasure_log.list_incomplete_entries(AuditStore.name)
+        entries = self._incomplete_entries[1]
         content = os.pread(file.fileno(), end - start, HEADER_SIZE + start)
         if not entries or not content:
             return content
