@@ -477,7 +477,9 @@ class RoutedRequest:
         options, input_tokens = self._options, min(self.profile.input_tokens, MAX_INPUT_TOKENS)
         return {
             name: estimate
-            for name, estimate in self._table.estimate_models(self._embedding, input_tokens).items()
+            for name, estimate in self._table.estimate_models(
+                self._embedding, input_tokens, options.cached_tokens
+            ).items()
             if name in self._capable_models
             and name not in self._owner.node.excluded_models
             and estimate.cautious_quality >= (options.min_quality or 0)
@@ -488,7 +490,9 @@ class RoutedRequest:
         options, input_tokens = self._options, min(self.profile.input_tokens, MAX_INPUT_TOKENS)
         estimates = self._estimate_eligible_models()
         beyond = find_models_beyond_limit(estimates, *apply_defaults(options.cost_weight, options.max_quality_loss))
-        estimates = {name: estimate for name, estimate in estimates.items() if name in models and name not in beyond}
+        # No other model has this conversation in its cache, and `saving` covers the one that has.
+        uncached_estimates = self._table.estimate_models(self._embedding, input_tokens, 0)
+        estimates = {name: uncached_estimates[name] for name in estimates if name in models and name not in beyond}
         if turn.model not in estimates:
             return False
         saving = compute_cache_saving(turn, self._models[turn.model], estimates[turn.model].cost, input_tokens)

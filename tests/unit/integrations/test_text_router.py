@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import os
 import threading
 import time
@@ -197,6 +198,20 @@ def test_model_that_the_node_excludes_ends_no_hold_for_the_cache(open_text_route
     messages = [*MESSAGES, {"role": "assistant", "content": "one"}, *MESSAGES]
     attempt = start_turn(text_router, messages, input_tokens=750)[1]
     assert (attempt.decision.model, attempt.decision.reasons) == (decision.fallback_models[0], ("held_for_cache",))
+
+
+def test_cached_tokens_do_not_count_twice_toward_a_hold(open_text_router):
+    text_router, outcomes = open_text_router(0.1), {0: [], 10**6: []}
+    for cached_tokens, held_flags in outcomes.items():
+        for model, cost_weight in itertools.product("abc", (0.3, 1, 3, 10, 30)):
+            first_messages = [
+                {"role": "user", "content": "Draft a lease", "name": f"{cached_tokens}{model}{cost_weight}"}
+            ]
+            start_turn(text_router, first_messages, allowed_models=(model,), input_tokens=10**5)
+            messages = [*first_messages, {"role": "assistant", "content": "one"}, *MESSAGES]
+            options = {"cost_weight": cost_weight, "input_tokens": 10**5, "cached_tokens": cached_tokens}
+            held_flags.append("held_for_cache" in start_turn(text_router, messages, **options)[1].decision.reasons)
+    assert outcomes[0] == outcomes[10**6] and len(set(outcomes[0])) == 2
 
 
 @pytest.mark.parametrize("model", ["a", "b"])
