@@ -91,7 +91,8 @@ def _copy_coordinator(source_directory: Path, target_directory: Path, database_u
                     (path / name).unlink(missing_ok=True)
                     if (source_directory / name).exists():
                         write_file_atomically(path / name, (source_directory / name).read_bytes())
-                catalog = _copy_store(source, open_store(path, settings))
+                with closing(open_store(path, settings)) as target:
+                    catalog = _copy_store(source, target)
             except BaseException:
                 shutil.rmtree(path, ignore_errors=True)
                 raise
@@ -112,25 +113,22 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
     def copy_rows(table: Table, condition: ColumnElement[bool]) -> None:
         target.run(_insert_rows, table, retry_while_unavailable(partial(source.run, _select_rows, table, condition)))
 
-    try:
-        catalog = retry_while_unavailable(partial(source.run, _read_catalog))
-        if not retry_while_unavailable(partial(target.run, _prepare_target, catalog)):
-            return catalog
-        for row in catalog.rounds[:-1]:
-            copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
-        for version in catalog.versions:
-            copy_rows(schema.routing_tables, schema.routing_tables.c.version == version)
-        for digest in catalog.file_digests:
-            copy_rows(schema.embedder_files, schema.embedder_files.c.digest == digest)
-        uploads = schema.upload_contents
-        for round_id in {round_id for round_id, _ in catalog.upload_keys}:
-            firm_ids = [firm_id for key_round_id, firm_id in catalog.upload_keys if key_round_id == round_id]
-            for index in range(0, len(firm_ids), UPLOAD_BATCH_SIZE):
-                is_in_batch = uploads.c.firm_id.in_(firm_ids[index : index + UPLOAD_BATCH_SIZE])
-                copy_rows(uploads, (uploads.c.round_id == round_id) & is_in_batch)
-        target.run(_write_catalog, catalog)
-    finally:
-        target.close()
+    catalog = retry_while_unavailable(partial(source.run, _read_catalog))
+    if not retry_while_unavailable(partial(target.run, _prepare_target, catalog)):
+        return catalog
+    for row in catalog.rounds[:-1]:
+        copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
+    for version in catalog.versions:
+        copy_rows(schema.routing_tables, schema.routing_tables.c.version == version)
+    for digest in catalog.file_digests:
+        copy_rows(schema.embedder_files, schema.embedder_files.c.digest == digest)
+    uploads = schema.upload_contents
+    for round_id in {round_id for round_id, _ in catalog.upload_keys}:
+        firm_ids = [firm_id for key_round_id, firm_id in catalog.upload_keys if key_round_id == round_id]
+        for index in range(0, len(firm_ids), UPLOAD_BATCH_SIZE):
+            is_in_batch = uploads.c.firm_id.in_(firm_ids[index : index + UPLOAD_BATCH_SIZE])
+            copy_rows(uploads, (uploads.c.round_id == round_id) & is_in_batch)
+    target.run(_write_catalog, catalog)
     return catalog
 
 

@@ -2,7 +2,7 @@
 
 import time
 from collections.abc import Callable, Iterable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
 from functools import partial
 from pathlib import Path
 from typing import Annotated, Literal, TypeVar
@@ -161,15 +161,12 @@ def initialize_coordinator(
         raise ConflictError(f"directory={path} holds an interrupted `restore` or `backup`; repeat that command")
     if not (path / KEY_FILE_NAME).exists():
         write_file_atomically(path / KEY_FILE_NAME, generate_private_key().encode() + b"\n")
-    store = open_store(path, settings)
-    try:
+    with closing(open_store(path, settings)) as store:
         token = load_credentials(path / ADMIN_FILE_NAME).token if (path / ADMIN_FILE_NAME).exists() else None
         credentials = _save_admin_credentials(path / ADMIN_FILE_NAME, settings, store, token or generate_token())
         retry_while_unavailable(lambda: store.run(create_federation, state, compute_token_digest(credentials.token)))
         for content in read_embedder_files(embedder):
             retry_while_unavailable(partial(store.run, store_embedder_file, content))
-    finally:
-        store.close()
     settings.save(path)
     return credentials
 
@@ -177,48 +174,41 @@ def initialize_coordinator(
 def rotate_admin_token(directory: Path) -> Credentials:
     """Write a new admin credential to the directory, and invalidate the old one."""
     settings, token = load_settings(directory), generate_token()
-    store = open_store(directory, settings)
-    try:
-        # Otherwise `admin.json` could end with the token that a concurrent command has just revoked.
-        with lock_directory(directory):
-            store.reload_private_key()
-            store.run(open_federation)
-            # Saved first, so that a full disk cannot lose the only valid token.
-            new_path = directory / f"{ADMIN_FILE_NAME}.new"
-            credentials = _save_admin_credentials(new_path, settings, store, token)
-            store.run(set_admin_token, compute_token_digest(token))
-            new_path.replace(directory / ADMIN_FILE_NAME)
-            sync_directory(directory)
-            return credentials
-    finally:
-        store.close()
+    # Otherwise `admin.json` could end with the token that a concurrent command has just revoked.
+    with closing(open_store(directory, settings)) as store, lock_directory(directory):
+        store.reload_private_key()
+        store.run(open_federation)
+        # Saved first, so that a full disk cannot lose the only valid token.
+        new_path = directory / f"{ADMIN_FILE_NAME}.new"
+        credentials = _save_admin_credentials(new_path, settings, store, token)
+        store.run(set_admin_token, compute_token_digest(token))
+        new_path.replace(directory / ADMIN_FILE_NAME)
+        sync_directory(directory)
+        return credentials
 
 
 def rotate_signing_key(directory: Path, *, ignore_old_nodes: bool = False) -> int | None:
     """Replace the signing key by a successor, and return the version of the first table that it signs."""
-    store, admin_path = open_store(directory), directory / ADMIN_FILE_NAME
-    try:
-        # A concurrent command would overwrite the only copy of the key that this one activates.
-        with lock_directory(directory):
-            store.reload_private_key()
-            if _is_new_key_active(directory, store):
-                _install_new_key(directory, store)
-            store.run(check_key_rotation, ignore_old_nodes)
-            key_path = directory / KEY_FILE_NAME
-            # A file that cannot be replaced, such as a mount point, must fail the command before the activation.
-            write_file_atomically(key_path, key_path.read_bytes(), template=key_path)
-            store.private_key = generate_successor_key(store.private_key)
-            # Saved first: a key that the store names but no file holds would stop every coordinator.
-            write_file_atomically(directory / NEW_KEY_FILE_NAME, store.private_key.encode() + b"\n", template=key_path)
-            version = retry_while_unavailable(partial(store.run, activate_signing_key))
+    admin_path = directory / ADMIN_FILE_NAME
+    # A concurrent command would overwrite the only copy of the key that this one activates.
+    with closing(open_store(directory)) as store, lock_directory(directory):
+        store.reload_private_key()
+        if _is_new_key_active(directory, store):
             _install_new_key(directory, store)
-            # Saved last: another coordinator may activate another key after an interruption.
-            if admin_path.exists():
-                key_chain = get_key_chain(store.private_key)
-                msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
-            return version
-    finally:
-        store.close()
+        store.run(check_key_rotation, ignore_old_nodes)
+        key_path = directory / KEY_FILE_NAME
+        # A file that cannot be replaced, such as a mount point, must fail the command before the activation.
+        write_file_atomically(key_path, key_path.read_bytes(), template=key_path)
+        store.private_key = generate_successor_key(store.private_key)
+        # Saved first: a key that the store names but no file holds would stop every coordinator.
+        write_file_atomically(directory / NEW_KEY_FILE_NAME, store.private_key.encode() + b"\n", template=key_path)
+        version = retry_while_unavailable(partial(store.run, activate_signing_key))
+        _install_new_key(directory, store)
+        # Saved last: another coordinator may activate another key after an interruption.
+        if admin_path.exists():
+            key_chain = get_key_chain(store.private_key)
+            msgspec.structs.replace(load_credentials(admin_path), key_chain=key_chain).save(admin_path)
+        return version
 
 
 def finish_key_rotation(directory: Path, store: Store) -> None:

@@ -204,7 +204,7 @@ def test_restore_keeps_a_refit(driver, open_driver, tmp_path, first_version):
 
 
 def test_floors_do_not_change_during_a_hold(driver, held_round_id):
-    with pytest.raises(ConflictError, match=f"round_id={held_round_id} is held"):
+    with pytest.raises(ConflictError, match=f"round_id={held_round_id} is still held"):
         driver.run(federation.change_settings, api.SettingsChange(min_cell_size=10))
     assert get_status(driver).min_cell_size == 5
 

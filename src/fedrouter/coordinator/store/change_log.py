@@ -16,8 +16,7 @@ from fedrouter.coordinator.commands import (
     replay_commands,
 )
 from fedrouter.coordinator.prices import list_price_corrections
-from fedrouter.coordinator.rounds.rules import is_unfinished
-from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
+from fedrouter.coordinator.store.rounds import find_unfinished_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
     former_tokens,
@@ -142,8 +141,8 @@ def _delete_uploads(transaction: Transaction, end_versions: dict[str, int | None
 
     Also mark the tables that exist now, or that a restore may have lost, as holding such a firm's evidence.
     """
-    state, latest = transaction.state, find_round(transaction)
-    unfinished_id = latest.round_id if latest is not None and is_unfinished(latest.state) else None
+    state, latest = transaction.state, find_unfinished_round(transaction)
+    unfinished_id = latest.round_id if latest else None
     uploads = transaction.execute(
         select(*upload_contents.primary_key).where(upload_contents.c.firm_id.in_(end_versions))
     ).all()

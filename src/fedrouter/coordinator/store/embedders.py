@@ -4,10 +4,9 @@ from contextlib import suppress
 
 from sqlalchemy import insert, select
 
-from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.change_log import log_commands
 from fedrouter.coordinator.store.federation import get_status
-from fedrouter.coordinator.store.rounds import find_round
+from fedrouter.coordinator.store.rounds import check_rounds_finished
 from fedrouter.coordinator.store.schema import embedder_files
 from fedrouter.coordinator.store.tables import (
     find_table_record,
@@ -16,7 +15,7 @@ from fedrouter.coordinator.store.tables import (
     republish_latest_table,
 )
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
-from fedrouter.errors import ConflictError, InputTooLargeError, InvalidTableError, NotFoundError, SignatureError
+from fedrouter.errors import InputTooLargeError, InvalidTableError, NotFoundError, SignatureError
 from fedrouter.formats.admin_messages import FederationReport, NewEmbeddingSpace, Request
 from fedrouter.formats.commands import SetEmbedder
 from fedrouter.formats.signatures import compute_digest
@@ -46,9 +45,7 @@ def read_embedder_file(transaction: Transaction, digest: str) -> bytes:
 @procedure("exclusive")
 def change_embedder(transaction: Transaction, request: NewEmbeddingSpace) -> FederationReport:
     """Collect the next rounds in another embedding space. The current table stays in force until one publishes."""
-    latest = find_round(transaction)
-    if latest is not None and is_unfinished(latest.state):
-        raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; close it first", "round_unfinished")
+    check_rounds_finished(transaction)
     if request.embedder is not None:
         request.embedding_space.check_match(request.embedder.embedding_space, "the embedder")
         for file in request.embedder.files:

@@ -6,18 +6,13 @@ from typing import get_args
 import msgspec
 from sqlalchemy import func, insert, select
 
-from fedrouter.coordinator.rounds.rules import RoundProgress, is_unfinished
+from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_baseline, log_commands, read_changes
-from fedrouter.coordinator.store.members import (
-    ADMIN_NAME,
-    Caller,
-    list_callers,
-    list_used_digests,
-)
+from fedrouter.coordinator.store.members import ADMIN_NAME, Caller, list_callers, list_used_digests
 from fedrouter.coordinator.store.migrations.earlier_stores import migrate_store
 from fedrouter.coordinator.store.nodes import list_accepted_polls, match_polls_since, read_blocks
-from fedrouter.coordinator.store.rounds import count_active_firms, find_round, get_progress, list_rounds
+from fedrouter.coordinator.store.rounds import check_rounds_finished, count_active_firms, get_progress, list_rounds
 from fedrouter.coordinator.store.schema import changes, federation
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
@@ -182,11 +177,8 @@ def set_schedule(transaction: Transaction, request: ScheduleChange) -> Federatio
 @procedure("exclusive")
 def change_settings(transaction: Transaction, request: SettingsChange) -> FederationReport:
     """Change the privacy floors, the upload retention or the grading rubric."""
-    latest = find_round(transaction)
-    if (request.min_centroid_size or request.min_cell_size) and latest and is_unfinished(latest.state):
-        raise ConflictError(
-            f"floors cannot change while round_id={latest.round_id} is {latest.state}", "round_unfinished"
-        )
+    if request.min_centroid_size or request.min_cell_size:
+        check_rounds_finished(transaction)
     fields = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}
     floors = [
         commands.SetFloor(name, fields.pop(name), getattr(transaction.state, name))

@@ -7,16 +7,10 @@ from dataclasses import dataclass
 from sqlalchemy import ColumnElement, func, select
 
 from fedrouter.coordinator.commands import Federation, decode_commands
-from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes, read_federation
-from fedrouter.coordinator.store.rounds import find_round
+from fedrouter.coordinator.store.rounds import find_unfinished_round
 from fedrouter.coordinator.store.schema import former_tokens, members, participants
-from fedrouter.coordinator.store.transactions import (
-    LOCAL_OPERATOR,
-    LONG_TIMEOUT_SECONDS,
-    Transaction,
-    procedure,
-)
+from fedrouter.coordinator.store.transactions import LOCAL_OPERATOR, LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, InputTooLargeError, InvalidInputError, NotFoundError
 from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
@@ -156,11 +150,8 @@ def revoke_member(transaction: Transaction, request: MemberName) -> Member:
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def remove_member(transaction: Transaction, request: MemberName) -> Member:
     """Invalidate a member's tokens and those of its nodes, and delete its uploads. Manifests and tables stay."""
-    latest, firms = find_round(transaction), _select_members(transaction, match_member("firm", request.name))
-    has_upload = (
-        latest and is_unfinished(latest.state) and any(firm.latest_round_id == latest.round_id for firm in firms)
-    )
-    if request.role == "firm" and latest and has_upload:
+    latest, firms = find_unfinished_round(transaction), _select_members(transaction, match_member("firm", request.name))
+    if request.role == "firm" and latest and any(firm.latest_round_id == latest.round_id for firm in firms):
         raise ConflictError(
             f"firm={request.name!r} has an acknowledged upload in the unfinished round_id={latest.round_id}; "
             "end the round with `round close`, `cancel`, `approve` or `reject`, then remove the firm"

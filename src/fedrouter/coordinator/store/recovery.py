@@ -20,13 +20,7 @@ from fedrouter.coordinator.store.migrations.earlier_stores import estimate_origi
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
 from fedrouter.coordinator.store.origins import find_latest_estimates, read_origin
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
-from fedrouter.coordinator.store.schema import (
-    changes,
-    embedder_files,
-    members,
-    participants,
-    routing_tables,
-)
+from fedrouter.coordinator.store.schema import changes, embedder_files, members, participants, routing_tables
 from fedrouter.coordinator.store.state import ROUND_FIELDS, FederationState, RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
     find_table_record,

@@ -38,6 +38,17 @@ def find_round(transaction: Transaction, round_id: int | None = None) -> RoundRo
     return transaction.execute(query).first()
 
 
+def find_unfinished_round(transaction: Transaction) -> RoundRow | None:
+    row = find_round(transaction)
+    return row if row is not None and round_logic.is_unfinished(row.state) else None
+
+
+def check_rounds_finished(transaction: Transaction) -> None:
+    if row := find_unfinished_round(transaction):
+        verb = "approve or reject" if row.state == "held" else "close"
+        raise ConflictError(f"round_id={row.round_id} is still {row.state}; {verb} it first", "round_unfinished")
+
+
 def require_round(transaction: Transaction, round_id: int | None) -> RoundRow:
     row = find_round(transaction, round_id)
     if row is None:
@@ -80,8 +91,7 @@ def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState,
 
 def refuse_unfinished_round(transaction: Transaction, reason: str) -> int | None:
     """Return the ID of the round that was refused, if there was one."""
-    row = find_round(transaction)
-    if row is None or not round_logic.is_unfinished(row.state):
+    if (row := find_unfinished_round(transaction)) is None:
         return None
     change_state(transaction, row, "refused", refusal_reason=reason)
     return int(row.round_id)
@@ -91,10 +101,8 @@ def refuse_unfinished_round(transaction: Transaction, reason: str) -> int | None
 def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     """Open a round, which freezes the active firms' weights and the model pool."""
     transaction.state.check_alarm()
+    check_rounds_finished(transaction)
     latest = find_round(transaction)
-    if latest is not None and round_logic.is_unfinished(latest.state):
-        verb = "approve or reject" if latest.state == "held" else "close"
-        raise ConflictError(f"round_id={latest.round_id} is still {latest.state}; {verb} it first", "round_unfinished")
     if count_active_firms(transaction) == 0:
         raise ConflictError("no firm is enrolled, and a round freezes the firms at its opening; add firms first")
     round_id = transaction.allocate_identifier(0 if latest is None else latest.round_id)

@@ -10,10 +10,7 @@ metadata = MetaData()
 
 # One row. `state` is the JSON of a FederationState, which changes only under the exclusive lock.
 federation = Table(
-    "federation",
-    metadata,
-    Column("public_key", Text, primary_key=True),
-    Column("state", Text, nullable=False),
+    "federation", metadata, Column("public_key", Text, primary_key=True), Column("state", Text, nullable=False)
 )
 
 # A removed firm keeps its row, so that enrolling the name again cannot reset its ledger sequence number.
@@ -54,10 +51,7 @@ changes = Table(
 )
 
 embedder_files = Table(
-    "embedder_files",
-    metadata,
-    Column("digest", Text, primary_key=True),
-    Column("content", LargeBinary, nullable=False),
+    "embedder_files", metadata, Column("digest", Text, primary_key=True), Column("content", LargeBinary, nullable=False)
 )
 
 rounds = Table(
