@@ -17,6 +17,8 @@ The ledger was already a manifest that names immutable blocks of 2 MiB. A commit
 | An erasure on a machine without a state directory | Through a temporary one | The ledger holds the embeddings of waiting queries, which would stay in the store until the client's next run |
 | SQLite | No copy | It is on the same machine |
 
+A ledger of 300,000 rows has 29 blocks and a manifest of 9 MB, 70 MB in all. Each of three rounds that added 3,000 rows changed no block, and had a manifest of 11 to 12 MB, which holds the last partial block of each array. Smaller blocks would shrink that; not tried.
+
 ## Runs without the store
 
 A command can be run without `store_url`, so the two ledgers can differ in both directions. Their lists of releases decide. One with an upload that the other lacks wins, and if each has one, the client refuses and changes neither. Erasures do not decide, because the erasure logs apply them again to the winner.

@@ -1,9 +1,11 @@
 """With a shared firm store, any client continues the one ledger."""
 
+import errno
 import json
 import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -26,6 +28,7 @@ from tests.integration.test_ledger_replay import Firm
 from tests.support.client_logs import create_rows, get_topic_centers
 from tests.support.cluster import FEDROUTER_COMMAND, run_command
 from tests.support.coordinator import MODELS, run_coordinator
+from tests.support.firm_store import stop_database
 
 pytestmark = pytest.mark.replicated
 
@@ -121,6 +124,21 @@ def test_nothing_is_sent_or_committed_unless_the_store_has_the_ledger(firm):
 
     upload_log(firm.directory / "logs", firm.credentials, firm.directory / "state", store_url=firm.store_url)
     assert_erased(firm, "state")
+
+
+def test_upload_waits_while_the_store_is_down(firm, postgres_server):
+    round_id = firm.admin.open_round().round_id
+    with stop_database(postgres_server, firm.store_url), pytest.raises(RetryLaterError):
+        upload_log(firm.directory / "logs", firm.credentials, firm.directory / "state", store_url=firm.store_url)
+    assert firm.admin.get_round(round_id).upload_count == 0
+
+
+def test_client_that_fails_after_the_commit_in_the_store_continues(firm, monkeypatch):
+    with monkeypatch.context() as patch, pytest.raises(OSError, match="No space"):
+        patch.setattr(LedgerStore, "commit_manifest", Mock(side_effect=OSError(errno.ENOSPC, "No space left")))
+        firm.upload_file(1)
+    result = upload_log(firm.directory / "logs", firm.credentials, firm.directory / "state", store_url=firm.store_url)
+    assert (result.was_sent, result.statistics.read_row_count, result.statistics.row_count) == (True, 0, 600)
 
 
 def test_two_clients_take_turns_on_one_ledger(firm):
