@@ -537,3 +537,19 @@ def test_sorted_export_with_new_ids_that_is_appended_is_not_held(column, seed):
     summarize_rows(rows := create_sorted_rows(1000, seed, column), ledger := Ledger())
     summarize_rows(rows + create_sorted_rows(1000, seed + 10, column), ledger)
     assert not ledger.header.holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sorted logs share runs, and no key shows a new row")
+def test_sorted_export_without_keys_that_is_appended_is_not_held():
+    summarize_rows(rows := create_sorted_rows(1000, 0, "cost", query_id=""), ledger := Ledger())
+    summarize_rows(rows + create_sorted_rows(1000, 10, "cost", query_id=""), ledger)
+    assert not ledger.header.holds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so short a run of grades also recurs by chance")
+def test_few_redacted_copies_with_rounded_costs_and_new_ids_beside_a_sorted_log_are_withheld():
+    rows = create_sorted_rows(300, 0, "cost", query_id="", timestamp=86_400_000)
+    summarize_rows(rows := rows.replace_columns(quality=rows.quality.round(1)), ledger := Ledger())
+    copies = redact_rows(rows[200:203]).replace_columns(cost=rows.cost[200:203].round(4), query_id=["a", "b", "c"])
+    summarize_rows(rows + copies, ledger)
+    assert count_released_queries(ledger, 300) == 0
