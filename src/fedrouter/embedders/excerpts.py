@@ -3,6 +3,7 @@
 The client counts its words, and embeds it again under the firm's word list. See journal/feedback-excerpts.md.
 """
 
+import itertools
 from collections.abc import Sequence
 
 import numpy as np
@@ -25,14 +26,14 @@ _MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - len(_PSEUDONYMS[1] + _REMAINDER_SYMBOLS[
 def create_excerpts(texts: Sequence[str], word_filter: WordFilter) -> list[bytes]:
     """Return the UTF-8 of each text's allowed words, or of its question's if the text is long."""
     content, sizes, notes = word_filter.filter_into_bytes(list(map(sample_text, texts)))
-    excerpts, end = [], 0
-    for size, (word_surplus, name_hash) in zip(sizes.tolist(), notes.tolist(), strict=True):
-        words = content[end : (end := end + size)]
-        if word_surplus < 0 or not size:
-            excerpts.append(_EMPTY_EXCERPT)
-        else:
-            excerpts.append((_select_question(words) if size > _MAX_QUESTION_SIZE else words) + _PSEUDONYMS[name_hash])
-    return excerpts
+    ends = [*itertools.accumulate(sizes.tolist())]
+    parts = [content[start:end] for start, end in zip([0, *ends], ends, strict=False)]
+    return [
+        (_select_question(words) if len(words) > _MAX_QUESTION_SIZE else words) + _PSEUDONYMS[name_hash]
+        if words and word_surplus >= 0
+        else _EMPTY_EXCERPT
+        for words, (word_surplus, name_hash) in zip(parts, notes.tolist(), strict=True)
+    ]
 
 
 def _select_question(words: bytes) -> bytes:

@@ -21,6 +21,7 @@ from fedrouter.embedders.question import (
     find_questions,
     load_question_kernel,
 )
+from fedrouter.embedders.text_digest import load_folding_kernel
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
 from fedrouter.embedders.words import load_filter_kernel, load_slot_kernel
@@ -180,4 +181,11 @@ def _load_pooling_kernel(
         _combine_sums(sums, starts[2 * row + 1] - starts[2 * row], empty_norm, vectors, row)
 
 
-KERNEL_LOADERS = (load_slot_kernel, load_filter_kernel, load_question_kernel, load_token_kernel, _load_pooling_kernel)
+KERNEL_LOADERS = (
+    load_folding_kernel,
+    load_slot_kernel,
+    load_filter_kernel,
+    load_question_kernel,
+    load_token_kernel,
+    _load_pooling_kernel,
+)

@@ -2,12 +2,22 @@
 
 import codecs
 import functools
+import itertools
 import unicodedata
+from collections.abc import Sequence
 
+import numpy as np
 import xxhash
+
+from fedrouter.embedders.words import join_texts
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import define_kernel, is_compiling
 
 _ERROR_HANDLER_NAME = "fedrouter.text_digest"
 _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)).lower()
+_SPACE = ord(" ")
+# Below this many characters, calling the kernel costs more than it saves.
+_MIN_KERNEL_LENGTH = 500
 
 
 @functools.lru_cache(1 << 16)
@@ -28,9 +38,37 @@ codecs.register_error(_ERROR_HANDLER_NAME, _fold_run)
 
 
 def compute_text_digest(text: str) -> int:
-    """Return a nonzero 64-bit value.
+    return compute_text_digests([text])[0]
+
+
+def compute_text_digests(texts: Sequence[str]) -> list[int]:
+    """Return a nonzero 64-bit value for each text.
 
     Case, spacing, punctuation, Unicode form and invisible characters do not count, because an export can change them.
     """
-    words = text.encode("ascii", _ERROR_HANDLER_NAME).translate(_FOLDED_BYTES).split()
-    return xxhash.xxh3_64_intdigest(b" ".join(words) or text.strip().encode(errors="replace")) or 1
+    contents = [text.encode("ascii", _ERROR_HANDLER_NAME) for text in texts]
+    if sum(map(len, contents)) < _MIN_KERNEL_LENGTH or is_compiling():
+        contents = [b" ".join(content.translate(_FOLDED_BYTES).split()) for content in contents]
+    else:
+        content, ends = join_texts(contents)
+        load_folding_kernel()(content, ends, _FOLDED_BYTES, output := np.empty(len(content), np.uint8))
+        content = output.tobytes()
+        contents = [content[start:end] for start, end in itertools.pairwise([0, *ends.tolist()])]
+    return [
+        xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
+        for content, text in zip(contents, texts, strict=True)
+    ]
+
+
+@define_kernel(bytes, (np.int64, 1), bytes, (np.uint8, 1), nogil=True)
+def load_folding_kernel(content: bytes, sizes: Array, folded_bytes: bytes, output: Array) -> None:
+    """Write each text's folded words to `output` with single spaces between them, and its end there to `sizes`."""
+    start = position = 0
+    for row in range(len(sizes)):
+        first_position, was_word = position, False
+        for index in range(start, start + sizes[row]):
+            output[np.uint64(position)] = byte = folded_bytes[np.uint64(content[np.uint64(index)])]
+            position += (byte != _SPACE) | was_word
+            was_word = byte != _SPACE
+        position -= position > first_position and not was_word
+        start, sizes[row] = start + sizes[row], position

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.excerpts import create_excerpts
-from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.embedders.text_digest import compute_text_digests
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.context import LABELS_OFFSET, LABELS_SIZE_OFFSET, TEXT_DIGEST_OFFSET
 
@@ -20,7 +20,7 @@ _unpack_size, _pack_fields = struct.Struct("<I").unpack_from, struct.Struct("<QI
 def create_text_records(texts: Sequence[str], embedder: Embedder) -> list[TextRecord]:
     """An embedder without an allowlist gives no excerpt, because that would hold names."""
     excerpts = create_excerpts(texts, embedder.word_filter) if embedder.word_filter else [b""] * len(texts)
-    pairs = zip(map(compute_text_digest, texts), excerpts, strict=True)
+    pairs = zip(compute_text_digests(texts), excerpts, strict=True)
     return [(pair[0], b"\n%016x\n%b" % pair) for pair in pairs]
 
 

@@ -15,7 +15,7 @@ from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.scalars import map_cells
 from fedrouter.client.vocabulary.word_list import LabeledTexts
 from fedrouter.embedders import Embedder
-from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.embedders.text_digest import compute_text_digests
 from fedrouter.formats.identifiers import parse_hash
 
 # It starts with a dictionary or with an object such as `Message(role=`, alone or in a list or tuple.
@@ -71,8 +71,8 @@ def read_recorded_digests(batch: RawBatch) -> NDArray[np.uint64]:
 
 def compute_digests(texts: dict[int, str], recorded_digests: NDArray[np.uint64]) -> NDArray[np.uint64]:
     """Return a digest for each of `texts`. That of an excerpt is the recorded one of the whole text."""
-    pairs = zip(recorded_digests[list(texts)].tolist(), texts.values(), strict=True)
-    return np.array([digest or compute_text_digest(text) for digest, text in pairs], np.uint64)
+    digests = recorded_digests[list(texts)]
+    return np.where(digests, digests, np.array(compute_text_digests(list(texts.values())), np.uint64))
 
 
 def label_texts(texts: dict[int, str], labels: RowLabels, embedder: Embedder, row_count: int) -> LabeledTexts:

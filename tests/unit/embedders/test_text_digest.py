@@ -1,0 +1,20 @@
+from unittest import mock
+
+from hypothesis import given, settings
+from hypothesis import strategies as st
+
+from fedrouter.embedders import text_digest
+
+
+@settings(max_examples=300)
+@given(st.lists(st.text("aB7 \n.-_é\u0301ß\u2019\u200b合", max_size=12), max_size=5))
+def test_kernel_equals_the_reference(texts):
+    expected = list(map(text_digest.compute_text_digest, texts))
+    with mock.patch.object(text_digest, "_MIN_KERNEL_LENGTH", 0):
+        assert text_digest.compute_text_digests(texts) == expected
+
+
+def test_digest_keeps_its_value():
+    """Ledgers, audit logs and feedback store it."""
+    texts = ["Is Müller\u2019s lease valid?", " is MU\u0308LLER's  lease\u200b valid"]
+    assert text_digest.compute_text_digests(texts) == [0x1D51212FE1C815EA] * 2
