@@ -1,4 +1,4 @@
-"""The share of a node's text rate that the name filter costs, from CPU times in alternating runs.
+"""The share of a node's text rate that the name filter and the text records cost, in alternating runs of CPU time.
 
 python -m benchmarks.privacy.rate routerbench_text.parquet
 
@@ -22,6 +22,8 @@ from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.router.context import MAX_CONTEXT_SIZE
+from fedrouter.router.text_records import embed_and_record, write_text_records
 from fedrouter.simulation.legal import LegalWorld
 
 _TEXT_COUNT, _BATCH_SIZE, _RUN_COUNT, _LOAD_SECONDS = 16_384, 32, 5, 3
@@ -30,7 +32,12 @@ _TEXT_COUNT, _BATCH_SIZE, _RUN_COUNT, _LOAD_SECONDS = 16_384, 32, 5, 3
 def measure_embedding_us(embedder, texts: list[str]) -> float:
     vectors, start_time = np.empty((_BATCH_SIZE, embedder.embedding_space.dimension), np.float32), time.thread_time()
     for start in range(0, len(texts), _BATCH_SIZE):
-        embedder.embed_into(texts[start : start + _BATCH_SIZE], vectors)
+        batch = texts[start : start + _BATCH_SIZE]
+        if embedder.word_filter:
+            contexts = np.zeros((len(batch), MAX_CONTEXT_SIZE), np.uint8)
+            write_text_records(contexts, range(len(batch)), embed_and_record(embedder, batch, vectors)[1])
+        else:
+            embedder.embed_into(batch, vectors)
     return 1e6 * (time.thread_time() - start_time) / len(texts)
 
 

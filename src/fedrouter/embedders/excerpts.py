@@ -8,9 +8,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedrouter.embedders.question import find_questions, sample_text
+from fedrouter.embedders.question import filter_samples, find_questions
 from fedrouter.embedders.word_filter import WordFilter
-from fedrouter.embedders.words import MAX_NAME_HASH
+from fedrouter.embedders.words import MAX_NAME_HASH, FilteredTexts
 
 MAX_EXCERPT_SIZE = 1024
 # For a text of which the allowlist keeps too little. It has no word, so it is embedded as an empty text.
@@ -23,9 +23,11 @@ _WORD_BYTES = frozenset(byte for byte in range(256) if byte > 127 or chr(byte).i
 _MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - len(_PSEUDONYMS[1] + _REMAINDER_SYMBOLS[0])
 
 
-def create_excerpts(texts: Sequence[str], word_filter: WordFilter) -> list[bytes]:
+def create_excerpts(
+    texts: Sequence[str], word_filter: WordFilter, filtered: FilteredTexts | None = None
+) -> list[bytes]:
     """Return the UTF-8 of each text's allowed words, or of its question's if the text is long."""
-    content, sizes, notes = word_filter.filter_into_bytes(list(map(sample_text, texts)))
+    content, sizes, notes = filtered or filter_samples(texts, word_filter)
     ends = [*itertools.accumulate(sizes.tolist())]
     parts = [content[start:end] for start, end in zip([0, *ends], ends, strict=False)]
     return [

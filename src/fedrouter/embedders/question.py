@@ -37,7 +37,7 @@ from fedrouter.embedders.sentences import (
     split_sentences,
 )
 from fedrouter.embedders.word_filter import WordFilter
-from fedrouter.embedders.words import join_texts
+from fedrouter.embedders.words import FilteredTexts, join_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
@@ -84,23 +84,31 @@ _scratch = _Scratch()
 
 
 def find_questions(
-    texts: Sequence[str], dimension: int, word_filter: WordFilter | None = None
+    texts: Sequence[str], dimension: int, word_filter: WordFilter | None = None, filtered: FilteredTexts | None = None
 ) -> tuple[bytes, Array, Array]:
     """Return `content`, `ranges` and `fingerprints` for n texts. None of them depends on a word that is filtered out.
 
     `ranges` [2 * n, 2] holds the offsets in the UTF-8 `content` of each text's question, and then of the context next
     to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word sequences.
+    `filtered` is the result of `filter_samples`, if the caller has it.
     """
-    samples = [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
     if word_filter:
-        content, sizes, _ = word_filter.filter_into_bytes(samples)
+        content, sizes, _ = filtered or filter_samples(texts, word_filter)
     else:
-        content, sizes = join_texts([sample.encode("utf-8", "replace") for sample in samples])
+        content, sizes = join_texts([sample.encode("utf-8", "replace") for sample in _sample_texts(texts)])
     ranges, fingerprints = np.empty((2 * len(sizes), 2), np.int64), np.zeros((len(sizes), dimension), np.int16)
     window_shift = 32 // (_FILTERED_WINDOW_LENGTH if word_filter else _WINDOW_LENGTH)
     tables = BYTE_CLASSES, create_word_classes()
     load_question_kernel()(content, sizes, window_shift, *tables, *_scratch.arrays, ranges, fingerprints)
     return content, ranges, fingerprints
+
+
+def filter_samples(texts: Sequence[str], word_filter: WordFilter) -> FilteredTexts:
+    return word_filter.filter_into_bytes(_sample_texts(texts))
+
+
+def _sample_texts(texts: Sequence[str]) -> list[str]:
+    return [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
 
 
 def sample_text(text: str) -> str:

@@ -7,7 +7,10 @@ import numpy as np
 
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.excerpts import create_excerpts
+from fedrouter.embedders.question import filter_samples
+from fedrouter.embedders.static import StaticEmbedder
 from fedrouter.embedders.text_digest import compute_text_digests
+from fedrouter.embedders.words import FilteredTexts
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.context import LABELS_OFFSET, LABELS_SIZE_OFFSET, TEXT_DIGEST_OFFSET
 
@@ -17,9 +20,19 @@ TextRecord = tuple[int, bytes]
 _unpack_size, _pack_fields = struct.Struct("<I").unpack_from, struct.Struct("<QI").pack_into
 
 
-def create_text_records(texts: Sequence[str], embedder: Embedder) -> list[TextRecord]:
+def embed_and_record(embedder: Embedder, texts: Sequence[str], vectors: Array) -> tuple[list[int], list[TextRecord]]:
+    """Return the results of `embed_into` and `create_text_records`, which can share one pass of the name filter."""
+    if isinstance(embedder, StaticEmbedder) and embedder.word_filter:
+        filtered = filter_samples(texts, embedder.word_filter)
+        return embedder.embed_into(texts, vectors, filtered), create_text_records(texts, embedder, filtered)
+    return embedder.embed_into(texts, vectors), create_text_records(texts, embedder)
+
+
+def create_text_records(
+    texts: Sequence[str], embedder: Embedder, filtered: FilteredTexts | None = None
+) -> list[TextRecord]:
     """An embedder without an allowlist gives no excerpt, because that would hold names."""
-    excerpts = create_excerpts(texts, embedder.word_filter) if embedder.word_filter else [b""] * len(texts)
+    excerpts = create_excerpts(texts, embedder.word_filter, filtered) if embedder.word_filter else [b""] * len(texts)
     pairs = zip(compute_text_digests(texts), excerpts, strict=True)
     return [(pair[0], b"\n%016x\n%b" % pair) for pair in pairs]
 

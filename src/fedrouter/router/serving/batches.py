@@ -16,7 +16,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch, is_raw_batch
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state.counters import RequestCounters
-from fedrouter.router.text_records import TextRecord, create_text_records
+from fedrouter.router.text_records import TextRecord, embed_and_record
 
 MAX_BATCH_BODY_SIZE = 128 << 20
 
@@ -158,8 +158,10 @@ def _embed_texts(
     text_records: list[TextRecord] = []
 
     def embed_step(end: int) -> None:
-        text_records.extend(create_text_records(texts[len(token_counts) : end], embedder))
-        token_counts.extend(embedder.embed_into(texts[len(token_counts) : end], embeddings[len(token_counts) :]))
+        start = len(token_counts)
+        counts, records = embed_and_record(embedder, texts[start:end], embeddings[start:])
+        token_counts.extend(counts)
+        text_records.extend(records)
 
     step_size = 0
     for end, text in enumerate(texts, 1):

@@ -24,7 +24,7 @@ from fedrouter.router.serving.body_parsing import (
     SLOT_COUNT,
     load_body_parsing,
 )
-from fedrouter.router.text_records import create_text_records, write_text_records
+from fedrouter.router.text_records import embed_and_record, write_text_records
 
 MAX_ROUTE_BODY_SIZE = 2 << 20
 
@@ -163,9 +163,9 @@ class QueryDecoder:
         return errors
 
     def _embed_texts(self, texts: list[str], rows: list[int], is_in_order: bool) -> None:
-        embedder = self._get_embedder()
-        estimates = embedder.embed_into(texts, self.embeddings if is_in_order else self._text_embeddings)
-        write_text_records(self.contexts, rows, create_text_records(texts, embedder))
+        vectors = self.embeddings if is_in_order else self._text_embeddings
+        estimates, text_records = embed_and_record(self._get_embedder(), texts, vectors)
+        write_text_records(self.contexts, rows, text_records)
         if not is_in_order:
             self.embeddings[rows] = self._text_embeddings[: len(texts)]
         token_counts = self._token_counts
