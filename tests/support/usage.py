@@ -11,7 +11,7 @@ from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.usage.call_log import open_logs
-from fedrouter.integrations.usage.reading import find_record, list_totals, ship_logs
+from fedrouter.integrations.usage.reading import find_records, list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from tests.support.cluster import wait_until
 
@@ -55,6 +55,10 @@ def delete_stored_turns(data_directory):
             store.run(
                 conversations.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount)
             )
+
+
+def find_record(store, data_directory, decision_id):
+    return find_records(store, data_directory, [decision_id]).get(decision_id)
 
 
 def find_usage_record(data_directory, decision_id, store_url=None):

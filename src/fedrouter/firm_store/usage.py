@@ -43,6 +43,8 @@ TOPIC = Topic("usage", dependencies=(conversations.TOPIC, erasures.TOPIC))
 RETENTION_SECONDS = 31 * 86_400
 # A writer that has been silent for this long counts as lost, until it is heard again or its log is recovered.
 SILENCE_SECONDS = 6
+# After this long, nobody waits for a silent writer's records.
+_MAX_AWAITED_SECONDS = 3600
 EXPIRY_ROW_COUNT = 10_000
 _SHARD_COUNT = 8
 _PRICES_PREFIX = "prices "
@@ -80,6 +82,7 @@ spend = Table(
     Index("usage_spend_waiting", "waiting_count"),
 )
 # The store has all finished entries of a writer's log up to `sequence`, and the log has at least that one.
+# `complete_time` is that of the last heartbeat which left no entry behind.
 writers = Table(
     "usage_writers",
     TOPIC.metadata,
@@ -87,6 +90,7 @@ writers = Table(
     Column("node", Text, nullable=False),
     Column("sequence", BigInteger, nullable=False),
     Column("heartbeat_time", BigInteger, nullable=False, index=True),
+    Column("complete_time", BigInteger, nullable=False),
     Column("is_closed", Boolean, nullable=False),
 )
 documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primary_key=True), Column("content", Text))
@@ -99,13 +103,17 @@ _ADD_SPEND = bulk.format_upsert(
     spend, [*bulk.format_additions(spend, ("call_count", "cost")), bulk.format_maximum(spend, "highest_cost")]
 )
 _HEARTBEAT = (
-    "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, false) "
+    "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, {1} * {0}, false) "
     + bulk.format_upsert(
-        writers, [bulk.format_maximum(writers, "sequence"), *bulk.format_replacements(("heartbeat_time", "is_closed"))]
+        writers,
+        [
+            *(bulk.format_maximum(writers, name) for name in ("sequence", "complete_time")),
+            *bulk.format_replacements(("heartbeat_time", "is_closed")),
+        ],
     )
 ).format
 _HEARTBEATS = {
-    "postgresql": _HEARTBEAT("%s", "extract(epoch FROM now())"),
+    "postgresql": _HEARTBEAT("%s", "floor(extract(epoch FROM now()))"),
     "sqlite": _HEARTBEAT("?", "strftime('%s', 'now')"),
 }
 
@@ -131,8 +139,10 @@ class Batch(NamedTuple):
 
 
 @TOPIC.procedure("shared")
-def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: int) -> None:
-    connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence))
+def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: int, is_complete: bool) -> None:
+    connection.exec_driver_sql(
+        _HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence, int(is_complete))
+    )
     add_batch(connection, batch)
 
 
@@ -209,10 +219,19 @@ def get_writer_state(connection: Connection, writer_id: str) -> tuple[int, bool]
     return (0, False) if row is None else (row.sequence, row.is_closed)
 
 
+@TOPIC.procedure("read")
+def is_any_writer_behind(connection: Connection, start_time: int | None) -> tuple[int, bool]:
+    """Return `start_time`, by default the store's time, and whether a record from before it may still arrive."""
+    start_time = start_time or connection.execute(select(_NOW)).scalar_one()
+    is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > _NOW - _MAX_AWAITED_SECONDS)
+    statement = select(writers).where(is_awaited & (writers.c.complete_time <= start_time)).limit(1)
+    return start_time, connection.execute(statement).first() is not None
+
+
 @TOPIC.procedure("shared")
 def close_writer(connection: Connection, writer_id: str) -> None:
     """Call this once the store has all of the writer's records. Its leases return."""
-    connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (writer_id, "", 0))
+    connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (writer_id, "", 0, 1))
     connection.execute(update(writers).where(writers.c.writer_id == writer_id).values(is_closed=True))
     own_rows = spend.c.writer_id == writer_id
     connection.execute(delete(spend).where(own_rows & (spend.c.call_count == 0)))

@@ -5,36 +5,27 @@ shared, for a day also the keys that depend on a prompt. See journal/conversatio
 """
 
 import contextlib
-import os
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
-import msgspec
-
-from fedrouter.errors import FedRouterError, RetryLaterError
+from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import conversations
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage import RETENTION_SECONDS
 from fedrouter.formats.usage import Turn
 from fedrouter.integrations.rules.conversations import PreviousTurn
 from fedrouter.integrations.rules.shared_map import compute_key
+from fedrouter.integrations.shared_lookup import SharedLookup
 from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.integrations.usage.migration import migrate_conversations
 from fedrouter.integrations.usage.recorder import UsageRecorder
-from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
+from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT
 
 _HALF_WORD_MASK = 2**32 - 1
 _PROMPT_KEY_SECONDS = 86_400
-# A query has a fixed cost of about a millisecond of CPU time, so it waits to fill while requests overlap.
-_FULL_GROUP_SIZE = 256
 # A nonzero tag has a second entry in the hash table, with the same time.
 _TAG_KEY_MASK = compute_key("tag")
-
-
-class _Lookup(msgspec.Struct, gc=False):
-    keys: Sequence[int]
-    turns: Mapping[int, Turn] = {}
 
 
 class ConversationIndex:
@@ -45,7 +36,9 @@ class ConversationIndex:
         self._entries = open_shared_map(data_directory, "conversations")
         self._hashes_by_model: dict[str, int] = {}
         self._models_by_hash: dict[int, str] = {}
-        self._process_id = 0
+        self._lookup = SharedLookup[int, Turn](
+            "conversations", lambda keys: store.run(conversations.find_turns, keys), TIMEOUT_TICK_COUNT
+        )
 
     def add_models(self, models: Iterable[str]) -> None:
         self._hashes_by_model |= {model: compute_key(model) & _HALF_WORD_MASK for model in models}
@@ -100,29 +93,13 @@ class ConversationIndex:
 
     async def _find_stored_turns(self, keys: Sequence[int]) -> Mapping[int, Turn]:
         """Without the store, a conversation keeps its model only on the machine of its last turn."""
-        if self._process_id != os.getpid():
-            self._process_id = os.getpid()
-            self._lookups = RecordLog(
-                "conversations",
-                self._run_lookups,
-                refusal_tick_count=TIMEOUT_TICK_COUNT,
-                full_group_size=_FULL_GROUP_SIZE,
-            )
-        lookup, writer = _Lookup(keys), self._usage.start_syncing()
+        writer = self._usage.start_syncing()
         if not (self._store.is_shared or writer.is_offline):
             await writer.wait_for_commit(writer.start_commit())  # The hash table may have dropped a recent turn.
         if not (self._store.is_shared and writer.is_offline):
-            with contextlib.suppress(RetryLaterError):
-                await self._lookups.wait_until_finished(self._lookups.append_record(lookup))
-        return lookup.turns
-
-    def _run_lookups(self, lookups: list[_Lookup]) -> None:
-        with contextlib.suppress(FedRouterError):
-            turns = self._store.run(
-                conversations.find_turns, {_to_signed(key) for entry in lookups for key in entry.keys}
-            )
-            for lookup in lookups:
-                lookup.turns = turns
+            with contextlib.suppress(FedRouterError):
+                return await self._lookup.find_values([_to_signed(key) for key in keys])
+        return {}
 
 
 def _to_signed(key: int) -> int:

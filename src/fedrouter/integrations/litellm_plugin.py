@@ -299,6 +299,7 @@ class RoutingPlugin(CustomLogger):
         _refuse_head_parameters(fields)
         if has_restriction(options := read_options(fields)):
             refuse_upstream_fallbacks({"models": fields.get("models"), **(fields.get("extra_body") or {})})
+        await self._text_router.usage.wait_until_started()
         routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
         headers = (fields.get("proxy_server_request") or {}).get("headers") or {}
         routing.is_retry = headers.get(RETRY_COUNT_HEADER, "0") != "0"

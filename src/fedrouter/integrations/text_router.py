@@ -37,8 +37,8 @@ from fedrouter.integrations.rules.loop_clock import LoopClock
 from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
+from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.costs import Tariff, create_tariff
-from fedrouter.integrations.usage.reading import find_record
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
@@ -47,8 +47,6 @@ from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
 
 _EMBEDDER_NAME = "embedder"
-# Feedback that states its cost does not wait longer for the usage record.
-_OPTIONAL_USAGE_TIMEOUT_SECONDS = 4.0
 
 _logger = logging.getLogger(__name__)
 
@@ -70,6 +68,7 @@ class TextRouter:
         self.usage = UsageRecorder(node.store, node.data_directory, node.settings.name)
         # Call this before an answer ends, so that its usage and its conversation outlast this machine.
         self.flush_records = self.usage.flush_records
+        self._answers = AnswerFinder(node.store, node.data_directory)
         self.conversations = ConversationIndex(node.store, node.data_directory, self.usage)
         self.usage.periodic_callback = self.conversations.repair_files
         self.on_grade: Callable[[str, float], object] = lambda model, quality: None
@@ -193,15 +192,12 @@ class TextRouter:
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
     async def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
-        """The logs can hold a record that the store lacks: of another worker, or from an outage."""
-        decision_id = get_short_decision_id(feedback.decision_id)
-        lookup = asyncio.to_thread(find_record, self.node.store, self.node.data_directory, decision_id)
         try:
-            record = await asyncio.wait_for(lookup, _OPTIONAL_USAGE_TIMEOUT_SECONDS if is_optional else None)
-        except (FedRouterError, TimeoutError):
+            record = await self._answers.find_record(get_short_decision_id(feedback.decision_id), not is_optional)
+        except FedRouterError:
             if is_optional and not self.node.store.is_shared:
                 return None
-            raise RetryLaterError("the answer's usage cannot be read from the firm store", "usage_failed") from None
+            raise
         if record is None or record.outcome != "answer" or feedback.model not in (None, record.model):
             return None
         return record

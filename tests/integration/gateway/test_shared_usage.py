@@ -197,8 +197,10 @@ def test_outage_lets_completions_go_on_and_refuses_grades(start_gateways, postgr
         assert [send_grade(gateway, decision) for gateway in gateways for decision in decisions[:4]] == [503] * 8
         # The log of a killed worker outlasts the outage too.
         psutil.Process(gateways[0].process.pid).children()[0].kill()
-    wait_until(lambda: sum_costs(None, store_url) == 22 * ANSWER_COST)
-    assert {send_grade(gateway, decision) for decision in decisions for gateway in gateways} == {200}
+    for decision, gateway in itertools.product(reversed(decisions), reversed(gateways)):
+        statuses = (send_grade(gateway, decision) for _ in range(10))
+        assert next(status for status in statuses if status != 503) == 200
+    assert sum_costs(None, store_url) == 22 * ANSWER_COST
     assert len(read_grades(store_url, tmp_path / "state")) == 22
     wait_until(lambda: run_statement(store_url, "SELECT count(*) FROM usage_writers WHERE NOT is_closed") == [(2,)])
 

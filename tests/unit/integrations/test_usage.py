@@ -16,7 +16,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.firm_store import erasures, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.usage_erasure import UsageLabels
@@ -29,9 +29,10 @@ from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import MESSAGES_API
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.usage import call_log
+from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.call_log import LOG_SUFFIX, LogEntry
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
-from fedrouter.integrations.usage.reading import find_record, list_totals, ship_logs
+from fedrouter.integrations.usage.reading import list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.policy.decision import MAX_COST_WEIGHT
@@ -39,7 +40,15 @@ from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
-from tests.support.usage import FEBRUARY, age_heartbeats, create_record, stop_store, sum_costs, write_records
+from tests.support.usage import (
+    FEBRUARY,
+    age_heartbeats,
+    create_record,
+    find_record,
+    stop_store,
+    sum_costs,
+    write_records,
+)
 
 pytestmark = pytest.mark.filterwarnings("ignore:.*fork.*:DeprecationWarning")
 
@@ -250,6 +259,23 @@ def test_flush_waits_for_a_shared_store_and_concurrent_ones_share_a_commit(postg
             asyncio.run(finish_calls())
         assert sum_costs(None, postgres_database_url) == 500
         assert run.call_count < 50
+
+
+@pytest.mark.replicated
+def test_grade_is_retried_while_its_record_may_be_on_another_machine(postgres_database_url, tmp_path):
+    def find_cost(decision_id):
+        record = asyncio.run(finder.find_record(decision_id, is_required=True))
+        return record and record.cost
+
+    finder, store = AnswerFinder(FirmStore(postgres_database_url), tmp_path / "a"), FirmStore(postgres_database_url)
+    with contextlib.closing(UsageRecorder(store, tmp_path / "b")) as recorder:
+        recorder.start_syncing()
+        with stop_store(store):
+            recorder.append_record(create_record("d-0", 1.0))
+            asyncio.run(recorder.flush_records())
+            with pytest.raises(RetryLaterError, match="has not reached the firm store"):
+                find_cost("d-0")
+        assert [find_cost("d-0"), find_cost("unknown")] == [1, None]
 
 
 @pytest.mark.parametrize("max_pending_count", [1000, 3])

@@ -33,12 +33,19 @@ def list_gaps(store: FirmStore, data_directory: Path | None, month: str) -> list
     return [gap for gap in store.run(usage.list_gaps, month) if gap.writer_id not in local_ids]
 
 
-def find_record(store: FirmStore, data_directory: Path | None, decision_id: str) -> UsageRecord | None:
-    """Return None for a call that reached no provider. This reads the logs only for a record that the store lacks."""
-    if not (records := store.run(usage.find_records, [decision_id])):
-        records = [record for record in _read_local_records(store, data_directory) if record.decision_id == decision_id]
-        records = records or store.run(usage.find_records, [decision_id])
-    return records[0] if records and records[0].outcome != "unsent" else None
+def find_records(
+    store: FirmStore, data_directory: Path | None, decision_ids: Collection[str]
+) -> dict[str, UsageRecord]:
+    """Leave out the calls that reached no provider. This reads the logs only if the store lacks a record."""
+    records = store.run(usage.find_records, decision_ids)
+    if missing_ids := set(decision_ids).difference(record.decision_id for record in records):
+        records += [
+            record for record in _read_local_records(store, data_directory) if record.decision_id in missing_ids
+        ]
+        if missing_ids := missing_ids.difference(record.decision_id for record in records):
+            records += store.run(usage.find_records, missing_ids)  # They may have left a log meanwhile.
+    records_by_id = {record.decision_id: record for record in reversed(records)}
+    return {key: record for key, record in records_by_id.items() if record.outcome != "unsent"}
 
 
 def has_answer_record(store: FirmStore, data_directory: Path | None, decision_id: str) -> bool:

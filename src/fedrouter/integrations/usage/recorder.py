@@ -83,11 +83,14 @@ class UsageRecorder:
 
     def start_syncing(self) -> Writer:
         """Every method calls this, because a forked worker has none of its parent's threads."""
-        if self._process_id != os.getpid():
-            if self._active_writer is not None:
-                self._active_writer.abandon_files()
-            self._active_writer, self._process_id, self._start_mutex = None, os.getpid(), threading.Lock()
+        self._leave_parent()
         return self._active_writer or self._start_writer()
+
+    async def wait_until_started(self) -> None:
+        """`start_syncing` for an event loop. The first call of a process waits for the store."""
+        self._leave_parent()
+        if self._active_writer is None:
+            await asyncio.to_thread(self.start_syncing)
 
     async def reserve_budget(self, caller: Caller, amount: float) -> Reservation | None:
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
@@ -187,6 +190,12 @@ class UsageRecorder:
                     writer.close()
                     self._active_writer = None
                     atexit.unregister(self.close)
+
+    def _leave_parent(self) -> None:
+        if self._process_id != os.getpid():
+            if self._active_writer is not None:
+                self._active_writer.abandon_files()
+            self._active_writer, self._process_id, self._start_mutex = None, os.getpid(), threading.Lock()
 
     def _start_writer(self) -> Writer:
         with self._start_mutex:

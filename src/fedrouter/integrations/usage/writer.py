@@ -159,7 +159,9 @@ class Writer:
             batch, start_time = create_batch(self.writer_id, entries), time.monotonic()
             batch = batch._replace(turns=sorted([*batch.turns, *turns], key=lambda turn: turn.time))
             try:
-                self._store.run(usage.add_live_batch, batch, self._node_name, min(sequence, self._log.durable_sequence))
+                self._store.run(
+                    usage.add_live_batch, batch, self._node_name, min(sequence, self._log.durable_sequence), is_complete
+                )
             except BaseException:
                 with self.mutex:
                     self._pending_turns.extendleft(reversed(turns))
