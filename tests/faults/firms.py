@@ -60,10 +60,11 @@ class RawFirm:
         self._credentials, self._writer = credentials, writer
         self._sent_uploads = []
 
-    def plan_uploads(self, round_id, models, space, embeddings, rng):
+    def plan_uploads(self, round_id, models, space, embeddings, rng, broken_period=None):
         """Return the (round ID, bytes) to send at about the same time in a round.
 
         With `embeddings`, the centroids lie near them, and BASE_MODELS cost what they do in the clients' logs.
+        With `broken_period`, a table version, all rows are of that period and have a tenth of their score.
         """
 
         def encode_upload():
@@ -73,6 +74,10 @@ class RawFirm:
                 rows, middle = rng.sample(range(len(embeddings)), len(summary.sizes)), len(models) // 2
                 summary.centroids[:] = 0.8 * embeddings[rows] + 0.2 * summary.centroids
                 summary.cost_sums[:, [1, 2, middle, -1]] = summary.cost_sums[:, [middle, -1, 1, 2]]
+            if broken_period is not None:
+                summary.quality_sums[:] *= 0.1
+                (entries := summary.list_entries())["period"] = broken_period
+                summary = dataclasses.replace(summary, period_sums=entries)
             return round_id, dataclasses.replace(summary, embedding_space=space).to_bytes()
 
         uploads = [encode_upload()]

@@ -118,7 +118,7 @@ class Workload:
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
         remote_weights = {name: 3000 if name == FIRM_NAME else 1000 for name in remote_firm_names}
         self.remote_credentials = list(self.admin.add_firms(remote_weights).values()) if remote_weights else []
-        self._held_round_ids = set()
+        self._held_round_ids, self._broken_period = set(), None
         self.raw_firms = [RawFirm(credentials[name], self.writer) for name in raw_weights]
         self._revocable_firms = [firm for firm in self.raw_firms if firm.name.startswith("revocable")]
         self.is_extended, self._invalid_credentials, self._node_credentials = is_extended, [], {}
@@ -304,12 +304,7 @@ class Workload:
         rng, operator = self._rng, self._operator
         status = operator.get_status()
         if status.latest_round and status.latest_round.state == "held":
-            # The firms' scores are random, so they can look like those of a broken judge. Every other hold is approved.
-            self._held_round_ids.add(round_id := status.latest_round.round_id)
-            if len(self._held_round_ids) % 2 and not any(firm.may_be_revoked for firm in self.raw_firms):
-                operator.call(APPROVE_ROUND, RoundSelector(round_id))
-            else:
-                operator.reject_round(round_id)
+            self._decide_hold(status.latest_round.round_id)
             return
         if status.latest_round and not status.latest_round.is_finished:
             operator.close_round(status.latest_round.round_id, timeout_seconds=5)
@@ -325,6 +320,9 @@ class Workload:
         space = (operator.get_status() if self.embedders else status).embedding_space
         self._open_round_id = report.round_id
         self._round_count += 1
+        # A judge that all firms share stays broken until a round is held.
+        is_broken = status.latest_table and len(self._held_round_ids) < (self._round_count + 14) // 20
+        self._broken_period = status.latest_table.version if is_broken and not self.is_extended else None
         firms = rng.sample(self.raw_firms, len(self.raw_firms) // (2 if self._round_count % 5 == 0 else 1))
         early_firms = self._revocable_firms + firms[LATE_FIRM_COUNT:]
         early_uploads = self._submit_uploads(early_firms, report, space, duration_seconds / 2 / self._time_scale**2)
@@ -345,11 +343,22 @@ class Workload:
             self._change_extra_model(status.models[-1])
         operator.wait_for_round(report.round_id, timeout_seconds=5)
 
+    def _decide_hold(self, round_id):
+        """Approve every other hold, unless revocations have left too little coverage."""
+        self._held_round_ids.add(round_id)
+        with contextlib.suppress(ConflictError):
+            if len(self._held_round_ids) % 2:
+                self._operator.call(APPROVE_ROUND, RoundSelector(round_id))
+                return
+        self._operator.reject_round(round_id)
+
     def _submit_uploads(self, firms, report, space, max_delay_seconds):
         futures, embeddings = [], self._embeddings_by_space.get(space)
         for firm in firms:
             delay_seconds = self._rng.random() * max_delay_seconds
-            uploads = firm.plan_uploads(report.round_id, report.models, space, embeddings, self._rng)
+            uploads = firm.plan_uploads(
+                report.round_id, report.models, space, embeddings, self._rng, self._broken_period
+            )
             futures += [self._executor.submit(firm.send_upload, *upload, delay_seconds) for upload in uploads]
         return futures
 
