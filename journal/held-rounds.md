@@ -60,3 +60,7 @@ A rollback logs the old table's price history as commands. A later entry with th
 A refit only changed a field of the store, and a rollback existed only as its table. A restore thus lost the first, and the second unless a node held that table. Both are now commands, as are approvals and rejections, which `history` therefore lists. A recovery takes the estimates that the latest such command names, unless a later round or choice has replaced them. Logging the table itself was the alternative, and would put megabytes into every member's copy of the log.
 
 The check of an implausible price moved from the command line into the store's transaction. It applies the change, compares, and fails, so it also closes the gap between a preview and its change.
+
+## Holds in the fault campaigns
+
+The campaigns could reject a hold, but their random scores were never held. My first attempt scaled one round's scores, and held nothing in 23 rounds: a restore refused that round, and the check looks only at the latest period, which those uploads did not name. The raw firms now send a tenth of their scores, in the current period, until a round is held, and every other hold is approved. Three campaigns had 8 holds, approved 5 and found no violation.
