@@ -126,7 +126,7 @@ def test_round_robin_keeps_conversations_grades_and_one_report(start_gateways, s
             "client", "erase", "--store-url", store_url, "--client=Acme", "--unattributed=keep", "--json"
         ).stdout
     )
-    assert (erasure["feedback_row_count"], erasure["usage_record_count"]) == (6, 6)
+    assert (erasure["feedback_row_count"], erasure["usage_record_count"]) == (6, 12)  # With the calls of the embedder.
     assert read_grades(store_url, tmp_path / "state") == [] and send_grade(gateways[0], decisions[0]) == 404
     assert [(row["client"], row["cost"]) for row in run_report(store_url)["clients"]] == [("", 12 * ANSWER_COST)]
 
