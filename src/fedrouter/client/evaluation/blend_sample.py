@@ -16,7 +16,6 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_
 from fedrouter.formats.files import PathLike
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
-from fedrouter.policy.table.blend.graders import omit_placeholders, reverse_inverted_groups
 from fedrouter.policy.table.routing_table import RoutingTable
 
 BLEND_ROW_COUNT = 32768
@@ -53,16 +52,8 @@ def create_blend(
             parts = [_select_rows(parts, max_row_count)]
             label_sets = [_select_label_sets(label_sets, parts[0])]
     _, queries, models, quality, costs, *details = columns = _select_rows(parts, max_row_count)
-    blend = Blend(
-        header,
-        queries,
-        models,
-        quality,
-        costs,
-        RowDetails(*details),
-        label_sets=_select_label_sets(label_sets, columns),
-    )
-    return reverse_inverted_groups(table.data, omit_placeholders(blend))
+    used_sets = _select_label_sets(label_sets, columns)
+    return Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=used_sets)
 
 
 def _create_empty_columns(space: EmbeddingSpace) -> Columns:

@@ -34,7 +34,7 @@ _LOOKAHEAD_COUNT = 30
 # The share of a posterior deviation by which the choices' boundaries are smoothed.
 _SMOOTHING = 0.6
 # The firm is expected to grade this many times as many routed answers as it has so far.
-_HORIZON = 1.0
+_HORIZON = 50.0
 _RELIEF = 1.0
 
 

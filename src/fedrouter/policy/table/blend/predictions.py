@@ -1,14 +1,12 @@
-"""A table's predictions for the rows of a blend, and the effects of single regions in its errors."""
+"""A table's predictions for the rows of a blend."""
 
-import math
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.numerics.arrays import Floats
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
 from fedrouter.policy.table.reference import compute_estimates
 
@@ -45,30 +43,6 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
         columns = rows, table_rows, models[rows], *np.array(values, np.float64)
         parts.append([column[is_used] for column in columns])
     return Predictions(*map(np.concatenate, zip(*parts, strict=True)))
-
-
-def estimate_topic_effects(
-    topics: NDArray[np.integer], models: NDArray[np.intp], residuals: Floats, slopes: Floats, dispersion: float,
-    min_variances: Array,
-) -> Floats:  # fmt: skip
-    """Return each model's shrunk effect on the score in each topic, beyond what all models share in that topic.
-
-    `slopes` are the derivatives of the rows' quality by their score. The effects' prior variance is fitted, but is
-    at least `min_variances` [topic count, M].
-    """
-    shape = min_variances.shape
-    residual_sums, precisions = (
-        np.bincount(topics * shape[1] + models, values, shape[0] * shape[1]).reshape(shape) / dispersion
-        for values in (residuals, slopes)
-    )
-    totals = np.maximum(sum_in_order(precisions)[:, None], 1e-12)
-    scores = residual_sums - precisions * (sum_in_order(residual_sums)[:, None] / totals)
-    precisions = np.maximum(precisions * (1 - precisions / totals), 0)
-    information = math.fsum((precisions * precisions).flat) + 1e-12
-    # The moment estimate less two standard errors: a firm that is like the others gets no effect.
-    variance = max(math.fsum((scores * scores - precisions).flat) - 2 * math.sqrt(2 * information), 0) / information
-    variances = np.maximum(variance, min_variances.astype(np.float64))
-    return np.asarray(variances * scores / (1 + variances * precisions))
 
 
 def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
