@@ -9,7 +9,7 @@ import msgspec
 import typer
 
 from fedrouter.cli.client_logs import LogArgument, check_state_directory, open_firm_log, split_names
-from fedrouter.cli.output import CredentialsOption, JsonOption, print_result
+from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result
 from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import create_private_directory
@@ -17,6 +17,8 @@ from fedrouter.http.transport import CoordinatorConnection
 
 if TYPE_CHECKING:
     from fedrouter.integrations.grading.calibration import CalibrationReport
+
+_DEFAULT_COUNT = 200
 
 
 def calibrate_models(
@@ -28,19 +30,35 @@ def calibrate_models(
     ],
     data_directory: Annotated[Path, typer.Option(help="The grades go to its feedback/, as a gateway's do.")],
     max_spend: Annotated[float, typer.Option(min=0, help="USD for all runs on this data directory, with the judge.")],
-    models: Annotated[str | None, typer.Option(help="Comma-separated. Default: those that the log lacks.")] = None,
-    query_count: Annotated[int, typer.Option("--queries", min=1, max=100_000, help="Queries per model.")] = 200,
+    grade_count: Annotated[
+        int | None,
+        typer.Option("--grades", min=1, help="Grades of all runs, on the models where they help most. Default: 200."),
+    ] = None,
+    models: Annotated[
+        str | None, typer.Option(help="Comma-separated. Without --grades, each of them gets every query.")
+    ] = None,
+    query_count: Annotated[
+        int | None,
+        typer.Option(
+            "--queries",
+            min=1,
+            max=100_000,
+            help="The size of the sample, by default 200. Without --grades, each untried model gets all of it.",
+        ),
+    ] = None,
     max_output_tokens: Annotated[int, typer.Option(min=1, help="A longer answer gets no grade.")] = 4096,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would run, and call no model.")] = False,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Send a sample of the log's queries to models that the firm has not tried, and have a judge model grade them."""
+    """Send logged queries to the models that the firm most needs to know about, and have a judge grade the answers."""
     from rich.console import Console
     from rich.progress import MofNCompleteColumn, Progress
 
-    from fedrouter.client.upload.session import fetch_status
+    from fedrouter.client.upload.session import fetch_status, fetch_table
     from fedrouter.integrations.gateway.settings import load_gateway_config
     from fedrouter.integrations.grading.calibration import Calibration
+    from fedrouter.policy.table.routing_table import RoutingTable
     from fedrouter.router.settings import NodeSettings
     from fedrouter.router.state.locks import open_private_file, try_lock_file
 
@@ -50,6 +68,7 @@ def calibrate_models(
     source = open_firm_log(log, settings.judge.log_config if settings.judge else None, state_directory)
     node = NodeSettings(
         credentials=member, data_directory=create_private_directory(data_directory),
+        store_url=store_url or settings.store_url,
         **msgspec.structs.asdict(settings.node),
     )  # fmt: skip
     with open_private_file(data_directory / "calibration.lock") as lock, CoordinatorConnection(member) as connection:
@@ -58,9 +77,12 @@ def calibrate_models(
         status = fetch_status(connection)
         check_state_directory(connection, state_directory)
         source.set_default_embedder(status.embedder, connection.fetch_file)
+        is_adaptive = bool(grade_count) or (models is None and query_count is None)
+        table = fetch_table(connection, status, state_directory) if is_adaptive else None
         calibration = Calibration(
             source, settings, node, status, state_directory=state_directory, max_spend=max_spend,
-            query_count=query_count, max_output_tokens=max_output_tokens, models=split_names(models),
+            query_count=query_count or _DEFAULT_COUNT, max_output_tokens=max_output_tokens, models=split_names(models),
+            table=RoutingTable(table) if table else None, grade_count=grade_count or _DEFAULT_COUNT,
             is_dry_run=is_dry_run,
         )  # fmt: skip
         if calibration.job_count and not is_dry_run:
@@ -84,11 +106,14 @@ def _format_report(report: "CalibrationReport") -> str:
     lines = [
         f"Models: {', '.join(report.models)}. Queries: {report.query_count}.",
         f"{report.graded_count} answers got a model-labelled score, and {report.remaining_count} remain.",
+        *(f"  {model}: {count}" for model, count in report.graded_counts.items()),
         f"All runs together have spent ${report.spend:.4f}.",
         *(f"{count} failed at {cause}." for cause, count in report.failures.items()),
     ]
     if report.has_reached_limit:
         lines.append("The next call could exceed the limit. To continue, run this again with a higher --max-spend.")
+    if not (report.graded_count or report.remaining_count):
+        lines.append("Earlier runs have made all grades. For more, raise --grades or --queries.")
     if report.is_outdated:
         lines.append("The erasures, exclusions or blocked models changed during the run. To continue, run this again.")
     return "\n".join(lines)

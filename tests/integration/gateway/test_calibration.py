@@ -270,8 +270,8 @@ def test_small_run_is_graded_on_the_firms_scale_and_omits_models_with_feedback(c
         for index in range(20):
             for model, query_id in ((MODELS[1], f"{0:020}-{index}"), (MODELS[2], format_hash(index + 1))):
                 print(json.dumps(rows[0] | {"model": model, "query_id": query_id}), file=file)
-    assert calibrate("--max-spend=50", "--dry-run", logged=logged)["models"] == [MODELS[2]]
-    assert calibrate("--max-spend=50", "--dry-run")["models"] == list(MODELS)
+    assert calibrate("--max-spend=50", "--queries=200", "--dry-run", logged=logged)["models"] == [MODELS[2]]
+    assert calibrate("--max-spend=50", "--queries=200", "--dry-run")["models"] == list(MODELS)
 
 
 def test_run_is_refused_if_no_graded_model_can_show_the_firms_scale(calibrate, tmp_path):

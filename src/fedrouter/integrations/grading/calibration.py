@@ -1,4 +1,4 @@
-"""Runs a sample of a firm's queries on models that it has not tried, and stores the judge's grades as feedback."""
+"""Runs a sample of a firm's queries on further models, and stores the judge's grades as feedback."""
 
 import asyncio
 import base64
@@ -26,13 +26,14 @@ from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
+from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import UpstreamError
+from fedrouter.integrations.grading.calibration_jobs import Job, JobQueue, StoredGrades
 from fedrouter.integrations.grading.calibration_plan import MIN_GRADED_COUNT, plan_calibration
 from fedrouter.integrations.grading.calibration_state import AnchorSums, CalibrationState, SpendLimitError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
@@ -40,9 +41,10 @@ from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.providers import ClientRules
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
+from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.log import ErasureCopies, open_erasure_log
-from fedrouter.router.feedback.files import FeedbackFiles, FeedbackRow, list_feedback_files
-from fedrouter.router.feedback.index import Evaluation
+from fedrouter.router.feedback.files import FeedbackRow
+from fedrouter.router.feedback.stored import open_feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList
 
@@ -59,12 +61,14 @@ _PROMPT_OVERHEAD_TOKENS = 256
 class CalibrationReport(msgspec.Struct, frozen=True):
     """`spend` is that of all runs on the data directory. `failures` counts the calls without a grade, by cause.
 
+    `models` are those that may run, and `graded_counts` has this run's grades of each that did.
     `is_outdated` means that the run stopped because the erasures, the exclusions or the blocks changed.
     """
 
     models: list[str]
     query_count: int
     graded_count: int
+    graded_counts: dict[str, int]
     remaining_count: int
     spend: float
     has_reached_limit: bool
@@ -86,21 +90,20 @@ class _CalibrationRow(FeedbackRow):
     possible_labels: str = ""
 
 
-class _FinishedRow(Evaluation):
-    embedding_space: str
-
-
 class _JobError(Exception):
     """This query gets no grade for this model."""
 
 
 class Calibration:
-    """The constructor reads the log and calls no model. `job_count` is the number of answers still to be graded."""
+    """The constructor reads the log and calls no model. `job_count` is the number of answers still to be graded.
+
+    With `table`, the planner chooses the models of `grade_count` grades. Otherwise each model gets every query.
+    """
 
     def __init__(
         self, source: FileLog, config: GatewayConfig, node: NodeSettings, status: FederationStatus, *,
         state_directory: Path, max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
-        is_dry_run: bool = False,
+        table: RoutingTable | None, grade_count: int, is_dry_run: bool = False,
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
@@ -119,58 +122,46 @@ class Calibration:
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
         erased_set, self._is_outdated = self._erasure_log.get_erased_set(), False
         self._planned_restrictions = _Restrictions(source.erased_set, erased_set, source.config.exclude, blocked_models)
-        rows, space = list(_read_finished_rows(node.data_directory)), status.embedding_space
-        feedback_models = [
-            row.model for row in rows if row.embedding_space == space.name and not row.query_id.startswith(HASH_PREFIX)
-        ]
-        rows = [row for row in rows if row.query_id.startswith(HASH_PREFIX)]
-        # An upload cannot use a row of another space, and withholds its query for good if it was released there.
-        used_ids = {row.query_id for row in rows if row.embedding_space != space.name}
-        plan = plan_calibration(
-            source.read_queries(pool, space), query_count, names, erased_set, used_ids, feedback_models
-        )
+        self._feedback, space = open_feedback(node), status.embedding_space
+        stored = StoredGrades(self._feedback.read_lines(), space)
+        used_ids = stored.unusable_ids
+        queries = source.read_queries(pool, space)
+        plan = plan_calibration(queries, query_count, names, erased_set, used_ids, stored.routed_counts, bool(table))
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
-        plan = plan.omit_queries(_find_restricted_queries(config, [*plan.queries, *plan.anchors]))
+        plan = plan.omit_queries(_find_restricted_queries(config, plan.list_queries()))
         # A dry run sends no text to a hosted embedder.
         if source.erased_set and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
-            plan = plan.omit_queries(self._find_erased_queries(source, [*plan.queries, *plan.anchors]))
+            plan = plan.omit_queries(self._find_erased_queries(source, plan.list_queries()))
         plan = plan.omit_repeated_ids()
         if not plan.queries:
             raise InvalidLogError(
                 "the log has no query text that may be sent; check its exclusions and unlabeled_rows"
                 + f", or add queries besides the {len(used_ids)} graded under another embedder" * bool(used_ids)
             )
-        self._models, self._query_count = list(dict.fromkeys(models or plan.untried_models)), len(plan.queries)
-        finished_jobs = {(row.query_id, row.model) for row in rows}
-        self._jobs = [
-            (query, model)
-            for query in plan.queries
-            for model in self._models
-            if (format_hash(query.query_id_hash), model) not in finished_jobs
-        ]
+        models, self._query_count = list(dict.fromkeys(models or ())), len(plan.queries)
+        self._queue = JobQueue(plan, stored, models or names, models or plan.untried_models, table, grade_count)
         self._state = CalibrationState(node.data_directory, max_spend)
         judge_key = compute_digest(f"{self._judge}\n{status.rubric}".encode())
         self._anchor_sums = self._state.file.anchors_by_judge.setdefault(judge_key, AnchorSums())
         graded_hashes = self._anchor_sums.text_hashes
-        anchors = plan.anchors[self._anchor_sums.count - len(graded_hashes) :] if self._jobs else []
+        anchors = plan.anchors[self._anchor_sums.count - len(graded_hashes) :] if self._queue.job_count else []
         anchors = [query for query in anchors if _hash_anchor(query) not in graded_hashes]
         missing_count = max(len(plan.anchors) - self._anchor_sums.count, 0)
         self._anchor_jobs = [(query, str(query.model)) for query in anchors[:missing_count]]
-        self._needs_anchors, self.job_count = plan.has_own_scale, len(self._anchor_jobs) + len(self._jobs)
-        if self._jobs and self._needs_anchors and not plan.anchors and self._anchor_sums.count < MIN_GRADED_COUNT:
+        self._needs_anchors, self.job_count = plan.has_own_scale, len(self._anchor_jobs) + self._queue.job_count
+        if self.job_count and self._needs_anchors and not plan.anchors and self._anchor_sums.count < MIN_GRADED_COUNT:
             raise InvalidInputError(
                 f"matching the judge's scale to the log's grades needs {MIN_GRADED_COUNT} graded queries of "
                 f"models={names}; unblock a graded model or add its upstream, or calibrate with a log without grades"
             )
-        called_models = {model for _, model in self._anchor_jobs + self._jobs}
+        called_models = {model for _, model in self._anchor_jobs} | self._queue.called_models
         upstreams = {
             name: Upstream(name, config.upstreams[name].list_endpoints()[0]) for name in (*called_models, self._judge)
         }
         self._tariffs = {name: self._find_tariff(name) for name in upstreams}
         self._callers = {name: ModelCaller(upstreams[name], max_output_tokens) for name in called_models}
         self._judge_caller = ModelCaller(upstreams[self._judge], grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT)
-        self._files = FeedbackFiles(node.data_directory, node.feedback_retention_days)
-        self._graded_count, self._has_reached_limit = 0, False
+        self._graded_counts, self._has_reached_limit = Counter[str](), False
         self._failures, self._consecutive_failures = Counter[str](), Counter[ModelCaller]()
 
     async def run_jobs(self, report_progress: Callable[[float], None]) -> None:
@@ -179,16 +170,29 @@ class Calibration:
             await self._run_concurrently(self._run_anchor, self._anchor_jobs, report_progress)
             # Grades on another scale than the firm's would make the new models look better or worse than they are.
             if not self._needs_anchors or self._anchor_sums.count >= MIN_GRADED_COUNT:
-                await self._run_concurrently(self._run_query, self._jobs, report_progress)
+                while jobs := await asyncio.to_thread(self._choose_batch):
+                    await self._run_concurrently(self._run_query, jobs, report_progress)
+                await self._run_concurrently(self._run_query, self._queue.fixed_jobs, report_progress)
         finally:
             self._state.save_file()
 
     def create_report(self) -> CalibrationReport:
+        graded_count = self._graded_counts.total()
         return CalibrationReport(
-            self._models, self._query_count, self._graded_count, len(self._jobs) - self._graded_count,
-            round(self._state.file.spend, 9), self._has_reached_limit, grades.format_grader(self._judge),
-            dict(self._failures), self._is_outdated,
+            self._queue.models, self._query_count, graded_count, dict(self._graded_counts),
+            self._queue.job_count - graded_count, round(self._state.file.spend, 9), self._has_reached_limit,
+            grades.format_grader(self._judge), dict(self._failures), self._is_outdated,
         )  # fmt: skip
+
+    def _choose_batch(self) -> list[Job]:
+        if self._has_reached_limit or not self._is_plan_current():
+            return []
+        failed_models = [name for name, caller in self._callers.items() if self._has_failed(caller)]
+        return self._queue.choose_batch(self._embedder, failed_models, self._state.get_remaining_spend())
+
+    def _has_failed(self, caller: ModelCaller) -> bool:
+        counts = self._consecutive_failures
+        return max(counts[caller], counts[self._judge_caller]) >= _MAX_FAILURE_COUNT
 
     def _is_plan_current(self) -> bool:
         """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
@@ -225,10 +229,10 @@ class Calibration:
         return tariff
 
     async def _run_concurrently(
-        self, run_job: Callable[[LoggedQuery, str], Awaitable[None]], jobs: list[tuple[LoggedQuery, str]],
+        self, run_job: Callable[[LoggedQuery, str], Awaitable[None]], jobs: list[Job],
         report_progress: Callable[[float], None],
     ) -> None:  # fmt: skip
-        async def run_worker(shared_jobs: Iterator[tuple[LoggedQuery, str]]) -> None:
+        async def run_worker(shared_jobs: Iterator[Job]) -> None:
             while not self._has_reached_limit and (job := next(shared_jobs, None)) and self._is_plan_current():
                 try:
                     with contextlib.suppress(_JobError):
@@ -266,12 +270,13 @@ class Calibration:
             excerpt=create_excerpts([query.text], word_filter)[0].decode() if word_filter else None,
         )  # fmt: skip
         day = str(row.timestamp.date())
-        if self._is_plan_current() and not await asyncio.to_thread(self._files.append_rows, day, [row]):
-            self._graded_count += 1
+        if self._is_plan_current() and not await asyncio.to_thread(self._feedback.append_rows, day, [row]):
+            self._graded_counts[model] += 1
+            self._queue.add_grade(embedding, model, grade)
 
     async def _fetch_grade(self, query: LoggedQuery, model: str) -> tuple[float, Usage]:
         caller, judge = self._callers[model], self._judge_caller
-        if max(self._consecutive_failures[caller], self._consecutive_failures[judge]) >= _MAX_FAILURE_COUNT:
+        if self._has_failed(caller):
             raise _JobError
         answer, usage = await self._call_model(caller, [{"role": "user", "content": query.text}])
         if usage.output_tokens >= caller.max_output_tokens:
@@ -331,11 +336,3 @@ def _format_labels(hashes: set[int]) -> str | None:
 def _hash_anchor(query: LoggedQuery) -> int:
     """Return 16 bits, which tell 100 anchors apart and are too few to identify an erased text."""
     return hash_text(query.text) & 0xFFFF
-
-
-def _read_finished_rows(data_directory: Path) -> Iterator[_FinishedRow]:
-    for path in list_feedback_files(data_directory):
-        with path.open("rb") as file:
-            for line in file:
-                with contextlib.suppress(ValueError):  # An erased or damaged row.
-                    yield msgspec.json.decode(line, type=_FinishedRow)

@@ -60,5 +60,8 @@ class CalibrationState:
         self.file.spend += cost - reserved_amount
         self._settlement.set()
 
+    def get_remaining_spend(self) -> float:
+        return self._max_spend - self.file.spend
+
     def save_file(self) -> None:
         write_file_atomically(self._path, msgspec.json.encode(self.file))

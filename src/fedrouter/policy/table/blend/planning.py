@@ -22,7 +22,7 @@ _COST_WEIGHTS = np.array([3.0, 10.0, 30.0])
 # The firm's own router could choose a model with this many rows.
 _TRIED_ROW_COUNT = 10
 # The margins make the lead this many standard deviations, or the loss too small to measure.
-_LEAD_DEVIATIONS, _NEGLIGIBLE_LOSS = 2.3, 0.0005
+_LEAD_DEVIATIONS, _NEGLIGIBLE_LOSS = 2.5, 0.0005
 # A margin approaches this many standard deviations of its preference.
 _MAX_DEVIATIONS = 2.0
 _AVERSION_RANGE, _INITIAL_AVERSION, _STEP_COUNT = (0.3, 1000.0), 17.0, 24
@@ -33,9 +33,9 @@ _TRUSTED_MARGIN_DEVIATIONS, TRUSTED_ROW_COUNT = 0.3, 30
 _LOOKAHEAD_COUNT = 30
 # The share of a posterior deviation by which the choices' boundaries are smoothed.
 _SMOOTHING = 0.6
-# The firm is expected to grade this many times as many routed answers as it has so far.
-_HORIZON = 50.0
-_RELIEF = 1.0
+# The value of a grade is multiplied by this many times the routed rows so far. It stands for the grades still to come,
+# and for the value of their series, which the knowledge gradient of one understates.
+_HORIZON = 150.0
 
 
 class Traffic(NamedTuple):
@@ -81,7 +81,7 @@ def add_uncertainty(
     values = _HORIZON * routed_count * compute_grade_values(posterior, traffic)
     bonuses = values * traffic.compute_noise_variances(posterior) / posterior.dispersion
     bonuses /= 1 + bonuses / (_MAX_DEVIATIONS * _compute_deviations(posterior))
-    risks = np.maximum(_compute_risk_margins(posterior, traffic) - _RELIEF * bonuses, 0).astype(np.float32)
+    risks = np.maximum(_compute_risk_margins(posterior, traffic) - bonuses, 0).astype(np.float32)
     losses = np.maximum(quality - apply_quality_link(arrays.quality_scores - risks), 0)
     arrays = replace(
         arrays,
