@@ -46,6 +46,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--baselines", nargs="*", choices=BASELINES, help="also score these; all if none is named")
     parser.add_argument("--no-blend", action="store_true")
+    parser.add_argument("--released-blend", action="store_true", help="apply blends as release 0.3.4 did")
     parser.add_argument("--exploration-rate", type=float, default=DEFAULT_EXPLORATION_RATE)
     parser.add_argument("--expired-rounds", type=int)
     parser.add_argument("--old-firm-share", type=float, default=0.0, help="share of firms that act as in release 0.2.1")
@@ -61,7 +62,7 @@ def simulate_years(world: World, options: argparse.Namespace, executor: Executor
 
     def simulate_year(event: Event, directory: Path, round_count: int, baselines: RefittedBaselines):
         settings = not options.no_blend, options.exploration_rate, options.expired_rounds, options.old_firm_share
-        run = Run(create_year(world, event, CHANGE_PERIOD), directory, round_count, *settings)
+        run = Run(create_year(world, event, CHANGE_PERIOD), directory, round_count, *settings, options.released_blend)
         return run, list(simulate_rounds(run, executor, baselines.score_round))
 
     with tempfile.TemporaryDirectory() as shared_directory:

@@ -3,7 +3,7 @@
 import time
 from collections.abc import Iterator, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import lru_cache, partial
 from pathlib import Path
 
@@ -15,6 +15,7 @@ import fedrouter
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.policy.table.routing_table import create_parameters, set_row_parameters
+from fedrouter.router.migration.blend_rules import apply_released_rules
 from fedrouter.router.settings import DEFAULT_EXPLORATION_RATE
 from fedrouter.simulation.models import MODEL_NAMES
 from fedrouter.simulation.year import Requests, Year
@@ -36,6 +37,7 @@ class Run:
     expired_round_count: int | None = None
     # These firms act as in release 0.2.1: no blend, no exploration, no marks on routed rows and no table in a summary.
     old_firm_share: float = 0.0
+    has_released_blend: bool = False
 
     def is_upgraded(self, firm_index: int) -> bool:
         return firm_index >= self.old_firm_share * self.year.world.firm_count
@@ -97,11 +99,19 @@ def get_models(decisions: np.ndarray) -> np.ndarray:
     return decisions["ranking"] & NO_MODEL
 
 
+def apply_blend(table, blend, has_released_rules: bool):
+    """`has_released_rules` selects those of release 0.3.4."""
+    if has_released_rules:
+        return fedrouter.RoutingTable(apply_released_rules(table.data, replace(blend, format_version=3)))
+    return table.apply_blend(blend)
+
+
 def run_period(run: Run, period: int, firm_index: int) -> dict:
     """Route and grade one period of a firm's traffic, and score the table that its nodes decide from."""
     table = load_table(run.get_table_path(period))
     if run.has_blend and run.is_upgraded(firm_index):
-        table = table.apply_blend(fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table))
+        blend = fedrouter.create_blend(run.get_log_path(firm_index, 0).parent, table)
+        table = apply_blend(table, blend, run.has_released_blend)
     if run.year.count_graded_requests(firm_index):
         write_period(run, firm_index, period, route_period(run, table, period, firm_index))
     return score_period(run, table, period, firm_index)

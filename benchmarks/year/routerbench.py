@@ -159,13 +159,15 @@ def main() -> None:
     parser.add_argument("--seeds", nargs="+", type=int, default=[1], help="1 to 99 are for tuning")
     parser.add_argument("--rounds", type=int, default=16)
     parser.add_argument("--baselines", nargs="+", choices=("own", "pooled"), default=())
+    parser.add_argument("--released-blend", action="store_true", help="apply blends as release 0.3.4 did")
     parser.add_argument("--workers", type=int)
     options = parser.parse_args()
     with create_worker_pool(options.workers) as executor:
         for seed, event_name in itertools.product(options.seeds, options.events):
             year = load_year(options.data_path, options.text_path, event_name, seed)
             with tempfile.TemporaryDirectory() as directory:
-                run, baselines = Run(year, Path(directory), options.rounds), RefittedBaselines(options.baselines)
+                run = Run(year, Path(directory), options.rounds, has_released_blend=options.released_blend)
+                baselines = RefittedBaselines(options.baselines)
                 rounds = enumerate(simulate_rounds(run, executor, baselines.score_round), 1)
                 rows = [summarize_round(year, period, results) for period, results in rounds]
             print(event_name, seed, "(the last column is the mean after the event's first round)")

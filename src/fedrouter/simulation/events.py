@@ -54,6 +54,7 @@ EVENTS = {
     "firms-differ": Event(firm_preference_std=0.5),
     "groups-differ": Event(firm_preference_std=0.1, group_preference_std=0.5),
     "few-grades": Event(graded_share=0.05),
+    "one-percent-graded": Event(graded_share=0.01),
     "third-ungraded": Event(has_firms_without_grades=True),
     "no-token-counts": Event(has_token_counts=False),
 }
