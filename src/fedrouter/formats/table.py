@@ -59,7 +59,6 @@ class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
     manifest_digest: str = ""
     firm_count: NonNegativeInteger = 0
     blend_digest: str = ""
-    word_mask: bytes = b""  # That of the blend.
     # 2 also stands for version 1, which differs only in its container.
     format_version: Annotated[int, msgspec.Meta(ge=2, le=FORMAT_VERSION)] = FORMAT_VERSION
     provisional_models: tuple[ModelName, ...] = ()  # Their estimates rest on few firms.

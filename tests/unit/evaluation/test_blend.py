@@ -1,5 +1,6 @@
 """The blend recovers what is particular to a firm, and leaves the table alone where the firm is like the others."""
 
+import dataclasses
 from pathlib import Path
 
 import msgspec
@@ -9,7 +10,7 @@ import pytest
 from numpy.testing import assert_allclose
 from scipy.special import expit, logit
 
-from fedrouter import ModelSpec, RoutingTable, create_blend
+from fedrouter import CalibrationPlanner, ModelSpec, RoutingTable, create_blend
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.identifiers import hash_identifier
@@ -162,12 +163,15 @@ def test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it(blend
     estimates = compute_estimates(data, np.stack(grades.embedding), grades.input_tokens.to_numpy())
     grades["quality"] = (np.random.default_rng(2).random(len(grades)) < estimates.quality[:, 3]).astype(float)
     grades["cost"] = estimates.cost[:, 3].astype(float)
-    logs = rows, rows.assign(table_version=1 * (rows.index < 10)), pd.concat([rows, grades]).assign(table_version=1)
+    logs = rows, rows.assign(table_version=1), pd.concat([rows, grades]).assign(table_version=1)
     shared_share, first_share, feedback_share, graded_share = (
         table.route_batch(np.stack(rows.embedding)).models.count("untried") / len(rows)
         for table in (RoutingTable(data), *(blend_table(log, data) for log in logs))
     )
-    assert 0.03 < first_share < feedback_share < 0.5 * shared_share
+    assert 0.03 < min(first_share, feedback_share) <= max(first_share, feedback_share) < 0.25 * shared_share
+    # With ten grades per table, such a share would teach the firm nothing.
+    table = blend_table(rows.assign(table_version=1 * (rows.index < 10)), data)
+    assert table.route_batch(np.stack(rows.embedding)).models.count("untried") > 2 * feedback_share * len(rows)
     assert graded_share == pytest.approx(shared_share, abs=0.03)
 
 
@@ -285,3 +289,37 @@ def test_blend_of_format_version_1_is_served_under_the_current_rules():
     blend = load_blend(FIXTURE_DIRECTORY / "blend-v1.blend")
     table = RoutingTable(TABLE).apply_blend(blend)
     assert table.blend_digest == blend.digest and get_shifts(table).any()
+
+
+def test_firm_is_not_behind_after_calibration_if_an_untried_model_fails_only_for_this_firm(blend_table, tmp_path):
+    scores, rows = TABLE.arrays.quality_scores + np.float32([0, 0, 0, 1.5]), create_rows()
+    data = change_table(TABLE, quality_scores=scores, firm_covariance=0.25 * np.eye(4), quality_margins=0)
+    sample, rng = create_rows(row_count=2000, seed=1), np.random.default_rng(2)
+    embeddings = np.stack(sample.embedding)
+    estimates = compute_estimates(data, embeddings, sample.input_tokens.to_numpy())
+    quality = expit(logit(estimates.quality) - [0, 0, 0, 2.5])
+    rows.to_parquet(tmp_path / "first.parquet")
+    planner = CalibrationPlanner(RoutingTable(data), create_blend(tmp_path / "first.parquet", RoutingTable(data)))
+    for indices in np.arange(200).reshape(10, 20):
+        names = planner.choose_models(20)
+        cells = indices, list(map(planner.models.index, names))
+        grades = sample.loc[indices].assign(model=names, cost=estimates.cost[cells].astype(float))
+        grades["quality"] = 1.0 * (rng.random(20) < quality[cells])
+        planner.add_grades(embeddings[indices], names, grades.quality)
+        rows = pd.concat([rows, grades])
+    choices = list(map(planner.models.index, blend_table(rows, data).route_batch(embeddings, 0).models))
+    assert quality[np.arange(2000), choices].mean() > quality[:, :3].max(axis=1).mean() - 0.005
+
+
+def test_current_rules_give_the_recorded_table():
+    """Audit replay depends on these exact bits. The blend has routed rows, and a preference that is linear."""
+    rng, blend = np.random.default_rng(0), load_blend(FIXTURE_DIRECTORY / "blend-v3.blend")
+    blend = blend.select_rows(np.arange(1500) % len(blend.quality))
+    queries = rng.integers(-127, 128, blend.queries.shape, np.int8)
+    quality = (rng.integers(-200, 200, 1500) < queries[:, 0] * (blend.model_indices == 0)).astype(np.float32)
+    details = blend.details._replace(table_versions=rng.integers(0, 3, 1500, np.uint64))
+    blend = dataclasses.replace(blend, queries=queries, quality=quality, details=details)
+    arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
+    assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
+    values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "7e6509f8e8467d0b"

@@ -7,6 +7,7 @@ from numpy.testing import assert_allclose
 from scipy.special import logit
 
 from fedrouter import RoutingTable, create_blend
+from fedrouter.client.logs import open_log
 from fedrouter.policy.table.blend import Blend, apply_blend
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.samples import change_table, create_table_data
@@ -162,3 +163,20 @@ def test_perfect_first_log_is_kept_while_only_other_models_get_feedback(blend_ro
     feedback = create_rows(800, seed=1, is_binary=True).query("model == 'd'").assign(table_version=7)
     shifts = compute_shifts(blend_rows(create_rows(1200).query("model < 'c'").assign(quality=1.0), feedback))
     assert shifts[:2].min() > 0.4
+
+
+@pytest.mark.parametrize(("dtype", "placeholder"), [("f8", 1.0), ("f4", 0.9), ("f8", -1.0)])
+def test_declared_placeholder_among_many_grades_causes_no_preference(tmp_path, dtype, placeholder):
+    grades = create_rows(1000, seed=1).query("quality < 1")
+    rows = pd.concat([create_rows(4000).query("model < 'c'").assign(quality=placeholder), grades])
+    rows.astype({"quality": dtype}).to_parquet(tmp_path / "log.parquet", index=False)
+    (tmp_path / "log.toml").write_text(f"placeholder_scores = [{placeholder}]")
+    blend = create_blend(open_log(tmp_path / "log.parquet", tmp_path / "log.toml"), RoutingTable(TABLE))
+    assert len(blend.quality) == len(grades)
+    assert_allclose(compute_shifts(blend), 0, atol=0.05)
+
+
+def test_grader_at_its_ceiling_keeps_the_order_of_the_models(blend_rows):
+    rows = create_rows(8000)
+    shifts = compute_shifts(blend_rows(rows.assign(quality=(rows.quality + 0.4).clip(0, 1))))
+    assert (np.diff(logit(QUALITY) + shifts) > 0).all()

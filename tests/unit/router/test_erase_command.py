@@ -1,6 +1,5 @@
 """`client erase` removes what was asked, all of it and nothing else."""
 
-import dataclasses
 import json
 import os
 import shutil
@@ -376,20 +375,6 @@ def test_blend_loses_exactly_the_rows_and_the_label_sets_of_any_listed_client(pu
         assert digest in path.read_bytes()
         run_command("client", "erase", "--blend", path, "--client", client)
         assert (len(load_blend(path).quality), digest in path.read_bytes()) == (expected_count, False)
-
-
-def test_blend_without_rows_keeps_the_firms_word_list(publisher, tmp_path):
-    save_labeled_blend(
-        publisher.publish_table(5),
-        path := tmp_path / "own.blend",
-        [EMBEDDING],
-        "matter",
-        [hash_identifier("matter", "M-3")],
-    )
-    blend = load_blend(path)
-    dataclasses.replace(blend, header=msgspec.structs.replace(blend.header, word_mask=b"mask")).save(path)
-    run_command("client", "erase", "--blend", path, "--matter", "M-3")
-    assert (len(load_blend(path).quality), load_blend(path).header.word_mask) == (0, b"mask")
 
 
 def test_delivery_during_the_command_hides_no_record_from_it(open_router, publisher, tmp_path, monkeypatch):

@@ -43,12 +43,13 @@ _MAX_UNEXPLAINED_SHARE = 0.1
 _ROUNDED_ID_PATTERN = r"^\d[.,]\d+[eE]\+\d\d$"
 
 
-def parse_quality(cells: Any, score_range: tuple[float, float]) -> NDArray[np.float64]:
-    """Map scores to 0 to 1: NaN if missing, infinity if unreadable, and outside 0 to 1 if out of range."""
+def parse_quality(cells: Any, score_range: tuple[float, float], placeholders: Sequence[float]) -> NDArray[np.float64]:
+    """Map scores to 0 to 1: NaN if missing or a placeholder, infinity if unreadable, and beyond if out of range."""
     worst_score, best_score = score_range
     scores = parse_numbers(cells, percent_scale=max(score_range))
     if max(score_range) != 1 or min(score_range) != 0:
         scores = np.where(find_booleans(cells), np.where(scores, max(score_range), min(score_range)), scores)
+    scores = np.where(np.isclose(scores[:, None], placeholders, rtol=1e-6, atol=0).any(axis=1), np.nan, scores)
     return (scores - worst_score) / (best_score - worst_score)
 
 
@@ -176,8 +177,8 @@ class ScoreJoin:
             scores["time"] = parse_timestamps(batch.get_cells("time"))
             scores["quality"] = np.where(
                 match_labels(batch.get_cells("type"), ["boolean"]),
-                parse_quality(batch.get_cells("score"), boolean_range),
-                parse_quality(batch.get_cells("score"), config.score_range),
+                parse_quality(batch.get_cells("score"), boolean_range, ()),
+                parse_quality(batch.get_cells("score"), config.score_range, config.placeholder_scores),
             )
             # The value of a categorical score is an index, and that of a text score is always 0.
             is_used = match_labels(batch.get_cells("type"), ["", "numeric", "boolean"]) & ~np.isnan(scores["quality"])

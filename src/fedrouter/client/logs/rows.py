@@ -278,7 +278,7 @@ class RowConverter:
             quality, is_ambiguous = self.score_join.get_quality(batch)
             mark_rows(problems, is_ambiguous & (not self.accepts_any_model), Problem.AMBIGUOUS_SCORE)
         else:
-            quality = parse_quality(batch.get_cells("quality"), self.config.score_range)
+            quality = parse_quality(batch.get_cells("quality"), self.config.score_range, self.config.placeholder_scores)
         mark_rows(problems, np.isnan(quality), Problem.MISSING_QUALITY)
         mark_rows(problems, np.isinf(quality), Problem.INVALID_QUALITY)
         mark_rows(problems, np.abs(quality - 0.5) > 0.5 + _QUALITY_TOLERANCE, Problem.QUALITY_OUT_OF_RANGE)

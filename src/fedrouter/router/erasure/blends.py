@@ -52,7 +52,7 @@ class BlendFilter:
 
 def remove_rows(blend: Blend, is_erased: NDArray[np.bool_]) -> Blend | None:
     """Return None if nothing remains, and `blend` itself if no row is erased."""
-    if is_erased.all() and not (blend.header.prices or blend.header.word_mask):
+    if is_erased.all() and not blend.header.prices:
         return None
     return blend.select_rows(~is_erased) if is_erased.any() else blend
 

@@ -45,10 +45,10 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
     arrays = add_preferences(arrays, posterior, blend.queries[rows.blend_rows], rows.table_rows, rows.models)
     region_counts = np.zeros(arrays.quality_margins.shape, np.intp)
     np.add.at(region_counts, (rows.table_rows, rows.models), posterior.precisions > 0)
-    queries = blend.queries, get_details(blend).input_tokens
     return add_uncertainty(
-        TableData(table.header, arrays), posterior, region_counts, *queries, int(grades.is_routed.sum())
-    )
+        TableData(table.header, arrays), posterior, region_counts, blend.queries, get_details(blend).input_tokens,
+        int(grades.is_routed.sum()), period_row_count,
+    )  # fmt: skip
 
 
 def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions, Grades]:

@@ -14,7 +14,7 @@ from fedrouter.formats.table import MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGI
 from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import center_covariance, multiply_matrices, sum_in_order
 from fedrouter.policy.table.blend.posterior import MIN_SLOPE, Posterior
-from fedrouter.policy.table.reference import Estimates, apply_cost_link, apply_quality_link, compute_estimates
+from fedrouter.policy.table.reference import Estimates, apply_quality_link, compute_estimates
 
 _QUERY_COUNT = 512
 # Each request has its own cost weight, so these stand for the firm's.
@@ -36,6 +36,8 @@ _SMOOTHING = 0.6
 # The value of a grade is multiplied by this many times the routed rows so far. It stands for the grades still to come,
 # and for the value of their series, which the knowledge gradient of one understates.
 _HORIZON = 150.0
+# A model that gets this many grades under one table needs no more traffic to be learned.
+_AMPLE_GRADE_COUNT = 100
 
 
 class Traffic(NamedTuple):
@@ -68,7 +70,7 @@ def estimate_sample(table: TableData, queries: Array, input_tokens: Array) -> Es
 
 def add_uncertainty(
     table: TableData, posterior: Posterior, region_counts: NDArray[np.intp], queries: Array, input_tokens: Array,
-    routed_count: int,
+    routed_count: int, period_row_count: int,
 ) -> TableData:  # fmt: skip
     """Set the margins and exploration bonuses of `table`, for the firm's `region_counts` [K + 1, M] of rows."""
     arrays, quality = table.arrays, apply_quality_link(table.arrays.quality_scores)
@@ -81,7 +83,7 @@ def add_uncertainty(
     values = _HORIZON * routed_count * compute_grade_values(posterior, traffic)
     bonuses = values * traffic.compute_noise_variances(posterior) / posterior.dispersion
     bonuses /= 1 + bonuses / (_MAX_DEVIATIONS * _compute_deviations(posterior))
-    risks = np.maximum(_compute_risk_margins(posterior, traffic) - bonuses, 0).astype(np.float32)
+    risks = _compute_risk_margins(posterior, traffic, bonuses, period_row_count).astype(np.float32)
     losses = np.maximum(quality - apply_quality_link(arrays.quality_scores - risks), 0)
     arrays = replace(
         arrays,
@@ -107,9 +109,9 @@ def compute_grade_values(posterior: Posterior, traffic: Traffic) -> Floats:
     gap_variances = (
         _SMOOTHING * _SMOOTHING * np.maximum(gap_variances + np.square(best_slopes) * variances[best_models], 1e-12)
     )
-    # The normal density of each gap at 0, less the cases in which a third model wins.
-    exponents = np.square(bounds.max(axis=2, keepdims=True) - bounds) / (2 * gap_variances)
-    densities = apply_cost_link(-exponents.astype(np.float32)) * (np.arange(model_count) != best_models)
+    # The Student t density of each gap at 0, less the cases in which a third model wins.
+    roots = 1 + np.square(bounds.max(axis=2, keepdims=True) - bounds) / (8 * gap_variances)
+    densities = (np.arange(model_count) != best_models) / np.square(roots * roots)
     weights = 0.4 * densities / (1 + sum_in_order(densities)[..., None]) * slopes * best_slopes / np.sqrt(gap_variances)
     pairs = np.bincount((best_models * model_count + np.arange(model_count)).ravel(), weights.ravel(), covariance.size)
     pairs = pairs.reshape(covariance.shape) / best_models.size
@@ -137,10 +139,11 @@ def _reduce_margins(arrays: TableArrays, region_counts: NDArray[np.intp]) -> Flo
     return margins
 
 
-def _compute_risk_margins(posterior: Posterior, traffic: Traffic) -> Floats:
+def _compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Floats, period_row_count: int) -> Floats:
     """Return the margins [M] in log-odds: the gradient of the lead's variance, times an aversion for each cost weight.
 
     Each aversion is raised or lowered until its lead has _LEAD_DEVIATIONS. The margins are a mean of the iterates.
+    A model's bonus offsets its margin, until its share of `period_row_count` grades is enough to learn from.
     """
     is_tried = posterior.row_counts >= min(_TRIED_ROW_COUNT, posterior.row_counts.max())
     own_utilities, own_gradients = traffic.evaluate_choices(np.where(is_tried, traffic.bounds, -np.inf))
@@ -154,5 +157,7 @@ def _compute_risk_margins(posterior: Posterior, traffic: Traffic) -> Floats:
         allowed_deviations = np.maximum(utilities - own_utilities + _NEGLIGIBLE_LOSS, 1e-6) / _LEAD_DEVIATIONS
         aversions = np.clip(aversions * np.clip(variances / np.square(allowed_deviations), 0.5, 2), *_AVERSION_RANGE)
         targets = np.maximum(sum_in_order((risks.T - sum_in_order(risks * own_shares)) * aversions), 0)
-        margins += (targets / (1 + targets / max_margins) - margins) * 2 / (step + 6)
+        grade_counts = period_row_count * sum_in_order(gradients.T) / max(float(sum_in_order(gradients.ravel())), 1e-12)
+        targets = targets / (1 + targets / max_margins) - bonuses / (1 + np.square(grade_counts / _AMPLE_GRADE_COUNT))
+        margins += (np.maximum(targets, 0) - margins) * 2 / (step + 6)
     return margins

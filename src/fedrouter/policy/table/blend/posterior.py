@@ -52,7 +52,7 @@ class Grades(NamedTuple):
 
 class Posterior(NamedTuple):
     means: Floats  # [M]; in log-odds.
-    covariance: Floats  # [M, M]
+    covariance: Floats  # [M, M]; of the preferences plus leniency, which is what a grade shows.
     row_counts: NDArray[np.intp]  # [M]
     dispersion: float  # The variance of the firm's scores as a share of that of binary scores.
     # [n]; the first and the negated second derivative of each row's log-likelihood by its log-odds.
@@ -61,7 +61,7 @@ class Posterior(NamedTuple):
 
 
 class _Fit(NamedTuple):
-    posterior: Posterior  # Of the tried models only.
+    posterior: Posterior  # Of the T tried models. Its covariance [T + 1, T + 1] has leniency as the last variable.
     scale: float  # The fitted factor on the prior covariance.
     log_likelihood: float
     norms: tuple[float, float]  # The squared Mahalanobis norms of the preferences and of leniency.
@@ -101,12 +101,14 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
                 fit, scale, max_density = candidate.posterior, candidate.scale, density
     gains = multiply_matrices(prior.covariance[:, tried], precision)
     gains[tried] = np.eye(len(tried))
-    reduction = multiply_matrices(multiply_matrices(gains, scale * tried_covariance - fit.covariance), gains.T)
+    loadings = np.column_stack([gains, np.ones(len(gains))])
+    explained = np.pad(scale * tried_covariance, (0, 1)) - fit.covariance
+    covariance = scale * prior.covariance - multiply_matrices(multiply_matrices(loadings, explained), loadings.T)
     means, row_counts = sum_in_order(gains * fit.means), np.zeros(len(gains), np.intp)
     row_counts[tried] = fit.row_counts
     limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(prior.covariance.diagonal())
     means -= np.maximum(means - limits, 0) / 2
-    return fit._replace(means=means, covariance=scale * prior.covariance - reduction, row_counts=row_counts)
+    return fit._replace(means=means, covariance=covariance, row_counts=row_counts)
 
 
 def shift_quality(quality: Floats, shifts: Floats) -> Floats:
@@ -135,7 +137,9 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
     sources = [Grades._make(np.asarray(column)[rows] for column in grades) for rows in selections]
     has_placeholders, (gradients, precisions) = list(map(_has_placeholders, sources)), np.zeros((2, len(grades.scores)))
     if all(has_placeholders):
-        prior = Posterior(np.zeros(count), invert_matrix(precision), np.zeros(count, int), 0.5, gradients, precisions)
+        covariance = np.pad(invert_matrix(precision), (0, 1))
+        covariance[count, count] = leniency_variance
+        prior = Posterior(np.zeros(count), covariance, np.zeros(count, np.intp), 0.5, gradients, precisions)
         return _Fit(prior, 1, 0, (0, 0))
     if any(has_placeholders):
         # One score throughout may say how well some models do together, unless real scores of a model contradict it.
@@ -175,7 +179,8 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
         variance = (_DEGREES_OF_FREEDOM * leniency_variance + squared_leniency) / (_DEGREES_OF_FREEDOM + 1)
     log_density -= math.fsum(np.square(values[count + 1 :]) / _GRADER_VARIANCES) / 2
     row_counts = np.bincount(grades.models[precisions > 0], minlength=count)
-    posterior = Posterior(values[:count], covariance[:count, :count], row_counts, dispersion, gradients, precisions)
+    covariance = covariance[: count + 1, : count + 1]
+    posterior = Posterior(values[:count], covariance, row_counts, dispersion, gradients, precisions)
     return _Fit(posterior, fitted_scale, log_density, (float(norm), values[count] * values[count] / leniency_variance))
 
 

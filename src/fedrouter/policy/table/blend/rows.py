@@ -21,7 +21,6 @@ class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelName, ...]
     embedding_space: EmbeddingSpace
     prices: tuple[ModelSpec, ...] = ()  # What the firm pays, where that is not the list price.
-    word_mask: bytes = b""  # The firm's own word list, for `Embedder.apply_word_mask`.
 
 
 class RowDetails(NamedTuple):
@@ -41,7 +40,7 @@ class RowDetails(NamedTuple):
 
 
 # Version 3 has the layout of version 2, and more cautious margins.
-# Version 4 adds `word_mask`, `label_sets` and _TOKEN_COLUMNS, each of which is stored only if it has a value.
+# Version 4 adds `label_sets` and _TOKEN_COLUMNS, each of which is stored only if it has a value.
 _TOKEN_COLUMNS = ("output_tokens", "cached_tokens_plus_1")
 _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
 _EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
