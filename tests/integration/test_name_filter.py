@@ -41,7 +41,6 @@ def read_last_upload(state_directory):
     return Summary.from_bytes(max(state_directory.glob("uploads/*.summary")).read_bytes())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: nodes record no excerpt")
 def test_names_stay_out_of_two_rounds_with_routed_chat(tmp_path, score_words):
     world = LegalWorld(seed=7, firm_count=3, min_row_count=2000, max_row_count=2000, lowercase_share=0.5)
     firms = list(map(world.get_firm, range(world.firm_count)))

@@ -4,23 +4,26 @@ The client counts its words, and embeds it again under the firm's word list. See
 """
 
 import itertools
+import re
 from collections.abc import Sequence
 
 import numpy as np
 
 from fedrouter.embedders.question import filter_samples, find_questions
 from fedrouter.embedders.word_filter import WordFilter
-from fedrouter.embedders.words import MAX_NAME_HASH, FilteredTexts
+from fedrouter.embedders.words import FilteredTexts
+from fedrouter.numerics.arrays import Array
 
 MAX_EXCERPT_SIZE = 1024
 # For a text of which the allowlist keeps too little. It has no word, so it is embedded as an empty text.
 _EMPTY_EXCERPT = b"?"
-# No allowlist has these words. Texts with the same names get the same one, which links a matter's unlabeled queries.
-_PSEUDONYMS = [b"", *(b" party%02x" % value for value in range(1, MAX_NAME_HASH + 1))]
-# Arrows and mathematical operators pass the filter. One stands for the fingerprint of the text around a question.
+# A last word, which no allowlist has, holds the short hashes of a text's names. They link a matter's unlabeled queries.
+_NAMES_FORMAT, _NAMES_PATTERN = b" names%02x%015x", re.compile(r" names([0-9a-f]{2})([0-9a-f]{15})")
+_NAMES_SIZE = len(_NAMES_FORMAT % (0, 0))
+# Mathematical operators pass the filter. One stands for the fingerprint of the text around a question.
 _REMAINDER_SYMBOLS = [f" {chr(0x2200 + index)}".encode() for index in range(256)]
 _WORD_BYTES = frozenset(byte for byte in range(256) if byte > 127 or chr(byte).isalnum())
-_MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - len(_PSEUDONYMS[1] + _REMAINDER_SYMBOLS[0])
+_MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - _NAMES_SIZE - len(_REMAINDER_SYMBOLS[0])
 
 
 def create_excerpts(
@@ -31,11 +34,19 @@ def create_excerpts(
     ends = [*itertools.accumulate(sizes.tolist())]
     parts = [content[start:end] for start, end in zip([0, *ends], ends, strict=False)]
     return [
-        (_select_question(words) if len(words) > _MAX_QUESTION_SIZE else words) + _PSEUDONYMS[name_hash]
+        (_select_question(words) if len(words) > _MAX_QUESTION_SIZE else words)
+        + (_NAMES_FORMAT % (name_hash, name_bits) if name_hash else b"")
         if words and word_surplus >= 0
         else _EMPTY_EXCERPT
-        for words, (word_surplus, name_hash) in zip(parts, notes.tolist(), strict=True)
+        for words, (word_surplus, name_hash, name_bits) in zip(parts, notes.tolist(), strict=True)
     ]
+
+
+def restore_name_hashes(texts: Sequence[str], notes: Array) -> None:
+    """Give each excerpt among `texts` the name hashes of its original, in `notes` of their FilteredTexts."""
+    for row, text in enumerate(texts):
+        if match := _NAMES_PATTERN.fullmatch(text[-_NAMES_SIZE:]):
+            notes[row, 1:] = int(match[1], 16), int(match[2], 16)
 
 
 def _select_question(words: bytes) -> bytes:

@@ -15,6 +15,7 @@ import numpy as np
 from fedrouter.embedders.words import (
     DIGIT_SEPARATORS,
     MAX_NAME_HASH,
+    NAME_BIT_COUNT,
     NUMBER_PLACEHOLDER,
     WORD_PATTERN,
     FilteredTexts,
@@ -71,15 +72,16 @@ class WordFilter:
         """Return each text's `filter_text`."""
         if is_compiling():
             content, sizes = join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
-            return FilteredTexts(content, sizes, np.array(list(map(self._compute_notes, texts))).reshape(-1, 2))
+            return FilteredTexts(content, sizes, np.array(list(map(self._compute_notes, texts))).reshape(-1, 3))
         return self.table.filter_texts(self.encode_texts(texts))
 
-    def _compute_notes(self, text: str) -> tuple[int, int]:
+    def _compute_notes(self, text: str) -> tuple[int, int, int]:
         """Return a row of `FilteredTexts.notes`, with another hash than the kernel's."""
         removed_words = self.list_removed_words(text)
         hashes = [zlib.crc32(word.encode()) for word in removed_words if not "0" <= word[0] <= "9"]
         known_count = len(split_words(self._prepare_text(text))) - len(removed_words)
-        return known_count - len(hashes), max(hashes) % MAX_NAME_HASH + 1 if hashes else 0
+        name_bits = sum({1 << value % NAME_BIT_COUNT for value in hashes})
+        return known_count - len(hashes), max(hashes) % MAX_NAME_HASH + 1 if hashes else 0, name_bits
 
     def encode_texts(self, texts: Sequence[str]) -> list[bytes]:
         """Return `texts` in the form that a `WordTable` reads."""

@@ -40,7 +40,7 @@ _IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
 # The rows of the kernel's scratch array.
 _HASHES, _STARTS, _ENDS = range(3)
 _BLOCK_WORD_COUNT = 256
-MAX_NAME_HASH = 255
+MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
 _NO_FLAGS = np.zeros(0, np.bool_)
 
 
@@ -61,10 +61,11 @@ class Occurrences(NamedTuple):
 
 
 class FilteredTexts(NamedTuple):
-    """The joined UTF-8 of n texts, and the size of each. `notes` [n, 2] has two values for each text.
+    """The joined UTF-8 of n texts, and the size of each. `notes` [n, 3] has three values for each text.
 
     The first is the count of its words in the table, less that of its other words except numbers. The second is 0, or
-    a hash of its names up to MAX_NAME_HASH, which texts with mostly the same names often share.
+    a hash of its names up to MAX_NAME_HASH, which texts with mostly the same names often share. The third has
+    one of NAME_BIT_COUNT bits set for each name.
     """
 
     content: bytes
@@ -83,7 +84,7 @@ class WordTable:
     def filter_texts(self, texts: Sequence[bytes], is_removed: Array = _NO_FLAGS) -> FilteredTexts:
         """Remove the words outside the table. `is_removed` may have a flag for each occurrence of the other words."""
         content, sizes = join_texts(texts)
-        output, notes = np.empty(len(content), np.uint8), np.empty((len(texts), 2), np.int64)
+        output, notes = np.empty(len(content), np.uint8), np.empty((len(texts), 3), np.int64)
         size = load_filter_kernel()(
             content, sizes, _IS_WORD_CHARACTER, self._slots, is_removed, _scratch.array, output, notes
         )
@@ -212,7 +213,7 @@ def load_filter_kernel(
     index, position, known_count = 0, 0, 0
     for row in range(len(sizes)):
         text_start, end, pending, first_position, number_end = index, index + sizes[row], index, position, -2
-        has_word, first_known_count, unknown_count, name_hash = False, known_count, 0, 0
+        has_word, first_known_count, unknown_count, name_hash, name_bits = False, known_count, 0, 0, 0
         while index < end:
             word_count, index = _split_words(content, index, end, is_word_character, scratch)
             for word in range(word_count):
@@ -228,6 +229,7 @@ def load_filter_kernel(
                     unknown_count += 1
                     if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
                         name_hash = max(name_hash, int(np.int64(entry)))
+                        name_bits |= 1 << (int(np.int64(entry)) >> 1) % NAME_BIT_COUNT
                 if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
                     position -= 1
                 else:
@@ -240,5 +242,5 @@ def load_filter_kernel(
                     pending += position == first_position or output[position - 1] <= _SPACE
         position = _copy_bytes(output, position, content, pending, end) if has_word else first_position
         sizes[row], notes[row, 0] = position - first_position, known_count - first_known_count - unknown_count
-        notes[row, 1] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0
+        notes[row, 1], notes[row, 2] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0, name_bits
     return position

@@ -52,6 +52,7 @@ from fedrouter.policy.decision import (
 )
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
+from fedrouter.router.text_records import TextRecord, create_text_records
 
 _NO_REASON = DecisionReason(0)
 # The budget reserves this for an answer whose request sets no limit.
@@ -103,6 +104,7 @@ class RoutedRequest:
         self._owner, self._api, profile = owner, api, create_profile(api, fields)
         self._space: EmbeddingSpace | None = None
         self._embedding: NDArray[np.float32] | None = None
+        self._text_records: list[TextRecord] = []
         # The model of each earlier attempt, and whether it refused the request.
         self.refusals_by_model: dict[str, bool] = {}
         # The untried endpoints of those models, the latest model last.
@@ -177,6 +179,7 @@ class RoutedRequest:
                 if (may_embed := self.may_embed()) and owner.embedder_provider is not None and not embedder.is_inline:
                     await self._record_embedding(owner.embedder_provider)
                 self._embedding = await owner.embed_messages(embedder, messages) if may_embed else None
+                self._text_records = create_text_records([embedder.extract_text(messages)], embedder)
                 self._space = embedder.embedding_space
             reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
             try:
@@ -407,7 +410,8 @@ class RoutedRequest:
 
         while True:
             try:
-                return self._owner.node.route_with_table_options(self._embedding, get_options), preferences[0]
+                records = () if self._embedding is None else self._text_records
+                return self._owner.node.route_with_table_options(self._embedding, get_options, records), preferences[0]
             except NoEligibleModelError:
                 if len(preferences) < 2:
                     raise

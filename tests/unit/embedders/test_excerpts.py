@@ -18,9 +18,9 @@ def create_excerpt(text):
 def test_excerpt_has_the_texts_vector_and_no_name():
     texts = [f"Did {name} pay $1,250 to waive the GDPR indemnity?" for name in ("Okafor", "okafor", "Ivanov")]
     excerpts, embedder = list(map(create_excerpt, texts)), load_embedder(resolve_embedder("default"))
-    assert {excerpt[:-2] for excerpt in excerpts} == {"Did pay $0 to waive the GDPR indemnity? party"}
+    assert {excerpt[:-17] for excerpt in excerpts} == {"Did pay $0 to waive the GDPR indemnity? names"}
     np.testing.assert_array_equal(embedder.embed_texts(excerpts), embedder.embed_texts(texts))
-    assert create_excerpt("the lease of Okafor")[-2:] == excerpts[0][-2:] != excerpts[2][-2:]
+    assert create_excerpt("the lease of Okafor")[-17:] == excerpts[0][-17:] != excerpts[2][-17:]
 
 
 @pytest.mark.parametrize("text", ["", "Договор аренды.", "Kündigung die Vermieter was Mietvertrag", "1 2 3"])
@@ -44,4 +44,4 @@ def test_one_question_about_different_documents_gives_different_excerpts():
 def test_excerpt_is_bounded_and_has_only_allowed_words_of_the_text(parts, count):
     excerpt = create_excerpt(text := "".join(parts) * count)
     assert 0 < len(excerpt.encode()) <= MAX_EXCERPT_SIZE
-    assert {word for word in split_words(excerpt) if word[:5] != "party"} <= set(split_words(FILTER.filter_text(text)))
+    assert {word for word in split_words(excerpt) if word[:5] != "names"} <= set(split_words(FILTER.filter_text(text)))

@@ -107,9 +107,10 @@ def test_flagged_occurrences_are_removed_like_names():
 
 def test_notes_count_the_lost_words_and_hash_the_names():
     texts = ["Zebras sue Okafor 7 times", "the lease of Okafor", "the lease of Ivanov", "Zebras pay 7"]
-    surpluses, name_hashes = FILTER.filter_into_bytes(texts).notes.T.tolist()
+    surpluses, name_hashes, name_bits = FILTER.filter_into_bytes(texts).notes.T.tolist()
     assert surpluses == [0, 2, 2, 0] == [FILTER._compute_notes(text)[0] for text in texts]
     assert name_hashes[0] == name_hashes[1] != name_hashes[2] != name_hashes[3] == 0
+    assert FILTER.filter_into_bytes(["the Ivanov or Okafor"]).notes[0, 2] == name_bits[1] + name_bits[2]
 
 
 def test_own_allowlist_names_another_space(tmp_path):

@@ -374,6 +374,16 @@ def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_pa
     assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate] * 2, rel=0.25)
 
 
+@pytest.mark.parametrize("convert_rows", [list, convert_to_feedback])
+def test_unlabeled_matter_is_found_by_one_name_among_changing_ones(tmp_path, convert_rows):
+    rows = create_rows(400) + [
+        row | {"query": f"{row['query']} walrus of okafor, Aa{index} or Bb{index} and Cc{index}"}
+        for index, row in enumerate(create_rows(200, 1, client=None))
+    ]
+    text = " ".join(list_inputs(open_text_log(tmp_path, convert_rows(rows))))
+    assert "hotel" in text and "walrus" not in text
+
+
 def test_feedback_on_texts_is_refused_without_an_embedder(tmp_path):
     path, space = write_json_lines(tmp_path / "log.jsonl", convert_to_feedback(create_rows(99))), DEFAULT_SPACE
     with pytest.raises(InvalidLogError, match=r"copy the gateway's \[embedder\] table"):

@@ -6,6 +6,7 @@ journal/firm-word-list.md has the options and the measurements.
 from collections.abc import Iterable, Mapping
 
 import numpy as np
+from scipy.sparse import csr_array
 
 from fedrouter.client.vocabulary.word_list import (
     BUCKET_COUNT,
@@ -15,7 +16,9 @@ from fedrouter.client.vocabulary.word_list import (
     WordUse,
     create_lexicon,
 )
+from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
+from fedrouter.embedders.words import NAME_BIT_COUNT
 from fedrouter.numerics.arrays import Array
 
 # A word is concentrated if this many clients or matters hold most of its uses...
@@ -40,6 +43,8 @@ class WordCounts:
         self._use_counts = np.zeros((3, word_count, BUCKET_COUNT + 1), np.uint32)
         self._text_counts = np.zeros((3, BUCKET_COUNT + 1), np.int64)
         self._name_counts = np.zeros((word_count, BUCKET_COUNT + 1), np.uint32)  # By matter.
+        # By each name of an unlabeled text. The last row counts the texts.
+        self._counts_by_name = np.zeros((word_count + 1, NAME_BIT_COUNT), np.int64)
         self._sparse_text_count = np.zeros(1, np.int64)
         self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
@@ -61,6 +66,7 @@ class WordCounts:
         batch = LabeledTexts([batch.texts[row] for row in rows.tolist()], *(hashes[rows] for hashes in batch[1:]))
         contents = self._word_filter.encode_texts(batch.texts)
         _, sizes, notes = self._word_filter.table.filter_texts(contents)
+        restore_name_hashes(batch.texts, notes)
         self._sparse_text_count += np.count_nonzero((notes[:, 0] < 0) | (sizes == 0))
         text_indices, forms, opens_sentence = lexicon.table.find_words(contents)
         is_counted = (forms >= 0) & ~(lexicon.is_name_form[forms] & opens_sentence)
@@ -71,6 +77,14 @@ class WordCounts:
         all_buckets = batch.find_buckets(notes[:, 1])
         np.add.at(self._name_counts, (words[is_name], all_buckets[1, text_indices[is_name]]), np.uint32(1))
         text_indices, words = text_indices[~is_name], words[~is_name]
+        name_rows, name_bits = np.nonzero(
+            notes[:, 2:] >> np.arange(NAME_BIT_COUNT) & (all_buckets[1:2].T == BUCKET_COUNT)
+        )
+        names = csr_array((np.ones_like(name_rows), (name_rows, name_bits)), (len(rows), NAME_BIT_COUNT))
+        uses = csr_array((np.ones_like(words), (words, text_indices)), (len(self._counts_by_name), len(rows)))
+        products = (uses @ names).tocoo()
+        self._counts_by_name[products.row, products.col] += products.data
+        self._counts_by_name[-1] += np.bincount(name_bits, minlength=NAME_BIT_COUNT)
         for kind, buckets in enumerate(all_buckets):
             self._text_counts[kind] += np.bincount(buckets, minlength=BUCKET_COUNT + 1)
             cells = words * (BUCKET_COUNT + 1) + buckets[text_indices]
@@ -97,6 +111,10 @@ class WordCounts:
         clients, matters, names = map(_Concentration, self._use_counts[:, used].astype(np.int64), self._text_counts)
         # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
         is_suspect = names.step_counts > 0
+        # The greatest hash misses a name that stands among changing ones.
+        named_uses, named_texts = self._counts_by_name[used], self._counts_by_name[-1]
+        other_uses = use_counts[used, None] - named_uses
+        is_suspect |= np.any(_is_concentrated(named_uses, named_texts, other_uses, text_count - named_texts), axis=1)
         # The test for concentration needs enough other texts. Without them, nothing shows a word to be ordinary.
         is_suspect |= matters.top_uses >= np.maximum(use_counts[used], _MIN_USE_COUNT)
         keep_rates = np.stack([clients.compute_keep_rates(False), matters.compute_keep_rates(is_suspect)], axis=1)
@@ -132,6 +150,11 @@ class WordCounts:
         )
 
 
+def _is_concentrated(top_uses: Array, top_texts: Array, other_uses: Array, other_texts: Array) -> Array:
+    has_higher_rate = top_uses * (other_texts + 1) > _MIN_RATE_RATIO * (other_uses + 1) * top_texts
+    return np.asarray(has_higher_rate & (top_uses > np.maximum(other_uses, 1)))
+
+
 class _Concentration:
     """Finds the buckets in which each word is concentrated, for one kind of label. `use_counts` is [word, bucket]."""
 
@@ -148,14 +171,9 @@ class _Concentration:
         other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
         other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
         # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
-        is_concentrated = [
-            (top_uses > uses) & (top_uses * (texts + 1) > _MIN_RATE_RATIO * (uses + 1) * top_texts)
-            for uses, texts in [
-                (other_uses, other_texts),
-                (other_uses + use_counts[:, -1:], other_texts + text_counts[-1]),
-            ]
-        ]
-        is_step = np.any(is_concentrated, axis=0) & (ranked_uses[:, starts] > 1)
+        is_step = _is_concentrated(top_uses, top_texts, other_uses, other_texts)
+        is_step |= _is_concentrated(top_uses, top_texts, other_uses + use_counts[:, -1:], other_texts + text_counts[-1])
+        is_step &= ranked_uses[:, starts] > 1
         self.step_counts, self.top_uses = np.logical_and.accumulate(is_step, axis=1).sum(axis=1), ranked_uses[:, 0]
         self.is_ordinary = other_uses[:, 0] >= np.maximum(
             _MIN_ORDINARY_RATE * other_texts[:, 0], _MIN_ORDINARY_USE_COUNT
