@@ -15,14 +15,15 @@ from unittest.mock import patch
 import numpy as np
 
 from benchmarks.policy.legal_cache import LegalCase
-from benchmarks.policy.legal_text import score_best_estimates, score_table
+from benchmarks.policy.legal_text import score_table
 from fedrouter import Summary, build_table
 from fedrouter.client.evaluation.shrinkage import sum_cells
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, EmbeddingSpace
 from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means, fit_clusters
 from fedrouter.policy.builder.evidence import stack_summaries
 from fedrouter.policy.builder.model import design, linear
-from fedrouter.simulation.legal import LegalWorld
+from fedrouter.simulation.legal import LegalWorld, attach_embeddings
+from fedrouter.simulation.legal.baselines import score_best_estimates
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
 from fedrouter.simulation.workers import create_worker_pool
 
@@ -66,7 +67,8 @@ def measure_centroid_ridge(case: LegalCase) -> float:
         np.linalg.solve(grams + value * identity, (moments - grams @ shared)[:, :, None]) for value in _OWN_PENALTIES
     )
     candidates = (means + queries @ (shared + slopes[:, :, 0]).T for slopes in own)
-    return score_best_estimates(candidates, np.arange(POOL_SIZE), case.queries).mean_regret
+    truths = list(map(attach_embeddings, case.queries))
+    return score_best_estimates(candidates, np.arange(POOL_SIZE), truths).mean_regret
 
 
 def cluster_points(points: np.ndarray, cluster_size: int) -> np.ndarray:

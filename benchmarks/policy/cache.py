@@ -16,7 +16,7 @@ from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.formats.summary import Summary
 from fedrouter.simulation import baselines
-from fedrouter.simulation.scoring import Score
+from fedrouter.simulation.scoring import TEST_QUERY_COUNT, Score
 from fedrouter.simulation.workers import map_firms
 from fedrouter.simulation.world import World
 
@@ -55,7 +55,8 @@ def _compute_summaries(world: World, executor: Executor) -> dict:
 def _compute_baseline(name: str, world: World, executor: Executor) -> dict:
     details = {}
     if name == "single":
-        score = baselines.score_best_single_model(world)
+        queries = [world.sample_queries(index, TEST_QUERY_COUNT) for index in range(world.firm_count)]
+        score = baselines.score_best_single_model(queries)
     elif name == "local":
         score = baselines.score_local_routers(world, executor)
     elif name == "pooled-ridge":

@@ -8,7 +8,7 @@ estimator of quality that does best on the test queries.
 
 import argparse
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator
 from concurrent.futures import Executor
 from dataclasses import replace
 from functools import partial
@@ -22,19 +22,17 @@ from benchmarks.policy.legal_cache import LegalCase
 from benchmarks.policy.pooled_ridge import CLUSTER_COUNT
 from benchmarks.policy.results import format_table
 from benchmarks.policy.run import add_settings_option, parse_settings
-from fedrouter.client.evaluation.local_router import MAX_LOCAL_CLUSTER_COUNT, MIN_ROWS_PER_CLUSTER, LogStatistics
-from fedrouter.numerics.clustering import fit_clusters
+from fedrouter.client.evaluation.local_router import MAX_LOCAL_CLUSTER_COUNT
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.settings import PolicySettings
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation import scoring
-from fedrouter.simulation.baselines.rows import CenterIndex
 from fedrouter.simulation.legal import LegalQueries, LegalWorld, attach_embeddings, score_legal_table
+from fedrouter.simulation.legal.baselines import SAMPLE_SIZE, score_best_estimates, score_ridge
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.workers import create_worker_pool
 
 TUNING_SEEDS, REPORTED_SEEDS = (1, 2), (301, 302, 303)
-_SAMPLE_SIZE = 50_000
 
 
 def score_table(table: RoutingTable, queries: list[LegalQueries], embeddings: list[np.ndarray]) -> scoring.Score:
@@ -52,34 +50,24 @@ def score_release(case: LegalCase, firm_count: int) -> scoring.Score:
     return score_table(table, case.queries[:firm_count], case.load_embeddings("release"))
 
 
-def score_best_estimates(candidates: Iterable[np.ndarray], models: np.ndarray, queries: list[LegalQueries]):
-    """Score the best of the `candidates` [n, len(models)] for the qualities of all `queries`."""
-    costs = np.concatenate([entry.cost[:, models] for entry in queries])
-    truths = [attach_embeddings(entry, None) for entry in queries]
-    choices = (np.split(models[scoring.choose_models(quality, costs)], len(queries), axis=1) for quality in candidates)
-    scores = (scoring.concatenate_scores(map(scoring.score_choices, parts, truths)) for parts in choices)
-    return min(scores, key=lambda score: score.mean_regret)
-
-
-def score_ridge(case: LegalCase, firm_indices: range, embeddings: list[np.ndarray], queries: list[LegalQueries]):
+def score_logs(case: LegalCase, firm_indices: range, embeddings: list[np.ndarray], queries: list[LegalQueries]):
     """Score cluster means and ridge regression on the raw rows of `firm_indices`."""
     sample = np.concatenate(
-        [case.load_rows(index).embeddings[: _SAMPLE_SIZE // len(firm_indices)].copy() for index in firm_indices]
+        [case.load_rows(index).embeddings[: SAMPLE_SIZE // len(firm_indices)].copy() for index in firm_indices]
     )
     max_count = CLUSTER_COUNT if len(firm_indices) > 1 else MAX_LOCAL_CLUSTER_COUNT
-    centers = fit_clusters(sample, min(max_count, len(sample) // MIN_ROWS_PER_CLUSTER)).centers
     models = np.unique(np.concatenate([case.load_rows(index).model_indices for index in firm_indices]))
-    statistics = LogStatistics(map(case.load_rows, firm_indices), models, centers, CenterIndex(centers).assign_clusters)
-    return score_best_estimates(statistics.predict_candidates(np.concatenate(embeddings))[0], models, queries)
+    truths = list(map(attach_embeddings, queries, embeddings))
+    return score_ridge(map(case.load_rows, firm_indices), sample, models, truths, max_count)
 
 
 def score_pooled_ridge(case: LegalCase, firm_count: int) -> scoring.Score:
-    return score_ridge(case, range(firm_count), case.load_embeddings("current")[:firm_count], case.queries[:firm_count])
+    return score_logs(case, range(firm_count), case.load_embeddings("current")[:firm_count], case.queries[:firm_count])
 
 
 def score_own_routers(case: LegalCase) -> scoring.Score:
     return scoring.concatenate_scores(
-        score_ridge(case, range(index, index + 1), [embeddings], [case.queries[index]])
+        score_logs(case, range(index, index + 1), [embeddings], [case.queries[index]])
         for index, embeddings in enumerate(case.load_embeddings("current"))
     )
 
@@ -89,7 +77,7 @@ def score_linear_limit(case: LegalCase) -> scoring.Score:
     points = np.pad(np.concatenate(case.load_embeddings("current")).astype(float), ((0, 0), (0, 1)), constant_values=1)
     logits = logit(np.concatenate([entry.quality[:, :POOL_SIZE] for entry in case.queries]))
     quality = expit(points @ np.linalg.solve(points.T @ points, points.T @ logits))
-    return score_best_estimates([quality], np.arange(POOL_SIZE), case.queries)
+    return score_best_estimates([quality], np.arange(POOL_SIZE), list(map(attach_embeddings, case.queries)))
 
 
 def measure_case(

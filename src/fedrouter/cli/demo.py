@@ -9,11 +9,15 @@ import msgspec
 import typer
 
 from fedrouter.cli.output import JsonOption, print_progress, print_result
+from fedrouter.errors import InvalidInputError
 from fedrouter.simulation.demo.report import render_report
 from fedrouter.simulation.demo.scenario import MIN_FIRM_COUNT, run_demo
-from fedrouter.simulation.world import create_world
+from fedrouter.simulation.firms import MAX_ROW_COUNT, MIN_ROW_COUNT
+from fedrouter.simulation.legal import LegalWorld
 
 app = typer.Typer()
+# The smallest log then has 100 rows.
+_MIN_SCALE = 0.005
 
 
 @app.command()
@@ -33,9 +37,11 @@ def run_demo_command(
     """Run a simulated cooperative on a real local cluster and write a report."""
     start_time = time.monotonic()
     default_firm_count, default_scale = (400, 1.0) if full else (60, 0.05)
-    world = create_world(
-        seed=seed, firm_count=firms or default_firm_count, scale=default_scale if scale is None else scale
-    )
+    scale = default_scale if scale is None else scale
+    if not _MIN_SCALE <= scale <= 1:
+        raise InvalidInputError(f"scale={scale}, expected {_MIN_SCALE} to 1")
+    row_counts = round(scale * MIN_ROW_COUNT), round(scale * MAX_ROW_COUNT)
+    world = LegalWorld(seed, firms or default_firm_count, *row_counts, discount_share=0.5)
     output_directory.mkdir(parents=True, exist_ok=True)
     # The cluster's processes outlive this one unless the clean-up runs.
     for signal_number in (signal.SIGTERM, signal.SIGHUP):

@@ -23,6 +23,8 @@ from fedrouter.formats.federation import DEFAULT_DIMENSION
 _STATIC, _TRANSFORMER = "static-v1", "transformer-v1"
 _TOKENIZER_FILE = "tokenizer.json"
 _WEIGHT_FILES = {_STATIC: "model.safetensors", _TRANSFORMER: "onnx/model.onnx"}
+# A static embedder is immutable and takes half a second to load, and a client's round needs it several times.
+_latest_static_embedder: dict[EmbedderSpec, Embedder] = {}
 
 DEFAULT_EMBEDDER = EmbedderSpec(
     model="minishlab/potion-base-8M",
@@ -83,11 +85,15 @@ def load_embedder(
             f"architecture={spec.architecture!r} and text_rule={spec.text_rule!r}; upgrade fedrouter"
         )
     tokenizer_path, weights_path, *allowlist_paths = fetch_embedder_files(spec, cache_directory, fetch_file).values()
+    if embedder := _latest_static_embedder.get(spec):
+        return embedder
     word_filter = read_allowlist(*allowlist_paths) if allowlist_paths else None
     if spec.architecture == _STATIC:
         from fedrouter.embedders.static import StaticEmbedder
 
-        return StaticEmbedder(spec, word_filter, tokenizer_path, weights_path)
+        embedder = StaticEmbedder(spec, word_filter, tokenizer_path, weights_path)
+        _latest_static_embedder.clear()
+        return _latest_static_embedder.setdefault(spec, embedder)
     from fedrouter.embedders.local import TransformerEmbedder
 
     return TransformerEmbedder(spec, word_filter, tokenizer_path, weights_path)

@@ -25,7 +25,9 @@ def test_search_for_the_published_method_s_region_count_ends_at_a_minimum():
     world = create_world("graders", seed=1, firm_count=12, scale=0.01, dimension=32)
     published = baselines.score_published_method(world)
     regrets = published.regrets_by_region_count
-    assert baselines.score_oracle(world).mean_regret == 0
+    assert (
+        baselines.score_oracle([world.sample_queries(index, TEST_QUERY_COUNT) for index in range(12)]).mean_regret == 0
+    )
     assert 0 < published.score.mean_regret == regrets[published.region_count] == min(regrets.values())
     assert 2 * published.region_count in regrets
 
@@ -33,7 +35,7 @@ def test_search_for_the_published_method_s_region_count_ends_at_a_minimum():
 def test_best_single_model_is_the_same_for_every_query():
     world = create_world(seed=1, firm_count=1, dimension=8)
     queries = world.sample_queries(0, TEST_QUERY_COUNT)
-    assert baselines.score_best_single_model(world).quality[0, 0] == pytest.approx(
+    assert baselines.score_best_single_model([queries]).quality[0, 0] == pytest.approx(
         queries.quality[:, :14].mean(0).max()
     )
 

@@ -1,18 +1,25 @@
 """What one simulated firm does in the demo. Each function runs in a worker process."""
 
-from collections.abc import Container, Iterator, Sequence
+from collections.abc import Iterator
+from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import cache, partial
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet
 
-from fedrouter.client.log_source import LogBatch, LogSource
-from fedrouter.client.logs import open_log
+from fedrouter.client.log_source import LogBatch
+from fedrouter.client.upload.blend_refresh import BlendRefresher
 from fedrouter.client.uploader import PreparedUpload, prepare_upload, upload_log
+from fedrouter.cluster.processes import poll_until
+from fedrouter.embedders import Embedder, load_embedder, resolve_embedder
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.http.transport import CoordinatorConnection
-from fedrouter.router.client import RouterClient
+from fedrouter.router.in_process import Router
+from fedrouter.simulation.legal import LegalFirm, LegalWorld, attach_embeddings
+from fedrouter.simulation.legal.baselines import SAMPLE_SIZE, score_ridge
 from fedrouter.simulation.scoring import (
     FRONTIER_COST_WEIGHTS,
     TEST_QUERY_COUNT,
@@ -20,63 +27,90 @@ from fedrouter.simulation.scoring import (
     get_model_indices,
     score_choices,
 )
-from fedrouter.simulation.world import World
+
+EMBEDDER_NAME = "default"
+_TIMEOUT_SECONDS = 120.0
 
 
 @dataclass(frozen=True)
 class DemoFirm:
-    """Also a `SegmentedLogSource`: the firm's first log, then the feedback that its node has recorded."""
+    """`directory` holds the firm's log, its ledger and its node's data."""
 
-    world: World
+    world: LegalWorld
     index: int
     credentials: Credentials
-    state_directory: Path
+    directory: Path
 
     @property
-    def row_count(self) -> int:
-        return self.world.row_counts[self.index]
+    def simulation(self) -> LegalFirm:
+        return self.world.get_firm(self.index)
+
+    @property
+    def log_directory(self) -> Path:
+        return self.directory / "log"
+
+    @property
+    def state_directory(self) -> Path:
+        return self.directory / "state"
 
     @property
     def node_directory(self) -> Path:
-        return self.state_directory.with_suffix(".node")
+        return self.directory / "node"
 
-    def list_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
-    ) -> list[bytes]:
-        """The first log never changes, and feedback files only grow, so their size identifies their rows."""
-        return [b"first log", sum(path.stat().st_size for path in self._list_feedback_files()).to_bytes(8)]
 
-    def read_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int]
-    ) -> Iterator[tuple[int, LogBatch]]:
-        paths = self._list_feedback_files()
-        sources: list[LogSource] = [self.world.get_log(self.index), *([open_log(paths)] if paths else [])]
-        for index, source in enumerate(sources):
-            if index in segment_indices:
-                yield from ((index, batch) for batch in source.read_batches(models, embedding_space))
+@cache
+def get_embedder() -> Embedder:
+    return load_embedder(resolve_embedder(EMBEDDER_NAME))
 
-    def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
-        return (batch for _, batch in self.read_segments(models, embedding_space, range(2)))
 
-    def estimate_row_count(self) -> int:
-        return self.row_count
+@contextmanager
+def open_firm_node(firm: DemoFirm, version: int) -> Iterator[Router]:
+    """Refresh the firm's blend, as `client run` does, and start its node on the table `version`."""
+    refresher = BlendRefresher(firm.log_directory, None, firm.state_directory, [firm.node_directory], None, ())
+    firm.node_directory.mkdir(exist_ok=True)
+    with CoordinatorConnection(firm.credentials) as connection:
+        refresher.refresh_blend(connection)
+    with Router(
+        firm.credentials,
+        firm.node_directory,
+        floor_directory=firm.directory / "floor",
+        timeout_seconds=_TIMEOUT_SECONDS,
+    ) as node:
+        poll_until(lambda: node.table.version >= version, _TIMEOUT_SECONDS)
+        yield node
 
-    def _list_feedback_files(self) -> list[Path]:
-        return sorted(self.node_directory.glob("feedback/*.jsonl"))
+
+def write_firm_log(firm: DemoFirm) -> None:
+    firm.simulation.write_log(firm.log_directory)
 
 
 def upload_firm_log(firm: DemoFirm) -> None:
-    upload_log(firm, firm.credentials, firm.state_directory)
+    upload_log(firm.log_directory, firm.credentials, firm.state_directory)
 
 
 def prepare_firm_upload(firm: DemoFirm) -> PreparedUpload:
     with CoordinatorConnection(firm.credentials) as connection:
-        return prepare_upload(firm, connection, firm.state_directory)
+        return prepare_upload(firm.log_directory, connection, firm.state_directory)
 
 
-def score_routing_node(firm: DemoFirm, url: str, token: str) -> Score:
-    """Score the node's HTTP replies to the firm's test queries against the best of the original 14 models."""
-    queries = firm.world.sample_queries(firm.index, TEST_QUERY_COUNT)
-    with RouterClient([url], token=token, timeout_seconds=60) as client:
-        choices = [client.route_batch(queries.embeddings, weight).models for weight in FRONTIER_COST_WEIGHTS]
-    return score_choices(np.stack([get_model_indices(models) for models in choices]), queries)
+def score_firm_node(firm: DemoFirm, version: int) -> Score:
+    """Score the node's decisions on the firm's test queries, at the firm's own prices, which nobody has entered."""
+    queries = firm.simulation.sample_queries(TEST_QUERY_COUNT)
+    with open_firm_node(firm, version) as node:
+        route = partial(node.route_text_batch, input_tokens=queries.input_tokens, min_table_version=version)
+        choices = [get_model_indices(route(queries.texts, weight).models) for weight in FRONTIER_COST_WEIGHTS]
+    return score_choices(np.stack(choices), attach_embeddings(queries))
+
+
+def score_own_router(firm: DemoFirm) -> Score:
+    def convert_rows(rows: pa.RecordBatch) -> LogBatch:
+        models = get_model_indices(rows["model"].to_pylist()).astype(np.int32)
+        embeddings = get_embedder().embed_texts(rows["query"].to_pylist())
+        return LogBatch(embeddings, models, rows["quality"].to_numpy(), rows["cost"].to_numpy())
+
+    log = pyarrow.parquet.read_table(list(firm.log_directory.glob("*.parquet")))
+    sample = get_embedder().embed_texts(log["query"].to_pylist()[:: 1 + len(log) // SAMPLE_SIZE])
+    queries = firm.simulation.sample_queries(TEST_QUERY_COUNT)
+    truth = attach_embeddings(queries, get_embedder().embed_texts(queries.texts))
+    models = np.unique(get_model_indices(log["model"].unique().to_pylist()))
+    return score_ridge(map(convert_rows, log.to_batches(SAMPLE_SIZE)), sample, models, [truth])

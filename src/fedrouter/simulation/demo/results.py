@@ -38,7 +38,7 @@ class FirmResult(msgspec.Struct, frozen=True):
 
 
 class DemoResult(msgspec.Struct, frozen=True, kw_only=True):
-    """`regret` and the other scores are those of the first table, computed from the node's HTTP replies.
+    """`regret` and the other scores are those of the first table, from each firm's node and at its prices.
 
     `period_labels` has the number of the latest round before each of `periods`.
     """

@@ -19,17 +19,22 @@ from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import FedRouterError, InputTooLargeError, InvalidInputError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.numerics.cores import count_usable_cores
-from fedrouter.simulation.baselines import score_best_single_model, score_local_routers, score_oracle
+from fedrouter.simulation.baselines import score_best_single_model, score_oracle
 from fedrouter.simulation.demo.feedback import PeriodResult, average_results, run_period
 from fedrouter.simulation.demo.firm_tasks import (
+    EMBEDDER_NAME,
     DemoFirm,
     prepare_firm_upload,
-    score_routing_node,
+    score_firm_node,
+    score_own_router,
     upload_firm_log,
+    write_firm_log,
 )
 from fedrouter.simulation.demo.results import DemoResult, FirmResult, RoundResult, RouterResult
 from fedrouter.simulation.demo.traffic import LiveTraffic
+from fedrouter.simulation.legal import LegalWorld, attach_embeddings
 from fedrouter.simulation.scoring import (
+    TEST_QUERY_COUNT,
     Score,
     compare_scores,
     compute_costs_at_equal_quality,
@@ -37,7 +42,6 @@ from fedrouter.simulation.scoring import (
     concatenate_scores,
 )
 from fedrouter.simulation.workers import create_worker_pool
-from fedrouter.simulation.world import World
 
 ResultT = TypeVar("ResultT")
 
@@ -52,31 +56,33 @@ _STATE_SIZE_PER_ROW = 150
 _NEW_MODEL_PERIOD, _DEGRADATION_PERIOD, _PERIOD_COUNT = 1, 4, 7
 
 
-def run_demo(world: World, output_directory: Path, print_line: Callable[[str], None]) -> DemoResult:
+def run_demo(world: LegalWorld, output_directory: Path, print_line: Callable[[str], None]) -> DemoResult:
     """Run the scenario on a temporary cluster under `output_directory`, which is stopped and removed afterwards."""
     if world.firm_count < MIN_FIRM_COUNT:
         raise InvalidInputError(f"firm_count={world.firm_count}, expected >= {MIN_FIRM_COUNT}")
-    required_size, free_size = _STATE_SIZE_PER_ROW * sum(world.row_counts), shutil.disk_usage(output_directory).free
+    row_counts = {name: world.get_firm(index).row_count for index, name in enumerate(world.firm_ids)}
+    required_size, free_size = _STATE_SIZE_PER_ROW * sum(row_counts.values()), shutil.disk_usage(output_directory).free
     if required_size > free_size:
         raise InputTooLargeError(
-            f"the firms' ledgers need about {required_size / 1e9:.0f} GB, and {output_directory} has "
+            f"the firms' logs and ledgers need about {required_size / 1e9:.0f} GB, and {output_directory} has "
             f"{free_size / 1e9:.0f} GB free; lower --scale or choose another --output-directory"
         )
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="state-", dir=output_directory)))
-        print_line("Starting a coordinator and a routing node (the first run also compiles the kernels)...")
-        cluster = start_cluster(directory / "cluster", world.models, worker_count=2)
+        print_line("Starting a coordinator and a routing node (the first run also downloads the embedder)...")
+        cluster = start_cluster(directory / "cluster", world.model_specs, worker_count=2, embedder=EMBEDDER_NAME)
         stack.callback(stop_cluster, cluster.directory)
         admin = stack.enter_context(AdminClient(load_credentials(cluster.admin_credentials)))
         executor = create_worker_pool(min(MAX_WORKER_COUNT, count_usable_cores()))
         stack.callback(executor.shutdown, cancel_futures=True)
-        return _Scenario(world, directory, cluster, admin, executor, print_line).run()
+        return _Scenario(world, row_counts, directory, cluster, admin, executor, print_line).run()
 
 
 class _Scenario:
     def __init__(
         self,
-        world: World,
+        world: LegalWorld,
+        row_counts: dict[str, int],
         directory: Path,
         cluster: ClusterInfo,
         admin: AdminClient,
@@ -85,10 +91,10 @@ class _Scenario:
     ) -> None:
         self._world, self._cluster, self._admin, self._executor = world, cluster, admin, executor
         self._print_line, self._node = print_line, cluster.routers[0]
-        credentials = admin.add_firms(dict(zip(world.firm_ids, world.row_counts, strict=True)))
+        self._row_counts, credentials = row_counts, admin.add_firms(row_counts)
         firms = [DemoFirm(world, index, credentials[name], directory / name) for index, name in enumerate(credentials)]
         # The largest logs start first, which balances the workers' load.
-        self._firms = sorted(firms, key=lambda firm: -firm.row_count)
+        self._firms = sorted(firms, key=lambda firm: -row_counts[world.firm_ids[firm.index]])
         self._observations: list[str] = []
         self._rounds: list[RoundResult] = []
         self._period_labels: list[str] = []
@@ -96,15 +102,18 @@ class _Scenario:
         self._first_table_path = directory / "first.table"
 
     def run(self) -> DemoResult:
-        world = self._world
-        self._print_line(f"{world.firm_count} firms summarize and upload {sum(world.row_counts):,} evaluations...")
+        world, row_counts = self._world, list(self._row_counts.values())
+        self._print_line(f"{world.firm_count} firms summarize and upload {sum(row_counts):,} graded legal queries...")
+        self._map_firms(write_firm_log, self._firms)
         self._admin.open_round(_ROUND_DEADLINE_SECONDS)
         self._map_firms(upload_firm_log, self._firms)
         self._close_round("every firm uploads", "published")
         self._first_table_path.write_bytes(self._admin.download_table(self._version))
         with LiveTraffic(world, self._node.url, self._node.token) as traffic:
-            self._print_line("Scoring the node's replies against each firm's own router...")
-            shared, local = self._score_node(traffic), score_local_routers(world, self._executor)
+            traffic.collect_models(1, self._version)
+            self._print_line("Scoring each firm's node against its own router, at the prices that it pays...")
+            shared = self._score_firms(partial(score_firm_node, version=self._version), self._firms)
+            local = self._score_firms(score_own_router, self._firms)
             comparison, costs = compare_scores(shared, local), compute_costs_at_equal_quality(shared, local)
             spend_saved = compute_spend_saved(costs)
             self._record_observation(
@@ -126,16 +135,18 @@ class _Scenario:
             raise FedRouterError(
                 f"the routing node failed, rolled back or misrouted a request: {report}", "demo_failed"
             )
+        firms = map(world.get_firm, range(world.firm_count))
+        firm_queries = [attach_embeddings(firm.sample_queries(TEST_QUERY_COUNT)) for firm in firms]
         scores = {
-            "Oracle": score_oracle(world),
+            "Oracle": score_oracle(firm_queries),
             "Shared table": shared,
             "Firms' own routers": local,
-            "Best single model": score_best_single_model(world),
+            "Best single model": score_best_single_model(firm_queries),
         }
-        firm_columns = world.firm_ids, world.row_counts, comparison.gains.tolist(), comparison.error_bars.tolist()
+        firm_columns = world.firm_ids, row_counts, comparison.gains.tolist(), comparison.error_bars.tolist()
         return DemoResult(
             firm_count=world.firm_count,
-            evaluation_count=sum(world.row_counts),
+            evaluation_count=sum(row_counts),
             regret=shared.mean_regret,
             local_regret=local.mean_regret,
             firms_won=comparison.won_count,
@@ -147,7 +158,7 @@ class _Scenario:
             firms=list(map(FirmResult, *firm_columns, *costs.tolist())),
             periods=periods,
             period_labels=self._period_labels,
-            new_model=world.held_back_model,
+            new_model=world.base_world.held_back_model,
             degraded_model=degraded_model,
         )
 
@@ -160,8 +171,9 @@ class _Scenario:
                 connections.callback(_send_half_upload(firm, upload).close)
             self._map_firms(upload_firm_log, [firm for firm in self._firms if firm not in stalled_firms])
             self._close_round(f"{len(stalled_firms)} firms stall mid-upload", "published")
-        indices = [firm.index for firm in stalled_firms]
-        before, after = (score.select_firms(indices).mean_regret for score in (first_score, self._score_node(traffic)))
+        traffic.collect_models(1, self._version)
+        before = first_score.select_firms([firm.index for firm in stalled_firms]).mean_regret
+        after = self._score_firms(partial(score_firm_node, version=self._version), stalled_firms).mean_regret
         self._record_observation(f"The stalled firms' regret goes from {before:.4f} to {after:.4f}.")
 
     def _run_refused_round(self) -> None:
@@ -171,18 +183,22 @@ class _Scenario:
 
     def _run_feedback_rounds(self, traffic: LiveTraffic) -> tuple[list[PeriodResult], str]:
         """Return each period's results, and the model that got worse."""
-        new_model, degraded_model = self._world.held_back_model, ""
+        new_spec, degraded_model = self._world.all_model_specs[-1], ""
+        new_model = new_spec.name
         periods: list[PeriodResult] = []
         for period in range(_PERIOD_COUNT):
             if period == _NEW_MODEL_PERIOD:
-                self._version = self._admin.add_model(new_model).table_version or self._version
+                report = self._admin.add_model(
+                    new_model, input_price=new_spec.input_price, output_price=new_spec.output_price
+                )
+                self._version = report.table_version or self._version
                 self._record_observation(f"{new_model} joins the pool. No firm has tried it.")
             elif period:
                 self._admin.open_round(_ROUND_DEADLINE_SECONDS)
                 self._map_firms(upload_firm_log, self._firms)
                 self._close_round("firms add their nodes' feedback", "published")
             if period == _DEGRADATION_PERIOD:
-                degraded_model = max(self._world.models, key=periods[-1].shares.__getitem__)
+                degraded_model = max(self._world.base_world.models, key=periods[-1].shares.__getitem__)
                 self._record_observation(f"{degraded_model} gets worse, and nobody is told.")
             self._period_labels.append(f"{len(self._rounds)}{', model added' if period == _NEW_MODEL_PERIOD else ''}")
             traffic.collect_models(1, self._version)
@@ -210,11 +226,8 @@ class _Scenario:
         # The check of the recorded decisions downloads their tables.
         start_cluster(self._cluster.directory)
 
-    def _score_node(self, traffic: LiveTraffic) -> Score:
-        traffic.collect_models(1, self._version)
-        firms = sorted(self._firms, key=lambda firm: firm.index)
-        score_firm = partial(score_routing_node, url=self._node.url, token=self._node.token)
-        return concatenate_scores(self._map_firms(score_firm, firms))
+    def _score_firms(self, score_firm: Callable[[DemoFirm], Score], firms: Sequence[DemoFirm]) -> Score:
+        return concatenate_scores(self._map_firms(score_firm, sorted(firms, key=lambda firm: firm.index)))
 
     def _map_firms(self, function: Callable[[DemoFirm], ResultT], firms: Sequence[DemoFirm]) -> list[ResultT]:
         return list(self._executor.map(function, firms))

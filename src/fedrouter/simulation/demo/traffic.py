@@ -1,4 +1,4 @@
-"""Live single-query traffic to a routing node, recorded so that it can be checked afterwards."""
+"""Live single-text traffic to a routing node, recorded so that it can be checked afterwards."""
 
 import itertools
 import threading
@@ -15,7 +15,8 @@ from fedrouter.formats.table import decode_table
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT
 from fedrouter.policy.table import reference
 from fedrouter.router.client import RouterClient
-from fedrouter.simulation.world import World
+from fedrouter.simulation.demo.firm_tasks import get_embedder
+from fedrouter.simulation.legal import LegalWorld
 
 _QUERY_COUNT = 4000
 _TRAFFIC_STREAM = 3
@@ -36,10 +37,11 @@ class TrafficReport(msgspec.Struct, frozen=True):
 class LiveTraffic:
     """Sends one request at a time from a background thread, while the `with` block runs."""
 
-    def __init__(self, world: World, url: str, token: str) -> None:
+    def __init__(self, world: LegalWorld, url: str, token: str) -> None:
         count = -(-_QUERY_COUNT // world.firm_count)
-        samples = [world.sample_queries(index, count, _TRAFFIC_STREAM) for index in range(world.firm_count)]
-        self._embeddings = np.random.default_rng(0).permutation(np.concatenate([row.embeddings for row in samples]))
+        samples = [world.get_firm(index).sample_queries(count, _TRAFFIC_STREAM) for index in range(world.firm_count)]
+        self._texts = [text for row in zip(*(sample.texts for sample in samples), strict=True) for text in row]
+        self._lengths = np.stack([sample.input_tokens for sample in samples], axis=1).ravel()
         self._url = url
         self._client = RouterClient([url], token=token, timeout_seconds=_TIMEOUT_SECONDS)
         # Query index, table version and model of each reply.
@@ -68,10 +70,10 @@ class LiveTraffic:
 
     def check_replies(self, download_table: Callable[[int], bytes], public_key: str) -> TrafficReport:
         versions = [version for _, version, _ in self._replies]
-        expected_models = {}
+        expected_models, embeddings = {}, get_embedder().embed_texts(self._texts)
         for version in set(versions):
             table = decode_table(download_table(version), public_key)[0]
-            estimates = reference.compute_estimates(table, self._embeddings)
+            estimates = reference.compute_estimates(table, embeddings, self._lengths)
             indices = reference.choose_models(table, estimates, DEFAULT_COST_WEIGHT)
             expected_models[version] = [table.header.models[index].name for index in indices]
         return TrafficReport(
@@ -87,11 +89,13 @@ class LiveTraffic:
             raise RetryLaterError(f"the routing node did not give the expected reply in {_TIMEOUT_SECONDS:g} s")
 
     def _send_requests(self) -> None:
-        for index in itertools.cycle(range(len(self._embeddings))):
+        for index in itertools.cycle(range(len(self._texts))):
             if self._is_stopped.wait(_INTERVAL_SECONDS):
                 return
             try:
-                decision = self._client.route(self._embeddings[index])
+                decision = self._client.route_text(
+                    self._texts[index], DEFAULT_COST_WEIGHT, input_tokens=int(self._lengths[index])
+                )
             except FedRouterError:
                 self.failure_count += 1
             else:

@@ -12,8 +12,9 @@ from fedrouter.simulation.scoring import FRONTIER_COST_WEIGHTS, Score, get_model
 from fedrouter.simulation.world import Queries
 
 
-def attach_embeddings(queries: LegalQueries, embeddings: NDArray[np.float32]) -> Queries:
-    """Return `queries` in the form that `score_choices` takes. A topic is a subject."""
+def attach_embeddings(queries: LegalQueries, embeddings: NDArray[np.float32] | None = None) -> Queries:
+    """Return `queries` in the form that `score_choices` takes, which needs no `embeddings`. A topic is a subject."""
+    embeddings = np.zeros((len(queries.texts), 0), np.float32) if embeddings is None else embeddings
     return Queries(embeddings, queries.quality, queries.cost, queries.subjects)
 
 

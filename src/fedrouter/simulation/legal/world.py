@@ -1,7 +1,7 @@
 """A seeded cooperative of law firms whose queries are text. Every log is generated again whenever it is read."""
 
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, lru_cache
 from pathlib import Path
 from random import Random
@@ -9,6 +9,7 @@ from random import Random
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet
+from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import ModelSpec
@@ -20,7 +21,7 @@ from fedrouter.simulation.legal.vocabulary import DIFFICULTIES, SUBJECTS, TASKS
 from fedrouter.simulation.topics import compute_zipf_shares
 from fedrouter.simulation.world import TEST_STREAM, World, create_world
 
-_SHARED_KEY, _FIRM_KEY, _MATTER_KEY, _LOG_KEY, _QUERY_KEY, _PROBE_KEY = range(6)
+_SHARED_KEY, _FIRM_KEY, _MATTER_KEY, _LOG_KEY, _QUERY_KEY, _PROBE_KEY, _DISCOUNT_KEY = range(7)
 _MAX_TRIED_MODEL_COUNT = 6
 # This share of the matters that begin in a later round continues into the next one.
 _CONTINUED_MATTER_SHARE = 0.4
@@ -50,6 +51,8 @@ class LegalWorld:
     is_formulaic: bool = False
     # The size of a pool in families, as for `create_world`.
     model_count: int | None = None
+    # The probability that a firm pays 50% to 90% of the list price for a model that it has tried.
+    discount_share: float = 0.0
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_row_count <= self.max_row_count:
@@ -72,10 +75,15 @@ class LegalWorld:
     @property
     def model_specs(self) -> tuple[ModelSpec, ...]:
         """The pool with their list prices."""
+        return self.all_model_specs[:-1]
+
+    @property
+    def all_model_specs(self) -> tuple[ModelSpec, ...]:
+        """The pool, and then the held-back model."""
         prices = zip(self.outcomes.input_prices.tolist(), self.outcomes.output_prices.tolist(), strict=True)
         return tuple(
             ModelSpec(name, input_price=input_price, output_price=output_price)
-            for name, (input_price, output_price) in zip(self.base_world.models, prices, strict=False)
+            for name, (input_price, output_price) in zip(self.base_world.all_models, prices, strict=True)
         )
 
     def get_firm(self, firm_index: int) -> "LegalFirm":
@@ -102,6 +110,10 @@ class LegalFirm:
         self.tried_models = np.sort(rng.permutation(self._base_firm.tried_models)[:_MAX_TRIED_MODEL_COUNT])
         self._model_shares = rng.dirichlet(np.full(len(self.tried_models), 2))
         self._matter_factory = MatterFactory(self._subject_shares.tolist(), word_rng)
+        rng, tried_count = self._create_generators(_DISCOUNT_KEY)[0], len(self.tried_models)
+        self.price_factors = np.ones(len(world.outcomes.input_prices))
+        is_discounted = rng.random(tried_count) < world.discount_share
+        self.price_factors[self.tried_models] -= is_discounted * rng.uniform(0.1, 0.5, tried_count)
 
     def get_row_count(self, round_index: int) -> int:
         """Return the number of rows that the round adds, without those of probes."""
@@ -143,10 +155,7 @@ class LegalFirm:
         queries = self._create_queries(matters, rng, word_rng)
         rows = np.arange(len(matters))
         models = rng.choice(self.tried_models, len(rows), p=self._model_shares)
-        quality, lengths = self._base_firm.sample_outcomes(
-            queries.quality[rows, models], queries.output_tokens[rows, models], rng
-        )
-        output_tokens = np.maximum(np.rint(lengths), 1).astype(np.int64)
+        quality, costs, output_tokens = self.grade_answers(queries, models, rng)
         is_labeled = (rng.random(len(rows)) >= self.world.unlabeled_share).tolist()
         labels = [
             self.get_labels(matter) if matter and has_labels else (None, None)
@@ -158,13 +167,23 @@ class LegalFirm:
                 "query": queries.texts,
                 "model": pa.array(self.world.base_world.all_models).take(models),
                 "quality": quality,
-                "cost": self.world.outcomes.compute_costs(queries.input_tokens, output_tokens, models),
+                "cost": costs,
                 "input_tokens": queries.input_tokens,
                 "output_tokens": output_tokens,
                 "client": pa.array([client for client, _ in labels], pa.string()),
                 "matter": pa.array([matter for _, matter in labels], pa.string()),
             }
         )
+
+    def grade_answers(
+        self, queries: LegalQueries, models: NDArray[np.intp], rng: np.random.Generator
+    ) -> tuple[NDArray[np.float64], NDArray[np.float64], NDArray[np.int64]]:
+        """Return the grade, the billed cost and the output tokens of each query's answer from its model."""
+        cells = np.arange(len(models)), models
+        quality, lengths = self._base_firm.sample_outcomes(queries.quality[cells], queries.output_tokens[cells], rng)
+        output_tokens = np.maximum(np.rint(lengths), 1).astype(np.int64)
+        list_costs = self.world.outcomes.compute_costs(queries.input_tokens, output_tokens, models)
+        return quality, list_costs * self.price_factors[models], output_tokens
 
     def write_log(self, directory: PathLike, round_index: int = 0, probes: Sequence[Matter] = ()) -> Path:
         """Add one round's file to the log in `directory`, and return `directory`."""
@@ -210,7 +229,8 @@ class LegalFirm:
         composer = TextComposer(detail_words, world.lowercase_share, world.pasted_share, word_rng)
         compose_text = composer.compose_formulaic_text if world.is_formulaic else composer.compose_text
         texts = list(map(compose_text, tasks.tolist(), subjects.tolist(), difficulties.tolist(), matters))
-        return world.outcomes.add_ground_truth(texts, tasks, subjects, difficulties, rng)
+        queries = world.outcomes.add_ground_truth(texts, tasks, subjects, difficulties, rng)
+        return replace(queries, cost=queries.cost * self.price_factors)
 
     def _create_generators(self, purpose: int, stream: int = 0) -> tuple[np.random.Generator, Random]:
         """Return a generator for arrays, and one for single draws, which is faster at those."""
