@@ -1,5 +1,6 @@
 """From a model's name to a pinned `EmbedderSpec`, and from a spec or an `[embedder]` table to an `Embedder`."""
 
+import copy
 from pathlib import Path
 from urllib.parse import quote
 
@@ -23,7 +24,7 @@ from fedrouter.formats.federation import DEFAULT_DIMENSION
 _STATIC, _TRANSFORMER = "static-v1", "transformer-v1"
 _TOKENIZER_FILE = "tokenizer.json"
 _WEIGHT_FILES = {_STATIC: "model.safetensors", _TRANSFORMER: "onnx/model.onnx"}
-# A static embedder is immutable and takes half a second to load, and a client's round needs it several times.
+# A static embedder takes half a second to load, and a client's round needs it several times. Copies share its tables.
 _latest_static_embedder: dict[EmbedderSpec, Embedder] = {}
 
 DEFAULT_EMBEDDER = EmbedderSpec(
@@ -86,14 +87,14 @@ def load_embedder(
         )
     tokenizer_path, weights_path, *allowlist_paths = fetch_embedder_files(spec, cache_directory, fetch_file).values()
     if embedder := _latest_static_embedder.get(spec):
-        return embedder
+        return copy.copy(embedder)
     word_filter = read_allowlist(*allowlist_paths) if allowlist_paths else None
     if spec.architecture == _STATIC:
         from fedrouter.embedders.static import StaticEmbedder
 
         embedder = StaticEmbedder(spec, word_filter, tokenizer_path, weights_path)
         _latest_static_embedder.clear()
-        return _latest_static_embedder.setdefault(spec, embedder)
+        return copy.copy(_latest_static_embedder.setdefault(spec, embedder))
     from fedrouter.embedders.local import TransformerEmbedder
 
     return TransformerEmbedder(spec, word_filter, tokenizer_path, weights_path)
