@@ -201,9 +201,9 @@ def test_model_that_the_node_excludes_ends_no_hold_for_the_cache(open_text_route
 
 
 def test_cached_tokens_do_not_count_twice_toward_a_hold(open_text_router):
-    text_router, outcomes = open_text_router(0.1), {0: [], 10**6: []}
+    text_router, outcomes = open_text_router(1), {0: [], 10**6: []}
     for cached_tokens, held_flags in outcomes.items():
-        for model, cost_weight in itertools.product("abc", (0.3, 1, 3, 10, 30)):
+        for model, cost_weight in itertools.product("abc", (0.03, 0.1, 0.3, 1, 3, 10)):
             first_messages = [
                 {"role": "user", "content": "Draft a lease", "name": f"{cached_tokens}{model}{cost_weight}"}
             ]
