@@ -64,9 +64,16 @@ five firms miss the next round. Their reused uploads still held the tripled cost
 price did the same. The coordinator cannot restate sums, because it does not know their rows' times. So a command that changes past prices ends the reuse of
 every round sealed since then, and absent firms are unrepresented until they upload. A price that starts now ends none.
 
-## Open: a change in logs without routed rows
+## A change in logs without routed rows
 
 A review of the deleted tests (by a model) found one scenario that carry-over handled and reuse does not. A model's cost doubles and its quality falls, the firms'
 logs have no routed rows, and all firms of one topic are absent. Carry-over shifted that topic with the others. The reused uploads still state the old level, so
-its cost rose by a factor of 1.02 instead of 2, and its quality stayed at 0.29 instead of 0.14. No fix was tried. The manifest records which uploads are reused, so
-the builder could treat them as an earlier period. `test_changed_model_is_shifted_in_the_topic_of_absent_firms` is a strict `xfail`.
+its cost rose by a factor of 1.02 instead of 2, and its quality stayed at 0.29 instead of 0.14. 
+
+A summary states its round, so the builder knows which are reused. Giving them an earlier period was rejected unbuilt: the detector would record a change at a
+version that no row has, and clients would keep that boundary. `incremental/reused_uploads.py` compares both sets with the previous table instead, and
+moves the reused sums by the difference if it exceeds five standard errors. The next round finds the same difference from the other side, so nothing is stored.
+Cost now doubles, and quality falls to 0.139, and stays at 0.149 in the next round.
+
+The first version shifted unchanged models by 0.45 to 0.68 logits in three of four worlds. The table shrinks a thin topic toward the others, so its sources
+differ from it without any change. The table's own variance in those topics is now part of the error, and none of eight worlds is shifted.

@@ -106,7 +106,6 @@ def test_new_model_has_no_evidence_in_the_topic_of_absent_firms(cooperative, sum
     assert table.route_batch(cooperative.centers).models == cooperative.best_models
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reused summary predates the change")
 def test_changed_model_is_shifted_in_the_topic_of_absent_firms(cooperative):
     cooperative.quality[:, 2] = [0.3, *[0.8] * 11]
     absent = [cooperative.create_summary(index, 1000, topics=[0]) for index in range(37, 40)]
@@ -114,9 +113,26 @@ def test_changed_model_is_shifted_in_the_topic_of_absent_firms(cooperative):
     first = build_table(cooperative.create_summaries(37, topics=range(1, 12)) + absent, MODELS)
     cooperative.quality[:, 2] = 0.6
     changed = cooperative.create_summaries(37, topics=range(1, 12))
-    changed = [replace(summary, cost_sums=summary.cost_sums * [1, 1, 2]) for summary in changed]
+    changed = [replace(summary, cost_sums=summary.cost_sums * [1, 1, 2], round_id=2) for summary in changed]
     second = build_table(changed + absent, MODELS, first)
-    old, new = (table.estimate_models(cooperative.centers[0])["dear"] for table in (first, second))
+    third = build_table(changed + absent, MODELS, second)
+    old, new, later = (table.estimate_models(cooperative.centers[0])["dear"] for table in (first, second, third))
+    assert (later.quality, later.cost) == (pytest.approx(new.quality, abs=0.02), pytest.approx(new.cost, rel=0.03))
     # From 0.8 to 0.6 and from 0.3 to 0.14 are equal steps in logits.
     assert new.quality == pytest.approx(0.14, abs=0.03)
     assert new.cost == pytest.approx(2 * old.cost, rel=0.03)
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_reused_uploads_of_unchanged_models_stay_as_they_are(seed):
+    """The absent firms differ in their graders and lengths, and three of them have a topic of their own."""
+    cooperative = create_cooperative(seed=seed)
+    summaries = [cooperative.create_summary(index, 30, range(1, 12), 0.1 * (index % 3 - 1)) for index in range(20)]
+    summaries += [cooperative.create_summary(index, 20, topics=[0]) for index in range(20, 23)]
+    summaries[0] = replace(summaries[0], cost_sums=3 * summaries[0].cost_sums)
+    first = build_table(summaries, MODELS)
+    marked = [replace(summary, round_id=1 + (3 <= index < 20)) for index, summary in enumerate(summaries)]
+    expected, arrays = (build_table(entries, MODELS, first).data.arrays for entries in (summaries, marked))
+    assert np.array_equal(arrays.quality_scores, expected.quality_scores) and np.array_equal(
+        arrays.costs, expected.costs
+    )

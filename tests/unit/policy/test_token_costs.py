@@ -143,7 +143,9 @@ def test_unentered_price_applies_once_before_and_after_it_is_entered(initial_loo
     loop.run_rounds(1)
     assert get_loop_cost(loop.table) == pytest.approx(factor, rel=0.04)
     # A firm with a discount keeps it, whether or not it has been billed at the new price.
-    for log in (old_logs[0], loop.logs[0]):
+    later_rows = loop.logs[0][(loop.logs[0].table_version == 10) & (loop.logs[0].model == "first")]
+    unrouted_log = loop.logs[0].replace_columns(table_version=-1, timestamp=1 + np.arange(len(loop.logs[0])))
+    for log in (old_logs[0], old_logs[0] + later_rows[:1], loop.logs[0], unrouted_log):
         assert get_loop_cost(blend_log(loop.table, log)) == pytest.approx(factor / 2, rel=0.08)
     own_prices = [ModelSpec("first", input_price=factor / 2, output_price=factor)]
     assert get_loop_cost(blend_log(loop.table, loop.logs[0], prices=own_prices)) == pytest.approx(factor / 2, rel=0.08)

@@ -59,6 +59,7 @@ class Evidence:
     cell_cost_offsets: NDArray[np.float64]  # [C]; log of the cost without the input's
     cell_is_routed: NDArray[np.bool_]  # [C]
     cell_periods: NDArray[np.int64]  # [C]
+    is_reused: NDArray[np.bool_]  # By firm; its summary was made for an earlier round than the latest.
     has_token_costs: NDArray[np.bool_]  # [M]; the costs are the output tokens at the registered list price.
     bills: Bills  # Of the models that have token costs.
     unpriced_models: frozenset[str] = frozenset()  # Some firm has stated that it does not know their cost.
@@ -101,6 +102,7 @@ def stack_summaries(
     if len(cells["cell_counts"]) == 0:
         raise InvalidInputError(f"the summaries hold no evaluation of any of models={list(indices_by_name)}")
     has_token_costs, bills = _select_token_costs(cells, firms[cells["cell_centroids"]], len(models))
+    round_ids = np.array([summary.round_id for summary in ordered])
     return Evidence(
         firm_ids=tuple(summary.firm_id for summary in ordered),
         model_count=len(models),
@@ -108,6 +110,7 @@ def stack_summaries(
         centroids=centroids,
         sizes=np.concatenate([summary.sizes for summary in ordered]) * credits,
         firms=firms,
+        is_reused=round_ids < round_ids.max(),
         has_token_costs=has_token_costs,
         bills=bills,
         unpriced_models=frozenset(

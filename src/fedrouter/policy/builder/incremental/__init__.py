@@ -20,6 +20,7 @@ from fedrouter.policy.builder.incremental.joining import fill_missing_models
 from fedrouter.policy.builder.incremental.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.incremental.periods import list_common_periods, select_period_starts
 from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_regions
+from fedrouter.policy.builder.incremental.reused_uploads import shift_reused_uploads
 from fedrouter.policy.builder.incremental.sequential import (
     add_new_estimates,
     attach_prior,
@@ -69,6 +70,8 @@ class IncrementalUpdate:
             previous = TableData(msgspec.structs.replace(previous.header, model_changes=changes), previous.arrays)
         if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
+            if previous and evidence.is_reused.any():
+                self.evidence = shift_reused_uploads(self.evidence, previous, executor)
             return
         table = derive_table_data(previous, pool, version=previous.header.version, parent_digest="")
         if _has_returning_model(table, evidence):
@@ -93,6 +96,8 @@ class IncrementalUpdate:
         changed_models = [change.model for change in self.changes if change.detected_version == version]
         self.has_new_change = np.array([model.name in changed_models for model in pool])
         self.evidence = self._analysis.restate_evidence()
+        if evidence.is_reused.any() and routed_share < _MIN_ROUTED_SHARE:
+            self.evidence = shift_reused_uploads(self.evidence, table, executor)
 
     def list_recent_faults(self) -> list[tuple[int, str]]:
         """Return the index of each firm whose latest period contradicts its first, with a reason."""

@@ -105,33 +105,27 @@ def _infer_cached_shares(table: TableData, rows: Predictions, details: RowDetail
 
 def _fit_bills(table: TableData, rows: Predictions, details: RowDetails) -> Floats:
     """Return [2, M]: the firm's output and input prices over the table's, or NaN for a model without bills."""
-    input_tokens = details.input_tokens.astype(np.float64)
-    usual_tokens, stated_tokens = (
-        input_tokens * table.arrays.cached_shares[rows.table_rows],
-        details.cached_tokens_plus_1,
-    )
+    input_tokens, stated_tokens = details.input_tokens.astype(np.float64), details.cached_tokens_plus_1
+    usual_tokens = input_tokens * table.arrays.cached_shares[rows.table_rows]
     cached_tokens = np.where(stated_tokens > 0, np.minimum(stated_tokens - 1.0, input_tokens), usual_tokens)
     columns = details.times_ms.astype(np.int64), input_tokens, cached_tokens, details.output_tokens.astype(np.float64)
     changes = {change.model: change for change in table.header.model_changes if change.is_billed}
-    factors, order = (
-        np.full((2, len(table.header.models)), np.nan),
-        np.lexsort((details.table_versions, details.times_ms)),
-    )
-    for index in np.unique(rows.models).tolist():
-        model, indices = (
-            table.header.models[index],
-            order[(rows.models == index)[order] & (rows.observed_costs > 0)[order]],
-        )
-        paid = fit_paid_factors(model, BilledRows(*(column[indices] for column in (*columns, rows.observed_costs))))
-        if paid is None:
-            continue
-        factors[:, index] = paid.output_factor, paid.input_factor
-        # The table follows a change in the other firms' bills. It applies to this firm unless its own bills show it.
-        if change := changes.get(model.name):
-            level = 1 + change.size
+    factors, order = np.full((2, len(table.header.models)), np.nan), np.lexsort((details.table_versions, columns[0]))
+    order = order[rows.observed_costs[order] > 0]
+    for index in np.unique(rows.models[order]).tolist():
+        model, indices = table.header.models[index], order[rows.models[order] == index]
+        # The table follows a change in the firms' bills, so the rows that follow it are compared with the new price.
+        change = changes.get(model.name)
+        level, since_version = (1 + change.size, change.since_version) if change else (1, 0)
+        is_later = details.table_versions[indices] >= since_version
+        bills = rows.observed_costs[indices] / np.where(is_later, level, 1)
+        if paid := fit_paid_factors(model, BilledRows._make([*(column[indices] for column in columns), bills])):
+            # An unrouted row has no version, so only its bill shows on which side of the change it is.
             is_shown = any((value * value > level) == (level > 1) for value in (paid.output_factor, paid.step))
-            if is_shown or details.table_versions[indices[-1]] >= change.since_version:
-                factors[:, index] /= level
+            is_unrouted = not (is_later[-1] or details.table_versions[indices[-1]])
+            factors[:, index] = np.divide(
+                [paid.output_factor, paid.input_factor], level if is_shown and is_unrouted else 1
+            )
     return factors
 
 
