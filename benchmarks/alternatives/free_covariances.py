@@ -13,16 +13,18 @@ from unittest.mock import patch
 from benchmarks.policy.ablation import measure_case
 from benchmarks.policy.cases import TUNING_SEEDS, Case
 from fedrouter.policy.builder.model.effects import RegionEffects
-from fedrouter.policy.builder.model.shrinkage import TreePosterior, update_covariance
+from fedrouter.policy.builder.model.shrinkage import TreePosterior
+from fedrouter.policy.builder.model.similarity import ModelCovariance
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
 from fedrouter.simulation.families import FAMILIES
 
 
 def update_free_covariances(effects: RegionEffects, posterior: TreePosterior, _observed_models) -> None:
-    effects.covariances = [
-        update_covariance(covariance, deviations, DEFAULT_SETTINGS.covariance_prior_count)
-        for covariance, deviations in zip(effects.covariances, posterior.deviations[:-1], strict=True)
-    ]
+    for level, deviations in enumerate(posterior.deviations[:-1]):
+        covariance = ModelCovariance(effects._design.similarity, 0, 0, DEFAULT_SETTINGS.covariance_prior_count)
+        covariance.matrix = effects.covariances[level]
+        covariance.update(deviations)
+        effects.covariances[level] = covariance.matrix
 
 
 def main() -> None:

@@ -17,6 +17,8 @@ app = typer.Typer(help="Change the model pool. Each change publishes a new table
 InputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million input tokens.")]
 OutputPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million output tokens.")]
 CachedPriceOption = Annotated[float | None, typer.Option(min=0, max=1e6, help="USD per million cached input tokens.")]
+FamilyOption = Annotated[str | None, typer.Option(help="A name that all versions and efforts of one model share.")]
+EffortOption = Annotated[str | None, typer.Option(help="The level of reasoning effort, such as low or high.")]
 DryRunOption = Annotated[bool, typer.Option("--dry-run", help="Print the traffic and the spend that would move.")]
 ConfirmOption = Annotated[bool, typer.Option("--confirm", help="Accept a price that looks like a typing error.")]
 
@@ -30,6 +32,8 @@ def describe_models(models: Sequence[ModelSpec]) -> list[dict[str, object]]:
             "input_price": model.current_input_price,
             "output_price": model.current_output_price,
             "cached_input_price": model.current_cached_input_price,
+            "family": model.family,
+            "effort": model.effort,
         }
         for model in models
     ]
@@ -73,13 +77,15 @@ def add_model(
     input_price: InputPriceOption = None,
     output_price: OutputPriceOption = None,
     cached_input_price: CachedPriceOption = None,
+    family: FamilyOption = None,
+    effort: EffortOption = None,
     dry_run: DryRunOption = False,
     confirm: ConfirmOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Add a model. It gets traffic only through exploration until a round brings evidence."""
     request = api.PoolRequest(
-        add=api.NewModel(name, context_tokens, input_price, output_price, cached_input_price, confirm)
+        add=api.NewModel(name, context_tokens, input_price, output_price, cached_input_price, confirm, family, effort)
     )
     _change_pool(context, api.ADD_MODEL, request, dry_run=dry_run, as_json=as_json)
 
@@ -103,6 +109,18 @@ def set_context_size(
 ) -> None:
     """Set a model's context size, so that gateways exclude it for longer requests."""
     _print_change(create_admin_client(context).set_model_context(name, context_tokens), as_json)
+
+
+@app.command("set-family")
+def set_family(
+    context: typer.Context,
+    name: str,
+    family: FamilyOption = None,
+    effort: EffortOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Replace a model's family and effort. From the next round on, the models of a family share evidence."""
+    _print_change(create_admin_client(context).set_model_family(name, family, effort), as_json)
 
 
 @app.command("set-price")

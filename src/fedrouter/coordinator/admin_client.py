@@ -29,7 +29,8 @@ MAX_POLL_INTERVAL_SECONDS = 1.0
 # The operations that add to the change log.
 _LOGGED_OPERATIONS = {
     api.CHANGE_SETTINGS, api.CHANGE_EMBEDDER, api.SET_SCHEDULE, api.REPLACE_TOKEN, api.REVOKE_MEMBER, api.REMOVE_MEMBER,
-    api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.ADD_MEMBERS, api.SET_WEIGHT,
+    api.ADD_MODEL, api.RETIRE_MODEL, api.SET_PRICE, api.SET_CONTEXT_SIZE, api.SET_FAMILY, api.ADD_MEMBERS,
+    api.SET_WEIGHT,
     api.CHANGE_URL, api.REJECT_ROUND, api.RESTORE_PERIODS, api.ROLL_BACK_TABLE, api.APPROVE_ROUND,
     api.REPUBLISH_TABLE, api.REFIT_TABLE,
 }  # fmt: skip
@@ -228,9 +229,11 @@ class AdminClient:
         output_price: float | None = None,
         cached_input_price: float | None = None,
         confirm: bool = False,
+        family: str | None = None,
+        effort: str | None = None,
     ) -> api.PoolChange:
         prices = input_price, output_price, cached_input_price
-        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens, *prices, confirm))
+        return self.call(api.ADD_MODEL, api.NewModel(name, context_tokens, *prices, confirm, family, effort))
 
     def retire_model(self, name: str) -> api.PoolChange:
         return self.call(api.RETIRE_MODEL, api.ModelSelector(name))
@@ -248,6 +251,9 @@ class AdminClient:
     ) -> api.PoolChange:
         prices = input_price, output_price, cached_input_price
         return self.call(api.SET_PRICE, api.NewPrice(name, factor, effective_time_ms, *prices, confirm))
+
+    def set_model_family(self, name: str, family: str | None, effort: str | None = None) -> api.PoolChange:
+        return self.call(api.SET_FAMILY, api.NewFamily(name, family, effort))
 
     def set_model_context(self, name: str, context_tokens: int) -> api.PoolChange:
         return self.call(api.SET_CONTEXT_SIZE, api.NewContextSize(name, context_tokens))

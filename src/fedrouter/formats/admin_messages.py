@@ -91,6 +91,13 @@ class NewModel(ModelSelector, frozen=True):
     output_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
     confirm: bool = False  # Accepts an implausible price.
+    family: ModelName | None = None
+    effort: ModelName | None = None
+
+
+class NewFamily(ModelSelector, frozen=True):
+    family: ModelName | None = None
+    effort: ModelName | None = None
 
 
 class NewContextSize(ModelSelector, frozen=True):
@@ -421,6 +428,7 @@ ADD_MODEL = Operation("models/add", NewModel, PoolChange)
 RETIRE_MODEL = Operation("models/retire", ModelSelector, PoolChange)
 SET_PRICE = Operation("models/set-price", NewPrice, PoolChange)
 PREVIEW_POOL = Operation("models/preview", PoolRequest, PoolPreview)
+SET_FAMILY = Operation("models/set-family", NewFamily, PoolChange)
 SET_CONTEXT_SIZE = Operation("models/set-context", NewContextSize, PoolChange)
 OPEN_ROUND = Operation("rounds/open", NewRound, RoundReport)
 SEAL_ROUND = Operation("rounds/seal", RoundSelector, RoundReport)

@@ -99,12 +99,17 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     assert "retire the model" in run_admin("model set-price a --factor 1000 --since 2020-01-01", 1)
     run_admin("model set-price a --factor 1000 --confirm")
     assert run_admin("table diff --json")["changed_traffic_share"] > 0
-    run_admin("model add d --context-tokens 8192")
+    run_admin("model add d --context-tokens 8192 --family c --effort high")
+    run_admin("model set-family a --family x --effort low")
+    run_admin("model set-family a --family y")
     assert "without space or comma" in run_admin("model add e,f", 1)
     run_admin("model retire b")
     run_admin("model set-context c --context-tokens 4096")
     models = [tuple(model.values()) for model in run_admin("model list --json")]
-    assert models == [(*model, None, None, None) for model in (("a", None, 1000), ("c", 4096, 1), ("d", 8192, 1))]
+    assert [model[:6] for model in models] == [
+        (*model, None, None, None) for model in (("a", None, 1000), ("c", 4096, 1), ("d", 8192, 1))
+    ]
+    assert [model[6:] for model in models] == [("y", None), (None, None), ("c", "high")]
     run_admin("round open")
     assert run_admin("table refit --json")["last_unused_version"] >= version
     new_version = run_admin(f"table republish {version} --json")["table_version"]

@@ -51,6 +51,7 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.RETIRE_MODEL: tables.retire_model,
     api.SET_PRICE: price_review.set_price,
     api.PREVIEW_POOL: price_review.preview_pool_change,
+    api.SET_FAMILY: tables.set_family,
     api.SET_CONTEXT_SIZE: tables.set_context_size,
     api.OPEN_ROUND: rounds.open_round,
     api.SEAL_ROUND: rounds.seal_round,

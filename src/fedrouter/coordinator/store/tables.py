@@ -30,6 +30,7 @@ from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
     ModelSelector,
     NewContextSize,
+    NewFamily,
     NewModel,
     NewPrice,
     Page,
@@ -353,8 +354,8 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     model = next((model for model in state.retired_models if model.name == request.name), ModelSpec(request.name))
     parse_model_pool((*state.models, model))
     new_commands: list[Command] = [commands.AddModel(model.name)]
-    if request.context_tokens:
-        new_commands.append(commands.SetModelFields(model.name, {"context_tokens": request.context_tokens}))
+    if fields := {key: value for key in ("context_tokens", "family", "effort") if (value := getattr(request, key))}:
+        new_commands.append(commands.SetModelFields(model.name, fields))
     if (prices := (request.input_price, request.output_price, request.cached_input_price)) != (None, None, None):
         _change_price(transaction, model, price := NewPrice(model.name, None, None, *prices))
         new_commands.append(_create_price_command(transaction, price))
@@ -400,6 +401,15 @@ def set_context_size(transaction: Transaction, request: NewContextSize) -> PoolC
     _require_model(transaction, request.name)
     log_commands(transaction, [commands.SetModelFields(request.name, {"context_tokens": request.context_tokens})])
     return _publish_pool_change(transaction, f"set-context {request.name} {request.context_tokens}")
+
+
+@procedure("exclusive", LONG_TIMEOUT_SECONDS)
+def set_family(transaction: Transaction, request: NewFamily) -> PoolChange:
+    """Set or clear a model's family and effort, and publish. The next round's estimates use them."""
+    _require_model(transaction, request.name)
+    fields = {"family": request.family, "effort": request.effort}
+    log_commands(transaction, [commands.SetModelFields(request.name, fields)])
+    return _publish_pool_change(transaction, f"set-family {request.name}")
 
 
 def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:

@@ -112,7 +112,7 @@ def _fit_table(
     evidence = update.evidence
     regions = fit_regions(evidence, settings, executor)
     evidence, regions = coarsen_evidence(evidence, regions, settings)
-    design = create_design(evidence, regions, settings, executor)
+    design = create_design(evidence, regions, pool, settings, executor)
     is_inverted = find_inverted_firms(design)
     input_costs = separate_input_costs(design, pool, update.changes, evidence)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)

@@ -9,9 +9,8 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.bound import compute_bounds
 from fedrouter.policy.builder.model.curvature import fit_curvatures
-from fedrouter.policy.builder.model.effects import ROOT_VARIANCE
 from fedrouter.policy.builder.model.regression import QualityRegression, Regression
-from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver, create_covariance, update_covariance
+from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.regions import Metric, Regions
 from fedrouter.policy.builder.screening import SUSPECT_COUNT, Screening, estimate_common_discounts
@@ -25,7 +24,6 @@ _FAMILIAR_SCORE_RATIO = 0.4
 _CENTERING_SHARE = 0.9
 # The fit understates the linear term's error in a region without samples. See journal/linear-term.md.
 _UNSAMPLED_VARIANCE_FACTOR = 3.0
-_COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
 def quantize_regions(centers: NDArray[np.float32], metric: Metric) -> tuple[NDArray[np.int8], NDArray[np.float32]]:
@@ -55,7 +53,7 @@ def assemble_arrays(
     weights = np.bincount(regions.labels, design.centroid_sizes) / design.centroid_sizes.sum()
     sample_counts, firm_counts = design.sample_counts, design.firm_counts
     tree_averages = executor.map(_average_trees, regressions)
-    firm_covariance = executor.submit(_fit_firm_covariance, quality)
+    firm_covariance = executor.submit(quality.firms.fit_covariance, quality.get_included_sources())
     curvatures = fit_curvatures(quality, executor)
     (scores, variances), (log_costs, _) = tree_averages
     fitted_costs = np.exp(np.minimum(log_costs, 20)) * cost.sources.precisions.any(axis=0)
@@ -104,17 +102,6 @@ def assemble_arrays(
 
 def _append_mean_row(values: NDArray[Any], weights: NDArray[Any]) -> NDArray[np.float32]:
     return np.concatenate([values, [weights @ values]]).astype(np.float32)
-
-
-def _fit_firm_covariance(quality: Regression) -> Floats:
-    """Return the covariance [M, M] of a firm's source effects, with which a blend predicts an untried model."""
-    (means, precisions), variances = quality.get_included_sources(), quality.firms.variances
-    covariance = create_covariance(means.shape[1], variances[0], variances[-1])
-    tree, root = [np.zeros(len(means), np.intp)], create_covariance(means.shape[1], 0, ROOT_VARIANCE)
-    for _ in range(_COVARIANCE_ITERATION_COUNT):
-        posterior = TreeSolver(tree, [covariance, root], precisions).compute_posterior(precisions * means)
-        covariance = update_covariance(covariance, posterior.deviations[0], _COVARIANCE_PRIOR_COUNT)
-    return covariance
 
 
 def _average_trees(regression: Regression) -> tuple[Floats, Floats]:

@@ -6,15 +6,15 @@ a centroid's features. The residuals of the linear model are regressed on that d
 """
 
 from concurrent.futures import Executor
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy import sparse
 
 from fedrouter.numerics.clustering import compute_squared_norms, create_membership_matrix
-from fedrouter.policy.builder.model.design import sum_cells
 from fedrouter.policy.builder.model.regression import Regression
-from fedrouter.policy.builder.model.shrinkage import Floats, create_covariance
+from fedrouter.policy.builder.model.shrinkage import Floats
 
 _FOLD_COUNT = 4
 # Standard errors by which the folds of firms must agree on a curvature before any is fitted.
@@ -44,8 +44,8 @@ class _Sample(NamedTuple):
     """The n centroids whose firm has another one in the same region. Only they show a curvature."""
 
     features: NDArray[np.float32]  # [n, F]
-    responses: NDArray[np.float32]  # [n, M]; residuals times their precisions.
-    precisions: NDArray[np.float32]  # [n, M]
+    responses: Any  # Sparse [n, M]; residuals times their precisions.
+    precisions: Any  # Sparse [n, M]
     firm_regions: NDArray[np.intp]  # [n]
     shares: NDArray[np.float32]  # [n]; of the firm's queries in the region.
     folds: NDArray[np.intp]  # [n]
@@ -91,9 +91,9 @@ def fit_curvatures(quality: Regression, executor: Executor) -> Curvatures:
 def _select_samples(quality: Regression, feature_count: int) -> list[_Sample]:
     """Return the sample of each slope group."""
     design = quality.design
-    indices, weights = design.centroids * design.model_count + design.models, quality.weights * ~design.is_routed
+    indices, weights = (design.centroids, design.models), quality.weights * ~design.is_routed
     responses, precisions = (
-        sum_cells(indices, values, len(design.centroid_firms), design.model_count).astype(np.float32)
+        sparse.csr_array((values, indices), (len(design.centroid_firms), design.model_count))
         for values in (quality.residuals * weights, weights)
     )
     groups = np.where(design.centroid_shares < 1, design.region_groups[design.centroid_regions], -1)
@@ -126,7 +126,7 @@ def _compute_moments(sample: _Sample) -> _Moments:
     feature_count = sample.features.shape[1]
     products = _center_values(sample, _multiply_pairs(sample.features))
     energies = compute_squared_norms(products) / (feature_count * (feature_count + 1) / 2)
-    selections = [sample.folds == fold for fold in range(_FOLD_COUNT)]
+    selections = [np.flatnonzero(sample.folds == fold) for fold in range(_FOLD_COUNT)]
     sums = np.array([sample.responses[rows].T @ products[rows] for rows in selections], np.float64)
     precisions = np.array([energies[rows] @ sample.precisions[rows] for rows in selections], np.float64)
     return _Moments(sums.reshape(*precisions.shape, feature_count, feature_count), precisions)
@@ -139,11 +139,11 @@ def _compute_grams(sample: _Sample, directions: Floats) -> Floats:
 
 
 def _estimate_covariance(folds: _Moments) -> Floats | None:
-    """Return the mean inner products [M, M] of two models' matrices, or None if they are not significant.
+    """Return the shared and the own part of the squared norm of a model's matrix, or None if it is not significant.
 
     Only products between different folds are used. Their noise is independent, so it adds no bias.
     """
-    model_count, feature_count = folds.sums.shape[2:4]
+    feature_count = folds.sums.shape[3]
     # Equal weights on the well-observed matrices keep the busiest group and model from deciding alone.
     totals = folds.precisions.sum(axis=0)
     scales = 1 / (totals + totals.mean() + 1e-9)
@@ -161,19 +161,19 @@ def _estimate_covariance(folds: _Moments) -> Floats | None:
     energy = np.trace(products) / np.trace(weights)
     shared_energy = (products.sum() - np.trace(products)) / max(weights.sum() - np.trace(weights), 1e-9)
     shared_energy = np.clip(shared_energy, 0, 0.99 * energy)
-    return create_covariance(model_count, shared_energy, energy - shared_energy)
+    return np.array([shared_energy, energy - shared_energy])
 
 
 def _fit_coefficients(moments: _Moments, directions: Floats, grams: Floats, covariance: Floats) -> Floats:
     """Return the posterior means [..., G, M, R], given the Gram matrices [..., G, M, R, R] of the terms."""
-    projections = _project_sums(moments.sums, directions)
-    *shape, model_count, term_count = projections.shape
+    projections, identity = _project_sums(moments.sums, directions)[..., None], np.eye(directions.shape[-1])
     # The prior divides the explained part of a matrix's squared norm among the terms.
     squared_norm = np.average(((directions**2).sum(axis=-2) ** 2).sum(axis=-1), weights=moments.precisions.sum(axis=-1))
-    prior_precision = np.kron(np.linalg.inv(_EXPLAINED_SHARE * covariance / squared_norm), np.eye(term_count))
-    information = np.einsum("...mrs,mn->...mrns", grams, np.eye(model_count)).reshape(*shape, *prior_precision.shape)
-    coefficients = np.linalg.solve(information + prior_precision, projections.reshape(*shape, -1, 1))
-    return np.asarray(coefficients.reshape(projections.shape))
+    shared_variance, own_variance = _EXPLAINED_SHARE * covariance / squared_norm
+    gains = np.linalg.inv(identity + own_variance * grams)
+    information, sums = ((gains @ values).sum(axis=-3, keepdims=True) for values in (grams, projections))
+    means = np.linalg.solve(identity + shared_variance * information, shared_variance * sums)
+    return np.asarray((gains @ (own_variance * projections + means))[..., 0])
 
 
 def _fit_directions(moments: _Moments, term_count: int, covariance: Floats, query_covariance: Floats) -> Floats:
@@ -181,7 +181,7 @@ def _fit_directions(moments: _Moments, term_count: int, covariance: Floats, quer
 
     Orthogonal iteration finds their subspace, and alternating least squares the directions within it.
     """
-    matrices = moments.sums / np.sqrt(moments.precisions + term_count / covariance[0, 0])[..., None, None]
+    matrices = moments.sums / np.sqrt(moments.precisions + term_count / covariance.sum())[..., None, None]
     products = matrices
     for _ in range(_SUBSPACE_ITERATION_COUNT):
         directions = np.linalg.eigh((products @ products.mT).sum(axis=-3))[1][..., -term_count:]

@@ -1,5 +1,6 @@
 """The regression design: each cell's region, firm, slope group and position within its region."""
 
+from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import dataclass
 from typing import Any
@@ -7,11 +8,13 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.numerics.clustering import compute_squared_norms, fit_clusters, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.directions import compute_linear_directions, select_features
 from fedrouter.policy.builder.model.query_spread import QuerySpread, estimate_query_spread
 from fedrouter.policy.builder.model.shrinkage import Tree, create_tree
+from fedrouter.policy.builder.model.similarity import Similarity
 from fedrouter.policy.builder.regions import Regions, compute_spreads
 from fedrouter.policy.builder.settings import PolicySettings
 
@@ -29,6 +32,7 @@ class Design:
     model_count: int
     firm_count: int
     region_count: int
+    similarity: Similarity
     trees: list[Tree]
     region_groups: NDArray[np.intp]  # [K]
     feature_directions: NDArray[np.float32]  # [F, D]; scaled so that features have unit variance over centroids.
@@ -92,7 +96,9 @@ def sum_cells(
     return np.bincount(indices, values, row_count * model_count).reshape(row_count, model_count).astype(np.float64)
 
 
-def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings, executor: Executor) -> Design:
+def create_design(
+    evidence: Evidence, regions: Regions, pool: Sequence[ModelSpec], settings: PolicySettings, executor: Executor
+) -> Design:
     model_count, region_count = evidence.model_count, len(regions.centers)
     points = regions.metric.compute_unit_points(regions.centers)
     group_count = int(np.clip(region_count // _REGIONS_PER_GROUP, 1, settings.max_group_count))
@@ -135,6 +141,7 @@ def create_design(evidence: Evidence, regions: Regions, settings: PolicySettings
         model_count=model_count,
         firm_count=len(evidence.firm_ids),
         region_count=region_count,
+        similarity=Similarity(pool),
         trees=[create_tree(points, settings.branching, settings.seed + index) for index in range(settings.tree_count)],
         region_groups=region_groups,
         feature_directions=directions / deviations[:, None],

@@ -9,24 +9,16 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.policy.builder.model.design import Design
-from fedrouter.policy.builder.model.shrinkage import (
-    LEVEL_COUNT,
-    MIN_VARIANCE,
-    Deviations,
-    Floats,
-    TreePosterior,
-    TreeSolver,
-    create_covariance,
-    update_covariance,
-)
+from fedrouter.policy.builder.model.shrinkage import LEVEL_COUNT, Floats, TreePosterior, TreeSolver
+from fedrouter.policy.builder.model.similarity import MIN_VARIANCE, Deviations, ModelCovariance
 from fedrouter.policy.builder.settings import PolicySettings
 
 # One float32 per cell.
 Cells = NDArray[np.floating[Any]]
 
 ROOT_VARIANCE = 25.0
-# Of the difficulty, the discrimination and each model's own term.
-_INITIAL_FACTOR_VARIANCES = (0.1, 0.1, 0.04)
+# Of the difficulty, the discrimination and the similarity's kernels, each with a number of pseudo-observations.
+_INITIAL_FACTOR_VARIANCES, _PRIOR_COUNTS = np.array([(0.1, 1), (0.1, 1), *[(0.01, 0.25)] * 4]).T
 # The prior of a loading is 1 +/- 0.4.
 _LOADING_PRECISION = 6.0
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
@@ -37,7 +29,7 @@ class RegionEffects:
     """One score per region and model, relative to the model's initial score and shrunk along a tree of regions.
 
     As in item response theory, a node of the tree deviates from its parent by a difficulty times each model's loading,
-    by a discrimination times each model's level, and by a term of each model's own. See journal/factor-prior.md.
+    by a discrimination times each model's level, and by terms that only a family shares. See journal/factor-prior.md.
     """
 
     def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
@@ -53,10 +45,11 @@ class RegionEffects:
         self.values: Cells = np.zeros_like(design.counts)
 
     def create_solver(self, precisions: Floats, tree_index: int = 0) -> TreeSolver:
-        identity, (leaves, *others) = np.eye(self._design.model_count), self.covariances
+        design, covariances = self._design, [*self.covariances, ROOT_VARIANCE * np.eye(self._design.model_count)]
         own_variances = np.where(self.is_unpooled, ROOT_VARIANCE, self.outlier_variances)
-        covariances = [leaves + own_variances[:, :, None] * identity, *others, ROOT_VARIANCE * identity]
-        return TreeSolver(self._design.trees[tree_index], covariances, precisions)
+        return TreeSolver(
+            design.trees[tree_index], covariances, precisions, design.similarity, self.loadings, own_variances
+        )
 
     def average_trees(self, precisions: Floats, weighted_sums: Floats) -> tuple[Floats, Floats]:
         """Return the posterior means [K, M] averaged over the trees, and their variances."""
@@ -82,25 +75,38 @@ class RegionEffects:
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
         sample_counts, firm_counts = self._design.count_evidence(is_excluded)
         is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
-        self.outlier_variances = np.where(is_well_observed, excess, 0)
+        # A full step can alternate with the leaves' own variance.
+        previous = np.where(self.outlier_variances > 0, self.outlier_variances, excess)
+        self.outlier_variances = np.where(is_well_observed, (excess + previous) / 2, 0)
+
+    def list_gradients(self, posterior: TreePosterior) -> list[Floats]:
+        """Return each level's gradients, in units of the models' own deviation."""
+        deviations = np.sqrt(self._factor_variances[:, 2:].sum(axis=1))
+        return [entry.gradients * scale for entry, scale in zip(posterior.deviations, deviations, strict=False)]
 
     def _update_prior(self, posterior: TreePosterior, observed_models: NDArray[np.intp]) -> None:
         """Take one fixed-point step toward the variances and loadings of highest marginal likelihood."""
         scatters = np.array([entry.gradients.T @ entry.gradients for entry in posterior.deviations[:-1]])
         informations = np.array([entry.information for entry in posterior.deviations[:-1]])
         variances, contrasts = self._factor_variances, np.zeros_like(self.loadings)
-        squares, counts = (variances * np.einsum("lij,bij->lb", sums, self._bases) for sums in (scatters, informations))
-        self._factor_variances = np.maximum(variances * (squares + 1) / (counts + 1), MIN_VARIANCE)
+        squares, counts = (
+            variances * np.tensordot(sums, self._bases, ((1, 2), (1, 2))) for sums in (scatters, informations)
+        )
+        self._factor_variances = np.maximum(
+            variances * (squares + _PRIOR_COUNTS) / (counts + _PRIOR_COUNTS), MIN_VARIANCE
+        )
         scatter, information = (np.tensordot(variances[:, 0], sums, 1) for sums in (scatters, informations))
         information += _LOADING_PRECISION * np.eye(len(information))
         loadings = np.linalg.solve(information, scatter @ self.loadings + _LOADING_PRECISION)
-        levels = (self._initial_scores + posterior.root_means)[observed_models]
+        levels = (self._initial_scores + ROOT_VARIANCE * posterior.deviations[-1].gradients[0])[observed_models]
         contrasts[observed_models] = levels - levels.sum() / max(len(levels), 1)
         self._set_factors(loadings / np.sqrt(np.mean(loadings**2)), contrasts)
 
     def _set_factors(self, loadings: Floats, levels: Floats) -> None:
         self.loadings = loadings
-        self._bases = np.array([np.outer(loadings, loadings), np.outer(levels, levels), np.eye(len(levels))])
+        self._bases = np.array(
+            [np.outer(loadings, loadings), np.outer(levels, levels), *self._design.similarity.kernels]
+        )
         self.covariances = list(np.tensordot(self._factor_variances, self._bases, 1))
 
 
@@ -111,7 +117,10 @@ class SlopeEffects:
         self._design, self._settings = design, settings
         group_count, feature_count = int(design.region_groups.max()) + 1, design.features.shape[1]
         # Of a group's deviation and of the global slope. They start small: with few centroids they barely move.
-        self._covariances = [create_covariance(design.model_count, 3 * variance, variance) for variance in (3e-6, 1e-5)]
+        self.covariances = [
+            ModelCovariance(design.similarity, 3 * variance, variance, settings.covariance_prior_count)
+            for variance in (3e-6, 1e-5)
+        ]
         self._blocks = [
             slice(*bounds) for bounds in zip(design.block_starts[:-1], design.block_starts[1:], strict=True)
         ]
@@ -141,24 +150,25 @@ class SlopeEffects:
         for feature in range(feature_count):
             self.slopes[:, :, feature] = 0
             weighted_sums = moments[:, :, feature] - np.einsum("gmf,gmf->gm", grams[:, :, feature], self.slopes)
-            solver = TreeSolver(
-                tree, list(self._scales[:, feature, None, None] * self._covariances), grams[:, :, feature, feature]
-            )
+            covariances = [
+                entry.matrix * scale for entry, scale in zip(self.covariances, self._scales[:, feature], strict=True)
+            ]
+            solver = TreeSolver(tree, covariances, grams[:, :, feature, feature], self._design.similarity)
             posterior = solver.compute_posterior(weighted_sums)
             self.slopes[:, :, feature] = posterior.means
-            self.global_slopes[:, feature] = posterior.root_means
+            self.global_slopes[:, feature] = posterior.deviations[1].gradients[0] @ covariances[1]
             deviations.append(posterior.deviations)
         self.parameter_count = 0.0
-        for level, covariance in enumerate(self._covariances):
+        for level, covariance in enumerate(self.covariances):
             scales = self._scales[level]
             gradients, informations = map(np.array, zip(*(entry[level] for entry in deviations), strict=True))
             gradients, informations = (scales[:, None, None] * values for values in (gradients, informations))
-            counts = np.einsum("fij,ij->f", informations, covariance)
+            counts = np.einsum("fij,ij->f", informations, covariance.matrix)
             self.parameter_count += float(counts.sum())
-            squares = np.einsum("fni,fni->f", gradients @ covariance, gradients)
+            squares = np.einsum("fni,fni->f", gradients @ covariance.matrix, gradients)
             scales[:] = (squares + self._settings.slope_freedom) / (counts + self._settings.slope_freedom)
             total = Deviations(np.concatenate(gradients / np.sqrt(scales)[:, None, None]), informations.sum(axis=0))
-            self._covariances[level] = update_covariance(covariance, total, self._settings.covariance_prior_count)
+            covariance.update(total)
         directions, query_covariance = self._design.feature_directions, self._design.spread.covariance
         linear_slopes = linear_coefficients.T @ self._design.linear_directions @ np.linalg.pinv(directions)
         leading = (self.slopes + linear_slopes)[:, :, : len(query_covariance)]

@@ -5,16 +5,18 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.policy.builder.model.design import Design
+from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, Cells
 from fedrouter.policy.builder.model.joint_fit import SourcePrior
 from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.model.similarity import MAX_BLOCK_SIZE, Deviations, ModelCovariance
 from fedrouter.policy.builder.screening import SourceMeans
 from fedrouter.policy.builder.settings import PolicySettings
 
 _SELECTION_VARIANCE, _SOURCE_PRIOR_VARIANCE = 0.1, 0.02
 # A stretch near -1 would cancel the scores that a firm helps to fit, and backfitting would diverge.
 _MAX_COEFFICIENT = 0.7
+_COVARIANCE_ITERATION_COUNT, _COVARIANCE_PRIOR_COUNT = 8, 5.0
 
 
 class FirmEffects:
@@ -55,23 +57,53 @@ class FirmEffects:
         precisions = sources.precisions / (1 + sources.precisions * (variance + 1 / totals))
         return SourceMeans(sources.means - sums / totals, precisions)
 
+    def fit_covariance(self, sources: SourceMeans) -> Floats:
+        """Return the covariance [M, M] of a firm's source effects, with which a blend predicts an untried model."""
+        similarity, variances = self._design.similarity, self.variances
+        covariance = ModelCovariance(similarity, variances[0], variances[-1], _COVARIANCE_PRIOR_COUNT)
+        models = np.argsort(-sources.precisions, axis=1, kind="stable")[:, :MAX_BLOCK_SIZE]
+        means, precisions = (np.take_along_axis(values, models, axis=1) for values in sources)
+        pairs, size = (models[:, :, None], models[:, None]), self._design.model_count
+        information = precisions[:, :, None] * np.eye(models.shape[1])
+        for _ in range(_COVARIANCE_ITERATION_COUNT):
+            parts = np.linalg.solve(np.eye(models.shape[1]) + information @ covariance.matrix[pairs], information)
+            gradients = np.zeros_like(sources.means)
+            np.put_along_axis(gradients, models, (parts @ means[:, :, None])[:, :, 0], axis=1)
+            total = sum_cells((pairs[0] * size + pairs[1]).ravel(), parts.ravel(), size, size)
+            # Each model's fitted level has taken up the information of one firm.
+            covariance.update(Deviations(gradients, total * (1 - 1 / len(models))))
+        return covariance.matrix
+
     def update(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> None:
         """Refit the covariates' coefficients and all prior variances, to `residuals` that include the firms' term.
 
         The source effects and the means over firms are integrated out; `joint_fit` then fits them with the regions.
         """
         design, basis_count = self._design, self._basis_count
-        grams, moments = self._compute_normal_equations(residuals, weights, bases)
+        grams, couplings, precisions, moments = self._compute_normal_equations(residuals, weights, bases)
         prior_variances = self.variances * self._scales
-        posteriors = np.linalg.inv(grams + np.eye(len(self.variances)) / prior_variances[:, None, :])
-        gains, own = posteriors @ grams, np.einsum("fij,fj->fi", posteriors, moments)
+        # A firm's posterior covariance is `diag(conditionals) + responses @ factors.mT`, of rank `basis_count`.
+        conditionals = 1 / (precisions + 1 / prior_variances[:, basis_count:])
+        absorbed, identity = conditionals[:, :, None] * couplings, np.eye(basis_count)
+        factors = np.concatenate([np.broadcast_to(identity, grams.shape), -absorbed], axis=1)
+        responses = factors @ np.linalg.inv(
+            grams + identity / prior_variances[:, None, :basis_count] - couplings.mT @ absorbed
+        )
+        conditionals = np.pad(conditionals, ((0, 0), (basis_count, 0)))
+        own = conditionals * moments + (responses @ (factors.mT @ moments[:, :, None]))[:, :, 0]
+        # The means over firms lower its coefficients by `(diag(gains) - responses @ scaled.mT) @ means`.
+        gains, scaled = 1 - conditionals / prior_variances, factors / prior_variances[:, :, None]
         mean_precisions = np.full(len(self.variances), 1 / ROOT_VARIANCE)
         mean_precisions[:basis_count] = 1e12
         mean_precisions[1 : 1 + self._selection_count] = 1 / _SELECTION_VARIANCE
-        mean_covariance = np.linalg.inv((gains / prior_variances[:, :, None]).sum(axis=0) + np.diag(mean_precisions))
+        information = np.diag((gains / prior_variances).sum(axis=0) + mean_precisions)
+        information -= np.tensordot(responses / prior_variances[:, :, None], scaled, ((0, 2), (0, 2)))
+        mean_covariance = np.linalg.inv(information)
         means = mean_covariance @ (own / prior_variances).sum(axis=0)
-        coefficients = own - gains @ means
-        variances = np.einsum("fii->fi", posteriors) + np.einsum("fij,fij->fi", gains @ mean_covariance, gains)
+        coefficients = own - gains * means + (responses @ (means @ scaled)[:, :, None])[:, :, 0]
+        products = np.tensordot(scaled, mean_covariance, (1, 0)).mT
+        terms = factors - 2 * gains[:, :, None] * products + responses @ (scaled.mT @ products)
+        variances = conditionals + gains**2 * mean_covariance.diagonal() + np.einsum("fib,fib->fi", responses, terms)
         self._update_variances(coefficients**2, np.minimum(variances / prior_variances, 1))
         self.covariate_values = np.zeros_like(design.counts)
         for index, basis in enumerate(bases, 1):
@@ -80,24 +112,18 @@ class FirmEffects:
             deviations += means[index] - deviations.mean()
             self.covariate_values += deviations.astype(np.float32)[design.firms] * basis
 
-    def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, Floats]:
-        design, basis_count = self._design, self._basis_count
-        size, covariates = len(self.variances), slice(1, basis_count)
+    def _compute_normal_equations(self, residuals: Cells, weights: Cells, bases: list[Cells]) -> tuple[Floats, ...]:
+        """Return each firm's Gram matrix as its parts [b, b], [M, b] and the diagonal [M], and its moments [b + M]."""
+        design = self._design
         # Rows: the constant, the bases and the residuals. Cells are sorted by firm and model.
         values = np.stack([np.ones_like(weights), *(entry[self._order] for entry in (*bases, residuals))])
         weighted = values * weights[self._order]
         sums = np.zeros((design.firm_count, design.model_count, len(values)))
         sums[self._run_firm_models] = np.add.reduceat(weighted, self._run_starts, axis=1, dtype=np.float64).T
-        grams, moments = np.zeros((design.firm_count, size, size)), np.zeros((design.firm_count, size))
-        grams[:, basis_count:, :basis_count], moments[:, basis_count:] = sums[:, :, :-1], sums[:, :, -1]
-        grams[:, :basis_count, basis_count:] = sums[:, :, :-1].transpose(0, 2, 1)
-        grams[:, 0, :basis_count] = grams[:, :basis_count, 0] = sums[:, :, :-1].sum(axis=1)
-        moments[:, 0] = sums[:, :, -1].sum(axis=1)
-        products = np.stack([weighted[covariates, rows] @ values[1:, rows].T for rows in self._firm_rows])
-        grams[:, covariates, covariates], moments[:, covariates] = products[:, :, :-1], products[:, :, -1]
-        diagonal = np.arange(basis_count, size)
-        grams[:, diagonal, diagonal] = grams[:, 0, basis_count:]
-        return grams, moments
+        products = np.stack([weighted[:-1, rows] @ values[:, rows].T for rows in self._firm_rows], dtype=np.float64)
+        # Sums in float32 would not match those per model, and the matrix could become indefinite.
+        products[:, 0], products[:, :, 0] = sums.sum(axis=1), sums[:, :, :-1].sum(axis=1)
+        return products[:, :, :-1], sums[:, :, :-1], sums[:, :, 0], np.hstack([products[:, :, -1], sums[:, :, -1]])
 
     def _update_variances(self, squares: Floats, uncertainty_ratios: Floats) -> None:
         """`uncertainty_ratios` are posterior over prior variances; 1 minus each is an effective observation count."""

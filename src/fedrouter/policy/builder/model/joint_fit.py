@@ -12,7 +12,7 @@ from scipy.sparse.linalg import LinearOperator, cg
 
 from fedrouter.policy.builder.model.design import Design, sum_cells
 from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
-from fedrouter.policy.builder.model.linear import LinearSystem
+from fedrouter.policy.builder.model.linear import LinearSystem, LinearUncertainty
 from fedrouter.policy.builder.model.shrinkage import Floats, TreePosterior, TreeSolver
 
 _MAX_ITERATION_COUNT, _RELATIVE_TOLERANCE = 15, 1e-5
@@ -39,7 +39,7 @@ class JointFit(NamedTuple):
     weighted_sums: Floats
     source_effects: Floats  # [firm_count, M]
     linear_step: Floats  # [L, M]
-    linear_posteriors: Floats  # [L, M, M]
+    linear_uncertainty: LinearUncertainty
     trend_step: Floats  # [K, M]; `linear_step` at the regions' centers.
     trend_variances: Floats  # [K, M]; what the linear term's error adds to the variances of `posterior`.
 
@@ -72,7 +72,7 @@ def fit_jointly(
     coordinates, initial_posterior = design.region_coordinates, solver.compute_posterior(region_sums)
     # The share of an error in the trend that a region's own evidence does not correct.
     prior_shares = np.maximum(1 - precisions * initial_posterior.variances, 0)
-    linear_posteriors = linear.compute_posteriors(coordinates.T**2 @ (precisions * prior_shares))
+    uncertainty = linear.compute_uncertainty(coordinates.T**2 @ (precisions * prior_shares), design.similarity)
 
     def split_unknowns(vector: Floats) -> list[Floats]:
         return np.split(vector.reshape(-1, model_count), [firm_count, firm_count + 1])
@@ -106,7 +106,7 @@ def fit_jointly(
     def precondition(vector: Floats) -> Floats:
         sums, total, linear_sums = split_unknowns(vector)
         means = (total - (source_precisions * solve_firms(sums)).sum(axis=0)) @ level_covariance
-        step = np.einsum("lij,lj->li", linear_posteriors, linear_sums)
+        step = uncertainty.solver.compute_means(linear_sums) * linear.prior_variances
         return np.vstack([solve_firms(sums - source_precisions * means), means, step]).ravel()
 
     start = np.append(initial_effects, np.zeros(model_count + linear.gradient.size))
@@ -117,9 +117,9 @@ def fit_jointly(
     effects, _, linear_step = split_unknowns(start + steps)
     trend_step = coordinates @ linear_step
     weighted_sums = region_sums - sum_by_region(effects) - precisions * trend_step
-    trend_variances = coordinates**2 @ np.einsum("lmm->lm", linear_posteriors) * prior_shares
+    trend_variances = coordinates**2 @ uncertainty.variances * prior_shares
     trend_variances *= prior_shares / (1 + precisions * trend_variances)
     return JointFit(
         solver, solver.compute_posterior(weighted_sums), precisions, weighted_sums, effects, linear_step,
-        linear_posteriors, trend_step, trend_variances,
+        uncertainty, trend_step, trend_variances,
     )  # fmt: skip

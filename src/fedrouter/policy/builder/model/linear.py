@@ -11,13 +11,8 @@ from scipy import sparse
 
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
-from fedrouter.policy.builder.model.shrinkage import (
-    MIN_VARIANCE,
-    Deviations,
-    Floats,
-    create_covariance,
-    update_covariance,
-)
+from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver
+from fedrouter.policy.builder.model.similarity import MIN_VARIANCE, Deviations, ModelCovariance, Similarity
 from fedrouter.policy.builder.settings import PolicySettings
 
 # The directions from each of these indices to the next share a prior variance.
@@ -30,22 +25,35 @@ _COVARIANCE_PRIOR_COUNT = 5.0
 _MAX_HESSIAN_CELL_COUNT, _DAMPING = 2048, 0.4
 
 
+class LinearUncertainty(NamedTuple):
+    """Each direction's posterior given the others. `solver` has the coefficients in units of their prior deviation."""
+
+    solver: TreeSolver
+    variances: Floats  # [L, M]
+    parameter_counts: Floats  # [L]
+    information: Floats  # [M, M]
+
+
 class LinearSystem(NamedTuple):
     """The normal equations of a step [L, M] in the coefficients, from their prior and the variation within regions."""
 
     gradient: Floats  # [L, M]
     grams: Floats  # [M, L, L]
-    prior_precision: Floats  # [M, M]; at a variance of 1.
+    prior_covariance: Floats  # [M, M]; at a variance of 1.
+    prior_precision: Floats  # Its inverse.
     prior_variances: Floats  # [L, 1]
 
     def multiply_step(self, step: Floats) -> Floats:
         products = (self.grams @ step.T[:, :, None].astype(np.float32))[:, :, 0].T
         return np.asarray(products + step @ self.prior_precision / self.prior_variances)
 
-    def compute_posteriors(self, region_information: Floats) -> Floats:
-        """Return each direction's covariance [L, M, M] given the others. Regions add `region_information` [L, M]."""
-        information = (np.einsum("mll->lm", self.grams) + region_information)[:, :, None] * np.eye(len(self.grams))
-        return np.asarray(np.linalg.inv(information + self.prior_precision / self.prior_variances[:, :, None]))
+    def compute_uncertainty(self, region_information: Floats, similarity: Similarity) -> LinearUncertainty:
+        """The regions add `region_information` [L, M]."""
+        precisions = (np.einsum("mll->lm", self.grams) + region_information) * self.prior_variances
+        solver = TreeSolver([], [self.prior_covariance], precisions, similarity)
+        _, variances, (deviations,) = solver.compute_posterior(np.zeros_like(precisions))
+        counts = (precisions * variances).sum(axis=1)
+        return LinearUncertainty(solver, variances * self.prior_variances, counts, deviations.information)
 
 
 class LinearEffects:
@@ -58,7 +66,7 @@ class LinearEffects:
         self._design, self._settings = design, settings
         self._bands = np.searchsorted(_BAND_STARTS, np.arange(len(design.linear_directions)), "right")
         self._variances = np.full(len(self._bands), _INITIAL_VARIANCE)
-        self._covariance = create_covariance(design.model_count, 2 / 3, 1 / 3)
+        self.covariance = ModelCovariance(design.similarity, 2 / 3, 1 / 3, _COVARIANCE_PRIOR_COUNT)
         order = np.argsort(design.models, kind="stable")
         starts = np.searchsorted(design.models[order], np.arange(design.model_count + 1))
         self._model_cells = [order[start:end] for start, end in pairwise(starts)]
@@ -71,6 +79,8 @@ class LinearEffects:
         design, coordinates = self._design, self._design.centroid_coordinates
         grams = np.zeros((design.model_count, len(self._bands), len(self._bands)), np.float32)
         for gram, cells in zip(grams, self._model_cells, strict=True):
+            if not weights[cells].any():
+                continue
             stride = 1 + len(cells) // _MAX_HESSIAN_CELL_COUNT
             sample_weights = weights[cells[::stride]]
             sample_weights = sample_weights * (weights[cells].sum() / (sample_weights.sum() + 1e-20))
@@ -79,26 +89,21 @@ class LinearEffects:
             np.fill_diagonal(gram, gram.diagonal() * (1 + _DAMPING * (1 - 1 / stride)))
         indices, shape = (design.models, design.centroids), (design.model_count, len(coordinates))
         moments = sparse.coo_array(((weights * residuals).astype(np.float32), indices), shape) @ coordinates
-        precision, variances = np.linalg.inv(self._covariance), self._variances[:, None]
-        return LinearSystem(moments.T - self.coefficients @ precision / variances, grams, precision, variances)
+        precision, variances = np.linalg.inv(self.covariance.matrix), self._variances[:, None]
+        gradient = moments.T - self.coefficients @ precision / variances
+        return LinearSystem(gradient, grams, self.covariance.matrix, precision, variances)
 
-    def apply_step(self, step: Floats, posteriors: Floats) -> None:
-        """Add `step` [L, M], and raise the marginal likelihood of the prior, given `posteriors` [L, M, M]."""
+    def apply_step(self, step: Floats, uncertainty: LinearUncertainty) -> None:
+        """Add `step` [L, M], and raise the marginal likelihood of the prior, given its `uncertainty`."""
         design, self.coefficients = self._design, self.coefficients + step
         values = design.centroid_coordinates @ self.coefficients.astype(np.float32)
         self.values = values[design.centroids, design.models]
-        precision = np.linalg.inv(self._covariance)
-        scaled, posteriors = (
-            self.coefficients / np.sqrt(self._variances)[:, None],
-            posteriors / self._variances[:, None, None],
-        )
-        counts = design.model_count - np.einsum("lij,ij->l", posteriors, precision)
-        squares = np.einsum("lm,lm->l", scaled @ precision, scaled)
+        scaled, counts = self.coefficients / np.sqrt(self._variances)[:, None], uncertainty.parameter_counts
+        gradients = np.linalg.solve(self.covariance.matrix, scaled.T).T
+        squares = np.einsum("lm,lm->l", gradients, scaled)
         self.parameter_count = float(counts.sum())
         prior_count = self._settings.linear_prior_count
         ratios = (np.bincount(self._bands, squares) + 1) / (np.bincount(self._bands, counts) + 1 + prior_count)
         self._variances = np.maximum(self._variances * ratios[self._bands], MIN_VARIANCE)
-        information = len(posteriors) * precision - precision @ posteriors.sum(axis=0) @ precision
-        deviations = Deviations(scaled @ precision, information)
-        covariance = update_covariance(self._covariance, deviations, _COVARIANCE_PRIOR_COUNT)
-        self._covariance = covariance / covariance.diagonal().mean()
+        self.covariance.update(Deviations(gradients, uncertainty.information))
+        self.covariance.matrix /= self.covariance.matrix.diagonal().mean()

@@ -30,6 +30,8 @@ _MIN_DERIVATIVE = 0.05
 # The iteration does not resolve scores more finely than this variance.
 _MIN_SCORE_VARIANCE = 0.01
 _MIN_NOISE_FREEDOM = 5
+# Families are sought once, after this iteration at the latest.
+_FAMILY_ITERATION = 4
 # With their full precision, two included sources whose cells contradict all others could get those others excluded.
 _MAX_SCREENING_PRECISION_FACTOR = 10.0
 # Normal logits with mean s and variance v have a mean quality of about expit(s / sqrt(1 + _ATTENUATION * v)).
@@ -66,7 +68,7 @@ class Regression(ABC):
         self._source_values: Cells = np.zeros_like(design.counts)
         self.sources = SourceMeans(*np.zeros((2, *design.source_counts.shape)))
         self.is_excluded = np.zeros(design.source_counts.shape, bool)
-        self.iteration_count, self.is_converged = 0, False
+        self.iteration_count, self.min_iteration_count, self.is_converged = 0, 2, False
         self.trend: Floats = np.zeros_like(self.regions.scores)
         self._slope_trend: Floats = np.zeros_like(self.trend)
 
@@ -93,7 +95,8 @@ class Regression(ABC):
     def exclude_sources(self, is_excluded: NDArray[np.bool_]) -> None:
         """Set the weights of the sources `is_excluded` [firm_count, M] to 0 until the end of the next iteration."""
         is_stable = (is_excluded != self.is_excluded).sum(axis=0) <= self.design.firm_counts[-1] // 20
-        self.is_converged = self.iteration_count > 1 and self._change < self.settings.tolerance and is_stable.all()
+        is_settled = self.iteration_count >= self.min_iteration_count and self._change < self.settings.tolerance
+        self.is_converged = is_settled and is_stable.all()
         self.is_excluded, is_included = is_excluded, ~is_excluded.ravel()[self.design.firm_models]
         self._update_weights()
         self.weights *= is_included
@@ -103,6 +106,12 @@ class Regression(ABC):
         """Stop shrinking the scores `is_selected` [K, M], so that their sources' effects do not absorb them."""
         self.is_converged &= bool(self.regions.is_unpooled[is_selected].all())
         self.regions.is_unpooled |= is_selected
+
+    def find_families(self) -> bool:
+        """Merge the families of models that deviate from the fit together, and return whether there were any."""
+        gradients = [entry.gradients for entry in (*self.slopes.covariances, self.linear.covariance)]
+        region_gradients = self.regions.list_gradients(self.joint_fit.posterior)
+        return self.design.similarity.merge_families(np.vstack([*gradients, *region_gradients]))
 
     def compute_levels(self) -> FittedLevels:
         weights = self.design.firm_counts[:-1].sum(axis=1)
@@ -170,7 +179,7 @@ class Regression(ABC):
         self.residuals -= firms.covariate_values
         fit = self.fit_shares(np.ones(len(self.design.contribution_counts)))
         self.residuals += self.linear.values - self._add_trend(fit.trend_step)
-        self.linear.apply_step(fit.linear_step, fit.linear_posteriors)
+        self.linear.apply_step(fit.linear_step, fit.linear_uncertainty)
         self.residuals -= self.linear.values
         self.residuals += regions.values + self._source_values
         self.joint_fit, firms.source_effects = fit, np.where(self.is_excluded, self.sources.means, fit.source_effects)
@@ -285,7 +294,8 @@ class CostRegression(Regression):
 
 def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, executor: Executor) -> Screening:
     """Iterate both regressions to convergence. Every source is screened again after each iteration."""
-    for _ in range(quality.settings.max_iteration_count):
+    has_families = False
+    for iteration in range(quality.settings.max_iteration_count):
         list(executor.map(Regression.iterate, (quality, cost)))
         levels = quality.compute_levels()
         levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
@@ -297,6 +307,13 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         quality.exclude_sources(screening.quality_errors != 0)
         quality.unpool_scores(screening.is_specialty)
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
+        if not has_families and (quality.is_converged or iteration >= _FAMILY_ITERATION):
+            has_families = True
+            if quality.find_families():
+                quality.min_iteration_count, cost.min_iteration_count = (
+                    fit.iteration_count + 3 for fit in (quality, cost)
+                )
+                quality.is_converged = cost.is_converged = False
         if quality.is_converged and cost.is_converged:
             break
     # Such a model's costs are converted from a smaller unit. Low costs may be discounts that do not apply to it.

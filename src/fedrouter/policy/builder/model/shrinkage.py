@@ -1,4 +1,4 @@
-"""Shrinkage of regions toward coarser regions: exact Gaussian inference on a tree, with one vector per node.
+"""Shrinkage of regions toward coarser regions: Gaussian inference on a tree, with one vector per node.
 
 A node's vector has one score per model and equals its parent's vector plus a deviation. The deviations of one
 level share a covariance across models, so evidence on one model also informs the models that resemble it.
@@ -11,30 +11,18 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.numerics.clustering import create_membership_matrix, fit_clusters
+from fedrouter.policy.builder.model.similarity import Deviations, Similarity
+from fedrouter.policy.builder.model.similarity import Floats as Floats
 
-Floats = NDArray[np.floating[Any]]
 # Per level, from the regions up: the index of each node's parent. The last level has the root as its parent.
 Tree = list[NDArray[np.intp]]
 
 LEVEL_COUNT = 3
-MIN_VARIANCE = 1e-8
-
-
-class Deviations(NamedTuple):
-    """What the data say about the deviations of one level, whose prior covariance is S.
-
-    Their posterior means are `gradients @ S`. The derivative of the log marginal likelihood with respect to S is half
-    of `gradients.T @ gradients - information`.
-    """
-
-    gradients: Floats  # [n, M]
-    information: Floats  # [M, M]
 
 
 class TreePosterior(NamedTuple):
     means: Floats  # [K, M]
     variances: Floats  # [K, M]
-    root_means: Floats  # [M]
     deviations: list[Deviations]
 
 
@@ -46,6 +34,7 @@ class _Level(NamedTuple):
     conditionals: Floats
     gains: Floats
     messages: Floats  # The information that a node's subtree gives about its parent.
+    factor_variance: float
 
 
 def create_tree(points: NDArray[np.float32], branching: float, seed: int) -> Tree:
@@ -58,75 +47,105 @@ def create_tree(points: NDArray[np.float32], branching: float, seed: int) -> Tre
     return [*tree, np.zeros(len(points), np.intp)]
 
 
-def create_covariance(model_count: int, shared_variance: float, own_variance: float) -> Floats:
-    return np.asarray(shared_variance + own_variance * np.eye(model_count))
-
-
 class TreeSolver:
     """The posterior given observations `weighted_sums / precisions` [K, M] of the leaves' vectors.
 
-    `covariances` and the returned deviations have one entry per level, then one for the root, whose mean is 0.
-    A level's covariance is [M, M], or [n, M, M] with one for each node.
+    `covariances` [M, M] and the returned deviations have one entry per level, then one for the root, whose mean is 0.
+    With an empty `tree`, each leaf is a root. `own_variances` [K, M] add to the leaves' prior variances.
+    Messages pass within each of the similarity's blocks, so the time is linear in M. Between blocks, the prior keeps
+    only one factor with `loadings` [M], which a dense system of K unknowns solves for.
     """
 
-    def __init__(self, tree: Tree, covariances: Sequence[Floats], precisions: Floats) -> None:
-        identity, self._levels = np.eye(precisions.shape[1]), []
-        information: Floats = precisions[:, :, None] * identity
-        for parents, covariance in zip([*tree, np.zeros(1, np.intp)], covariances, strict=True):
-            gains = np.linalg.inv(identity + covariance @ information)
+    def __init__(
+        self, tree: Tree, covariances: Sequence[Floats], precisions: Floats, similarity: Similarity,
+        loadings: Floats | None = None, own_variances: Floats | None = None,
+    ) -> None:  # fmt: skip
+        self._blocks, self._positions, self._precisions = similarity.blocks, similarity.positions, precisions
+        self._loadings = loadings = np.ones(precisions.shape[1]) if loadings is None else loadings
+        self._pairs, identity = (self._blocks[:, :, None], self._blocks[:, None]), np.eye(self._blocks.shape[1])
+        self._levels: list[_Level] = []
+        information: Floats = self._split_blocks(precisions)[..., None] * identity
+        for parents, covariance in zip(
+            [*tree, np.zeros(1 if tree else len(precisions), np.intp)], covariances, strict=True
+        ):
+            # This is the largest variance that leaves the rest positive semidefinite.
+            factor_variance = 1 / (loadings @ np.linalg.solve(covariance, loadings)) if len(self._blocks) > 1 else 0
+            rest = (covariance - factor_variance * np.outer(loadings, loadings))[self._pairs]
+            if own_variances is not None and not self._levels:
+                rest = rest + self._split_blocks(own_variances)[..., None] * identity
+            gains = np.linalg.inv(identity + rest @ information)
             membership = create_membership_matrix(parents, int(parents.max()) + 1, np.ones(len(parents)))
             messages = information @ gains
-            self._levels.append(_Level(parents, membership, gains @ covariance, gains, messages))
-            information = (membership @ messages.reshape(len(parents), -1)).reshape(-1, *identity.shape)
+            self._levels.append(_Level(parents, membership, gains @ rest, gains, messages, float(factor_variance)))
+            information = _sum_children(self._levels[-1], messages)
+        self._factor_posterior = self._integrate_factor() if len(self._blocks) > 1 else None
 
     def compute_means(self, weighted_sums: Floats) -> Floats:
-        return self._pass_messages(weighted_sums)[0][-1]
+        means = self._pass_messages(weighted_sums)
+        if self._factor_posterior is None:
+            return means
+        factors = self._factor_posterior @ ((weighted_sums - self._precisions * means) @ self._loadings)
+        shared_means = np.outer(factors, self._loadings)
+        return shared_means + self._pass_messages(weighted_sums - self._precisions * shared_means)
 
     def compute_posterior(self, weighted_sums: Floats) -> TreePosterior:
-        (means, potentials), deviations = self._pass_messages(weighted_sums), []
-        posteriors = np.zeros_like(self._levels[-1].gains)
-        for level, parent_means, potential in zip(self._levels[::-1], means, potentials, strict=False):
-            parent_posteriors, messages = posteriors[level.parents], level.messages
-            gradients = potential - np.einsum("kij,kj->ki", messages, parent_means[level.parents])
-            deviations.append(Deviations(gradients, (messages - messages @ parent_posteriors @ messages).sum(axis=0)))
-            posteriors = level.conditionals + level.gains @ parent_posteriors @ level.gains.mT
-        return TreePosterior(means[-1], np.maximum(np.einsum("kii->ki", posteriors), 0), means[1][0], deviations[::-1])
+        """The means and gradients are exact. The factor's share of the variances and the information is approximate."""
+        means, loadings = self.compute_means(weighted_sums), self._split_blocks(self._loadings)
+        gradients, deviations = [weighted_sums - self._precisions * means], []
+        for level in self._levels[:-1]:
+            gradients.append(level.membership @ gradients[-1])
+        posteriors = None
+        for level in self._levels[::-1]:
+            parts, conditionals = level.messages, level.conditionals
+            if posteriors is not None:
+                parts = parts - parts @ posteriors[level.parents] @ parts
+                conditionals = conditionals + level.gains @ posteriors[level.parents] @ level.gains.mT
+            posteriors, information = conditionals, np.zeros((len(self._loadings) + 1,) * 2)
+            information[self._pairs] = parts.sum(axis=0)
+            products = self._join_blocks(_multiply(parts, loadings))
+            shares = level.factor_variance / (1 + level.factor_variance * products @ self._loadings)
+            deviations.append(Deviations(gradients.pop(), information[:-1, :-1] - (products.T * shares) @ products))
+        variances = np.maximum(self._join_blocks(np.einsum("kbii->kbi", conditionals)), 0)
+        if (factors := self._factor_posterior) is not None:
+            absorbed = _multiply(conditionals, self._split_blocks(self._precisions * self._loadings))
+            # The blocks' roots take up the error of the factor's mean.
+            errors = factors.diagonal() - (2 * factors.mean(axis=1) - factors.mean()) * (len(self._levels) > 1)
+            variances += errors[:, None] * (self._loadings - self._join_blocks(absorbed)) ** 2
+        return TreePosterior(means, variances, deviations[::-1])
 
-    def _pass_messages(self, weighted_sums: Floats) -> tuple[list[Floats], list[Floats]]:
-        """Return, from the root down, the posterior means after the root's prior mean, and each node's upward sums."""
-        sums, offsets, potentials = weighted_sums, [], []
+    def _integrate_factor(self) -> Floats:
+        """Return the posterior covariance [K, K] of the factor at the leaves."""
+        leaves, loadings = self._levels[0], self._split_blocks(self._loadings)
+        products, nodes = _multiply(leaves.messages, loadings), leaves.parents
+        information, identity = np.diag(np.tensordot(products, loadings)), np.eye(len(nodes))
+        prior = leaves.factor_variance * identity
+        for level in self._levels[1:]:
+            is_related, responses = nodes[:, None] == nodes, _multiply(level.conditionals[nodes], products)
+            information -= is_related * np.tensordot(products, responses, ((1, 2), (1, 2)))
+            prior += level.factor_variance * is_related
+            products, nodes = _multiply(level.gains[nodes].mT, products), level.parents[nodes]
+        return np.asarray(np.linalg.solve(identity + prior @ information, prior))
+
+    def _pass_messages(self, weighted_sums: Floats) -> Floats:
+        sums, offsets = self._split_blocks(weighted_sums), []
         for level in self._levels:
-            offsets.append(np.einsum("kij,kj->ki", level.conditionals, sums))
-            potentials.append(np.einsum("kji,kj->ki", level.gains, sums))
-            sums = level.membership @ potentials[-1]
-        means: list[Floats] = [np.zeros_like(sums)]
-        for level, offset in zip(self._levels[::-1], offsets[::-1], strict=True):
-            means.append(np.einsum("kij,kj->ki", level.gains, means[-1][level.parents]) + offset)
-        return means, potentials[::-1]
+            offsets.append(_multiply(level.conditionals, sums))
+            sums = _sum_children(level, _multiply(level.gains.mT, sums))
+        means = offsets.pop()
+        for level in self._levels[-2::-1]:
+            means = _multiply(level.gains, means[level.parents]) + offsets.pop()
+        return self._join_blocks(means)
+
+    def _split_blocks(self, values: Floats) -> Floats:
+        return np.asarray(values.take(self._blocks, axis=-1) * (self._blocks >= 0))
+
+    def _join_blocks(self, values: Floats) -> Floats:
+        return values.reshape(len(values), -1).take(self._positions, axis=1)
 
 
-def update_covariance(covariance: Floats, deviations: Deviations, prior_count: float) -> Floats:
-    """Take one step toward the covariance of highest marginal likelihood.
-
-    The step solves `S information S = scatter`, which converges much faster than EM when each deviation is weakly
-    observed. `prior_count` pseudo-observations pull S toward equal variances and equal correlations.
-    """
-    model_count, means = len(covariance), deviations.gradients @ covariance
-    total_scatter, total_information = means.T @ means, deviations.information
-    mean_projection = np.full(covariance.shape, 1 / model_count)
-    target = MIN_VARIANCE * np.eye(model_count)
-    for projection in (mean_projection, np.eye(model_count) - mean_projection)[:model_count]:
-        variance = np.vdot(projection, covariance) / np.trace(projection)
-        scatter = np.vdot(projection, total_scatter) + variance
-        information = np.vdot(projection, total_information) + 1 / variance
-        target += projection * np.sqrt(scatter / information)
-    precision = np.linalg.inv(covariance)
-    root = _compute_matrix_power(total_information + prior_count * precision, 0.5)
-    inverse_root = np.linalg.inv(root)
-    scatter = total_scatter + prior_count * target
-    return np.asarray(inverse_root @ _compute_matrix_power(root @ scatter @ root, 0.5) @ inverse_root)
+def _multiply(matrices: Floats, vectors: Floats) -> Floats:
+    return np.asarray((matrices @ vectors[..., None])[..., 0])
 
 
-def _compute_matrix_power(matrix: Floats, exponent: float) -> Floats:
-    values, vectors = np.linalg.eigh(matrix)
-    return np.asarray((vectors * np.maximum(values, 1e-12) ** exponent) @ vectors.T)
+def _sum_children(level: _Level, values: Floats) -> Floats:
+    return np.asarray(level.membership @ values.reshape(len(values), -1)).reshape(-1, *values.shape[1:])
