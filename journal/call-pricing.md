@@ -32,5 +32,6 @@ only where the name is unknown. The default for cached input stays unflagged, be
 
 **An answer of another model,** under a provider's own fallback, is priced at that model's prices if it is an upstream, and otherwise at the dearest upstream's. The declined attempt counts too.
 
-**Open: a search in Chat Completions.** Searches are counted from `server_tool_use` and from output items. A chat reply can have neither, so a mock reply with only a citation
-cost its tokens alone, as `list_price`, although `web_search_price` was declared. No fix was tried. The request's `web_search_options` could count as one search.
+**A provider's tools** were first only flagged, which left an image of 0.25 outside the budget. Each now has a price. The assumed ones are from LiteLLM's list: 0.0025 for a file search, 0.03 for a
+container, 0.25 for the dearest image, and 12 times the price of text for Gemini's image tokens (10 for one model). A reply does not show whether its container is new, so each answer that runs code counts one.
+A chat reply has no count of its searches, so `web_search_options` counts as one, and as an estimate.

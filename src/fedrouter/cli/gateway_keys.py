@@ -1,6 +1,7 @@
 """`fedrouter gateway key`: the keys with which users and teams call the firm's gateways."""
 
 import enum
+import time
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -87,6 +88,8 @@ def list_keys(
 ) -> None:
     """List the keys, with their limits and this month's spend."""
     from fedrouter.firm_store.keys import load_keys
+    from fedrouter.firm_store.usage import get_spend
+    from fedrouter.formats.usage import get_month
 
     with _open_store(store_url, data_directory) as store:
         keys = [
@@ -94,7 +97,7 @@ def list_keys(
             for key in store.run(load_keys)[1] or ()
             if (with_revoked or not key.is_revoked) and team in (None, key.team) and (not users or key.user in users)
         ]
-        _print_keys(keys, as_json)
+        _print_keys(keys, as_json, store.run(get_spend, get_month(time.time())))
 
 
 @app.command("set")
@@ -173,11 +176,12 @@ def _read_users(path: Path) -> list[str]:
     return users
 
 
-def _print_keys(keys: list["GatewayKey"], as_json: bool) -> None:
+def _print_keys(keys: list["GatewayKey"], as_json: bool, spend_by_scope: dict[str, float] | None = None) -> None:
     names = ("key_id", "user", "role", *(setting.name.lower() for setting in _Setting), "is_revoked")
     rows = [
         {name: getattr(key, name) for name in names}
         | {"created": str(datetime.fromtimestamp(key.creation_time, UTC).date())}
+        | ({} if spend_by_scope is None else {"spend": spend_by_scope.get(f"key:{key.key_id}", 0.0)})
         for key in sorted(keys, key=lambda key: (key.team or "", key.user or "", key.creation_time))
     ]
     used_names = {name for row in rows for name, value in row.items() if value not in (None, False)}

@@ -10,6 +10,7 @@ from fedrouter.formats.federation import ModelSpec, PriceChange, TokenPrice
 
 # Who stated a cost: the provider, the pool's list prices, the firm's own prices, or nobody.
 CostSource = Literal["provider", "list_price", "firm_price", "estimate"]
+Tool = Literal["web_search", "file_search", "code_execution", "image_generation"]
 PriceFactor = Annotated[float, msgspec.Meta(ge=0, le=1000)]
 CountT = TypeVar("CountT", float, NDArray[Any])
 
@@ -23,7 +24,8 @@ _CACHE_WRITE_FACTORS = {"": 1.25, "5m": 1.25, "30m": 1.25, "1h": 2.0, "12h": 2.5
 _ASSUMED_TIER_FACTORS = {"flex": 0.5, "batch": 0.5, "priority": 2.0, "fast": 2.0, "inference_geo_us": 1.1}
 _UNKNOWN_TIER_FACTOR = 6.0
 _ASSUMED_AUDIO_INPUT_FACTOR, _ASSUMED_AUDIO_OUTPUT_FACTOR = 17.0, 8.5
-_ASSUMED_WEB_SEARCH_PRICE = 0.014
+_ASSUMED_IMAGE_OUTPUT_FACTOR = 12.0
+_ASSUMED_TOOL_PRICES = {"web_search": 0.014, "file_search": 0.0025, "code_execution": 0.03, "image_generation": 0.25}
 
 
 class LongContextPrices(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -38,14 +40,18 @@ _ASSUMED_LONG_CONTEXT = LongContextPrices(200_000, 2.0, 1.5)
 
 
 class Surcharges(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, kw_only=True):
-    """What a model charges beyond its three token prices. `web_search_price` is in USD per search."""
+    """What a model charges beyond its three token prices. The last four prices are in USD per use of a tool."""
 
     long_context: LongContextPrices | None = None
     service_tiers: Mapping[str, PriceFactor] = {}
     cache_writes: Mapping[str, PriceFactor] = {}
     audio_input_price: TokenPrice | None = None
     audio_output_price: TokenPrice | None = None
+    image_output_price: TokenPrice | None = None
     web_search_price: TokenPrice | None = None
+    file_search_price: TokenPrice | None = None
+    code_execution_price: TokenPrice | None = None
+    image_generation_price: TokenPrice | None = None
 
 
 class Prices(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -85,8 +91,8 @@ class TokenUsage(msgspec.Struct, frozen=True, gc=False):
     """What one call used.
 
     `input_tokens` includes `cached_tokens`, `audio_input_tokens` and `cache_writes`, which has pairs of a lifetime
-    and a token count. `output_tokens` includes reasoning and `audio_output_tokens`. `service_tiers` omits the standard
-    tier.
+    and a token count. `output_tokens` includes reasoning, `audio_output_tokens` and `image_output_tokens`.
+    `service_tiers` omits the standard tier.
     """
 
     input_tokens: int
@@ -95,7 +101,8 @@ class TokenUsage(msgspec.Struct, frozen=True, gc=False):
     cache_writes: tuple[tuple[str, int], ...] = ()
     audio_input_tokens: int = 0
     audio_output_tokens: int = 0
-    web_search_count: int = 0
+    image_output_tokens: int = 0
+    tool_counts: tuple[tuple[Tool, int], ...] = ()
     service_tiers: tuple[str, ...] = ()
 
 
@@ -126,6 +133,9 @@ def compute_call_cost(usage: TokenUsage, prices: Prices) -> CallCost:
     if usage.audio_output_tokens:
         price = choose_value(surcharges.audio_output_price, _ASSUMED_AUDIO_OUTPUT_FACTOR * prices.output_price)
         output_cost += (price - prices.output_price) * usage.audio_output_tokens / TOKENS_PER_PRICE_UNIT
+    if usage.image_output_tokens:
+        price = choose_value(surcharges.image_output_price, _ASSUMED_IMAGE_OUTPUT_FACTOR * prices.output_price)
+        output_cost += (price - prices.output_price) * usage.image_output_tokens / TOKENS_PER_PRICE_UNIT
     long_context = surcharges.long_context or _ASSUMED_LONG_CONTEXT
     if usage.input_tokens > long_context.above_tokens:
         input_cost, output_cost = input_cost * long_context.input_factor, output_cost * long_context.output_factor
@@ -135,6 +145,6 @@ def compute_call_cost(usage: TokenUsage, prices: Prices) -> CallCost:
         amount *= choose_value(
             surcharges.service_tiers.get(tier), _ASSUMED_TIER_FACTORS.get(tier, _UNKNOWN_TIER_FACTOR)
         )
-    if usage.web_search_count:
-        amount += usage.web_search_count * choose_value(surcharges.web_search_price, _ASSUMED_WEB_SEARCH_PRICE)
+    for tool, count in usage.tool_counts:
+        amount += count * choose_value(getattr(surcharges, f"{tool}_price"), _ASSUMED_TOOL_PRICES[tool])
     return CallCost(amount, bool(assumed_values))

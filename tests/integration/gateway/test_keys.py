@@ -136,6 +136,23 @@ def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):
     assert [send_request(gateway, key, messages=messages).status_code for _ in range(2)] == [200, 429]
 
 
+def test_budgets_of_a_key_and_a_team_refuse_only_their_own_requests(gateway, upstream):
+    def count_answers(key):
+        statuses = [send_request(gateway, key, max_tokens=2).status_code for _ in range(6)]
+        assert set(statuses) <= {200, 402}
+        return statuses.count(200)
+
+    key = add_key(gateway, "--user=gus", "--monthly-budget=0.01")
+    team_keys = [add_key(gateway, f"--user={user}", "--team=probate") for user in ("hal", "ida")]
+    assert [count_answers(entry) for entry in (key, *team_keys)] == [2, 4, 0]
+    assert "team:probate" in send_request(gateway, team_keys[1]).text and create_completion(gateway).choices
+    assert run_key_command(gateway, "list", "--user=gus")[0]["spend"] == pytest.approx(0.01)
+    run_key_command(gateway, "set", key["key_id"], "--monthly-budget=1")
+    wait_until(lambda: send_request(gateway, key).is_success)
+    report = json.loads(run_command("gateway", "report", gateway.store_option, "--json").stdout)
+    assert {row["user"]: row["request_count"] for row in report["rows"] if row["team"] == "probate"} == {"hal": 4}
+
+
 @pytest.mark.parametrize("client", ["Acme Ltd", "ACME  ltd.", "Other; Acme Ltd", '["Other", "Acme Ltd"]'])
 def test_clients_providers_bind_every_fallback(services, gateway, upstream, client):
     assert create_completion(gateway, routing={"client": client}).fedrouter["provider"] == "local"

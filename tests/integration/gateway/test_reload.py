@@ -4,6 +4,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
+import openai
 import psutil
 import pytest
 
@@ -83,10 +84,16 @@ def test_invalid_file_keeps_the_last_config_even_for_a_new_worker(services, star
         assert "fedrouter_gateway_config_is_current 1.0" in gateway.http.get("/metrics").text
 
 
-def test_provider_key_changes_without_a_restart(services, start_gateway, write_config, upstream, tmp_path):
+def test_provider_key_and_budget_change_without_a_restart(services, start_gateway, write_config, upstream, tmp_path):
     def get_sent_key():
         create_completion(gateway)
         return upstream.requests[-1][0]["authorization"]
+
+    def is_refused():
+        try:
+            return not create_completion(gateway)
+        except openai.APIStatusError as error:
+            return error.code == "budget_spent"
 
     (tmp_path / "provider.key").write_text("old")
     entry = {"base_url": upstream.url, "api_key_file": "provider.key", "input_price": 1000, "output_price": 1000}
@@ -94,6 +101,10 @@ def test_provider_key_changes_without_a_restart(services, start_gateway, write_c
         assert get_sent_key() == "Bearer old"
         (tmp_path / "provider.key").write_text("new")
         wait_until(lambda: get_sent_key() == "Bearer new")
+        write_config({services.models[0]: entry}, monthly_budget=0.001)
+        wait_until(is_refused, 20)
+        write_config({services.models[0]: entry})
+        wait_until(lambda: not is_refused(), 20)
 
 
 def test_sighup_reloads_and_stops_no_process(gateway, upstream):

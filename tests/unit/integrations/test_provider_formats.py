@@ -83,6 +83,7 @@ def test_usage_is_priced_as_its_provider_defines_it(api, usage, expected_cost, e
         (LONG_USAGE, {}, 500_060, {"long_context": {"above_tokens": 272_000, "input_factor": 2}}, 250_040),
         (LONG_USAGE, {}, 500_060, {"long_context": {"above_tokens": 100_000, "output_factor": 5}}, 250_200),
         (CHAT_USAGE | AUDIO, {}, 50 + 850 + 24 + 136, {"audio_input_price": 5e5, "audio_output_price": 1e6}, 103),
+        (CHAT_USAGE | {"completion_tokens_details": {"image_tokens": 5}}, {}, 360, {"image_output_price": 1e6}, 125),
         (CHAT_USAGE | {"server_tool_use": {"web_search_requests": 100}}, {}, 141.4, {"web_search_price": 0.01}, 141),
     ],
 )  # fmt: skip
@@ -93,12 +94,20 @@ def test_undeclared_surcharge_is_assumed_and_flagged(usage, fields, assumed_cost
 
 
 @pytest.mark.parametrize(
-    ("item_type", "expected_cost", "is_estimate"),
-    [("web_search_call", 142, False), ("image_generation_call", 140, True)],
+    ("api", "item", "price_name", "use_count", "assumed_price"),
+    [
+        (RESPONSES_API, {"type": "web_search_call"}, "web_search_price", 2, 0.014),
+        (RESPONSES_API, {"type": "file_search_call"}, "file_search_price", 2, 0.0025),
+        (RESPONSES_API, {"type": "image_generation_call"}, "image_generation_price", 2, 0.25),
+        (RESPONSES_API, {"type": "code_interpreter_call"}, "code_execution_price", 1, 0.03),
+        (MESSAGES_API, {"type": "server_tool_use", "name": "bash_code_execution"}, "code_execution_price", 1, 0.03),
+    ],
 )
-def test_tool_of_the_responses_api_is_priced_or_flagged(item_type, expected_cost, is_estimate):
-    usage = price_reply(RESPONSES_API, TYPED_USAGE, {"web_search_price": 1}, output=[{"type": item_type}] * 2)
-    assert (usage.cost, usage.is_estimate) == (expected_cost, is_estimate)
+def test_providers_tool_has_its_declared_price_or_an_assumed_one(api, item, price_name, use_count, assumed_price):
+    fields = {api.answer_field: [item] * 2}
+    assumed, declared = (price_reply(api, TYPED_USAGE, entry, **fields) for entry in (None, {price_name: 1}))
+    assert (assumed.cost, assumed.is_estimate) == (pytest.approx(140 + use_count * assumed_price), True)
+    assert (declared.cost, declared.is_estimate) == (140 + use_count, False)
 
 
 @pytest.mark.parametrize(("model", "expected_cost"), [("twice", 100 + 280), ("unknown", 100 + 420)])

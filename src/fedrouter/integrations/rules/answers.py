@@ -196,6 +196,8 @@ class Answer:
             self.identifiers.append(entry.get("call_id") or entry.get("id"))
         elif entry.get("type") in SERVER_TOOL_CALL_TYPES:
             self.identifiers.append(entry.get("id"))
+            if entry["type"] == "server_tool_use" and str(entry.get("name")).endswith("code_execution"):
+                self.usage.count_code_execution()
         content = entry.get("content") or entry.get("text")
         if isinstance(content, str):
             self.text_parts.append(content)

@@ -4,7 +4,7 @@ import re
 from collections.abc import Iterable
 from typing import Any
 
-from fedrouter.formats.pricing import TokenUsage
+from fedrouter.formats.pricing import TokenUsage, Tool
 
 TIER_FIELDS = "service_tier", "speed"
 _MAX_TOKEN_COUNT = 2**31 - 1
@@ -12,7 +12,11 @@ _MAX_COST = 1e6
 _TICKS_PER_USD = 1e10
 _STANDARD_TIERS = (None, "", "auto", "default", "standard", "scale", "on_demand")
 _match_lifetime = re.compile(r"(?:ephemeral|ttl)_(\w+?)(?:_input)?_tokens").fullmatch
-_UNPRICED_ITEM_TYPES = ("file_search_call", "code_interpreter_call", "image_generation_call")
+_TOOLS_BY_ITEM_TYPE: dict[str, Tool] = {
+    "web_search_call": "web_search",
+    "file_search_call": "file_search",
+    "image_generation_call": "image_generation",
+}
 # The Messages API reports the tokens of these only in `usage.iterations`.
 _OMITTED_ITERATIONS = ("compaction", "advisor_message")
 
@@ -28,14 +32,15 @@ class ReportedUsage:
     output_tokens: int | None = None
     cost: float | None = None
     model: str | None = None
-    cached_tokens = audio_input_tokens = audio_output_tokens = web_search_count = 0
-    is_estimate = _is_inconsistent = _has_unpriced_use = False
+    cached_tokens = audio_input_tokens = audio_output_tokens = image_output_tokens = 0
+    is_estimate = _is_inconsistent = _has_uncounted_search = False
     uses_stated_cost = True
 
     def __init__(self) -> None:
         self.iterations: list[ReportedUsage] = []
         self.cache_writes: dict[str, int] = {}
         self._tiers: dict[str, str] = {}
+        self._tool_counts: dict[Tool, int] = {}
         self._fields: dict[str, Any] = {}
 
     def read_usage(self, usage: object) -> None:
@@ -47,7 +52,8 @@ class ReportedUsage:
         input_details, output_details = (fields.get(f"{name}_tokens_details") for name in (input_name, output_name))
         self._read_input(_get_count(fields, f"{input_name}_tokens"), input_details)
         self._read_output(_get_count(fields, f"{output_name}_tokens"), output_details)
-        self.web_search_count = _get_count(fields.get("server_tool_use"), "web_search_requests") or 0
+        if search_count := _get_count(fields.get("server_tool_use"), "web_search_requests"):
+            self._tool_counts["web_search"] = search_count
         self.cost = _read_cost(fields) if self.uses_stated_cost else None
         self.read_service_tier(fields)
         self._read_iterations(get_objects(fields.get("iterations")))
@@ -63,12 +69,20 @@ class ReportedUsage:
     def read_tool_use(self, items: list[dict[str, Any]]) -> None:
         """The Responses API shows its own tools only as output items."""
         item_types = [item.get("type") for item in items]
-        self.web_search_count = max(self.web_search_count, item_types.count("web_search_call"))
-        self._has_unpriced_use |= any(item_type in _UNPRICED_ITEM_TYPES for item_type in item_types)
+        for item_type, tool in _TOOLS_BY_ITEM_TYPE.items():
+            if count := item_types.count(item_type):
+                self._tool_counts[tool] = max(count, self._tool_counts.get(tool, 0))
+        if "code_interpreter_call" in item_types:
+            self.count_code_execution()
+
+    def count_code_execution(self) -> None:
+        """A provider bills the container, however often an answer runs code in it."""
+        self._tool_counts["code_execution"] = 1
 
     def expect_web_search(self) -> None:
-        """A chat reply has no count of the searches that its request enabled."""
-        self._has_unpriced_use |= not self.web_search_count
+        """A chat reply has no count of the searches that its request enabled, so one is assumed."""
+        if "web_search" not in self._tool_counts:
+            self._tool_counts["web_search"], self._has_uncounted_search = 1, True
 
     def discard_placeholders(self, output_size: int) -> None:
         """Some servers write 0 for a count that they lack. An answer with `output_size` characters has neither 0."""
@@ -77,14 +91,14 @@ class ReportedUsage:
 
     def has_estimated_counts(self) -> bool:
         has_counts = self.input_tokens is not None and self.output_tokens is not None
-        return self.is_estimate or self._is_inconsistent or self._has_unpriced_use or not has_counts
+        return self.is_estimate or self._is_inconsistent or self._has_uncounted_search or not has_counts
 
     def count_tokens(self, default_input_tokens: int, default_output_tokens: int) -> TokenUsage:
         return TokenUsage(
             default_input_tokens if self.input_tokens is None else self.input_tokens, self.cached_tokens,
             default_output_tokens if self.output_tokens is None else self.output_tokens,
-            tuple(self.cache_writes.items()), self.audio_input_tokens, self.audio_output_tokens, self.web_search_count,
-            select_special_tiers(self._tiers.values()),
+            tuple(self.cache_writes.items()), self.audio_input_tokens, self.audio_output_tokens,
+            self.image_output_tokens, tuple(self._tool_counts.items()), select_special_tiers(self._tiers.values()),
         )  # fmt: skip
 
     def _read_input(self, input_tokens: int | None, details: Any) -> None:
@@ -122,7 +136,7 @@ class ReportedUsage:
     def _read_output(self, output_tokens: int | None, details: object) -> None:
         """xAI and Gemini omit reasoning from the output's count, and include it in `total_tokens`."""
         self.audio_output_tokens = _get_count(details, "audio_tokens") or 0
-        self._has_unpriced_use |= bool(_get_count(details, "image_tokens"))
+        self.image_output_tokens = _get_count(details, "image_tokens") or 0
         reasoning_tokens = _get_count(details, "reasoning_tokens") or 0
         total_tokens = _get_count(self._fields, "total_tokens") or 0
         excess = 0 if self.input_tokens is None else total_tokens - self.input_tokens - (output_tokens or 0)
