@@ -1,0 +1,53 @@
+"""With a shared store, the client exchanges blend, grades and erasures with nodes whose directories it never sees."""
+
+import json
+
+import pytest
+
+from fedrouter import RouterClient
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.errors import NotFoundError
+from fedrouter.formats.credentials import load_credentials
+from tests.integration.test_client_run import run_process
+from tests.support.client_logs import create_rows
+from tests.support.cluster import run_command, wait_until
+
+pytestmark = pytest.mark.replicated
+
+
+def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, tmp_path):
+    store_option, log_path = f"--store-url={postgres_database_url}", tmp_path / "log.parquet"
+    cluster = create_cluster(router_count=2, router_arguments=[store_option])
+    create_rows(400).write_parquet(log_path)
+    options = f"--credentials={tmp_path / 'firm.json'}", f"--state-directory={tmp_path / 'state'}"
+    embeddings, (first_node, second_node) = create_rows(30, seed=1).embedding, cluster.routers
+    with (
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        RouterClient([first_node.url], first_node.token) as first,
+        RouterClient([second_node.url], second_node.token) as second,
+    ):
+        admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        with run_process(
+            tmp_path / "client.log", "client", "run", log_path, *options, store_option, "--poll-seconds=0.1"
+        ):
+            admin.wait_for_round(admin.open_round().round_id)
+            wait_until(lambda: all(node.route(embeddings[0]).blend_digest for node in (first, second)))
+        decision_ids = [first.route(embedding, client="Roe").decision_id for embedding in embeddings]
+        for decision_id in decision_ids[1:]:
+            second.send_feedback(decision_id, quality=1.0, cost=0.003)
+        admin.open_round()
+        result = run_command("client", "upload", log_path, *options, store_option, "--json")
+        assert json.loads(result.stdout)["statistics"]["row_count"] == 429
+        blend_digest = wait_until(lambda: first.get_table_info().blend_digest)
+
+        result = run_command("client", "erase", *options, store_option, "--client=Roe", "--unattributed=keep", "--json")
+        report = json.loads(result.stdout)
+        assert [report[f"{name}_count"] for name in ("feedback_row", "audit_record", "blend_row")] == [29, 30, 29]
+        wait_until(lambda: first.get_table_info().blend_digest not in (None, blend_digest))
+        with pytest.raises(NotFoundError):
+            second.send_feedback(decision_ids[0], quality=1.0, cost=0.003)
+
+        admin.add_firm("other", 1)
+        admin.add_node("other-node", "other").save(tmp_path / "other.json")
+    result = run_command("audit", "replay", f"--credentials={tmp_path / 'other.json'}", store_option, expected_status=1)
+    assert "belongs to firm='firm'" in result.stderr
