@@ -17,4 +17,4 @@ the copy. Nothing has left the machine in between, so node and coordinator are i
 so no wait helps. Refusing to apply a block during an outage would send queries to the model in every outage, not only in this one. A further copy on the same disk
 is reverted with it. A `--floor-directory` on a disk that is never restored does keep the block, and the Compose file uses one.
 
-**Test.** `test_block_from_an_outage_survives_a_reboot_on_an_old_disk`, a strict `xfail`.
+**Test.** `test_block_from_an_outage_survives_a_reboot_on_an_old_disk` passes with a shared [firm store](firm-store.md). For a lone node this is a [limit](lone-node-limits.md).

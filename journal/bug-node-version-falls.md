@@ -18,7 +18,7 @@ write it is ignored, since a full `/dev/shm` is one reason to name another direc
 **Test.** `test_backup_of_both_directories_confirms_nothing`, and
 `test_version_does_not_fall_when_a_snapshot_holds_both_directories_of_a_node` without `is_rebooted`, on real processes.
 
-**Open.** The fix fails if the machine also reboots, or a container gets a new `/dev/shm`. That case of the test is a strict `xfail`.
+**Limit.** The fix fails if the machine also reboots, or a container gets a new `/dev/shm`. Only a shared [firm store](firm-store.md) passes that case of the test.
 In one history, the node stops at version 5 and reboots during an outage. In another, a snapshot is taken at that stop, the node serves
 version 6, and it reboots on the snapshot during an outage. It reads the same bytes, inodes and clock in both, and reaches nobody. Waiting is
 safe in both, and is what a node does by default and under the systemd units. A durable `--floor-directory` exists only to make
@@ -46,4 +46,4 @@ ordinary reboot of both machines needs no operator. Now take the history in whic
 memories and clocks are the same after the reboots, so it gives v too. A wait or a margin of any fixed length only changes v, and a longer clock step
 defeats it. Capping versions by the monotonic clock would pass the test's step in a running coordinator, but not a clock that is wrong at a
 start, and would break the rule that a version is at least the Unix time after a slow clock is corrected. A `RouterClient` that has returned the
-lost version still refuses the lower one. `test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind` is a strict `xfail`.
+lost version still refuses the lower one. `test_version_does_not_fall_when_every_disk_is_old_and_the_clock_is_behind` checks that, and that a shared firm store prevents the fall.

@@ -17,5 +17,4 @@ A warning about such arguments: two earlier ones, for [blocked reads](bug-disk-b
 Each overlooked a channel that still worked, the shared memory and an overwrite in place. The histories above revert or cut every channel, which is why they name
 all four sources. The coordinator cannot be a further one for erasures, since nothing per query or per client may reach it.
 
-A second model, which did not write these arguments, agrees with all five for a lone node. The first three stay among the known issues, because a firm with
-several machines has the information that would tell the histories apart, and cannot yet use it.
+A second model, which did not write these arguments, agrees with all five for a lone node. A shared [firm store](firm-store.md) fixes all five. For a lone node they stand in `docs/guarantees.md`.

@@ -101,6 +101,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} has not reached a coordinator for 5 minutes, and serves its last table."
+      - alert: FirmStoreOutOfContact
+        expr: time() - (fedrouter_router_store_sync_timestamp_seconds > 0) > 30
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} cannot send its audit log to the firm store, and may lack blocks and erasures. See its log."
       - alert: RouterTokenRefused
         expr: fedrouter_router_sync_state{state="refused"} == 1
         for: 1m

@@ -1,0 +1,60 @@
+# A node's state in the firm store
+
+Code: `firm_store/`, `database/`, `router/shared_store/`. Tests: `tests/unit/firm_store/`, `tests/integration/router/test_shared_store.py`, `test_firm_cluster.py`.
+
+**Problem.** A node's table, blocks, erasures and audit log had one disk. A node that rebooted during a coordinator outage answered 503 while its sibling served. An erasure on
+one of two gateways exited 0 and left 24 rows on the other. [lone-node-limits.md](lone-node-limits.md) shows that no rule on the node can fix this: it needs a fifth source.
+
+## The core
+
+The coordinator's transactions already had the cures for PostgreSQL's lost commits ([postgres-transactions.md](postgres-transactions.md)), so they moved to `database/` and serve both
+stores. A *topic* is a module with its own tables and advisory lock, created at its first transaction. That transaction reads first and takes the schema lock only if something is
+missing, so a process can start on a full disk.
+
+A gateway forks after it has opened its store. A child inherits SQLite's record of POSIX locks that it does not hold, so every connection is closed before a fork.
+
+## Decisions
+
+These were chosen by argument, unless a number is given.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| Whose floor? | The firm's highest recorded version is the floor of every starting node | One floor per node needs an identity that survives an empty disk and a new host name, which is the weakness of the coordinator's copy of the blocks. The firm's maximum is at least each node's, and its table is the only one that must be kept |
+| When to record | Before the table is written to the data directory | After it, a crash in between leaves a file that a restart serves during an outage of the store, unrecorded |
+| A start that finds its second floor | Tries the store once, then goes on without it | Serving at once would skip a block from while it was stopped, and would miss a snapshot that holds both directories |
+| A lone node's table, blocks and audit log | Stay files | A SQLite file on the same disk proves nothing more, doubles each audit write, and gives up the files' behavior on a full or stalled disk |
+| How a command knows that nodes have applied it | It raises a revision, which each node reports for three steps: applied, redacted, audit sent | Sleeping for a poll interval is wrong for a paused node, and says nothing of a redaction that takes a minute |
+| A node that does not report | Is listed, and the command exits 0 | It cannot be told from a stopped one, so exit 75 would make every command fail after a node's retirement |
+| Erased text and a paused or cut-off gateway | Its judge needs a lease of 3 s from its last poll, and a command waits 4 s for a silent node | Decisions cannot take such a lease, because they must go on while the store is down |
+| Merging the nodes' block lists | A node adds blocks, and never lifts one | With "the latest entry wins", a node that once blocked and unblocked a model would lift another node's block when both joined |
+| What replay needs of a blend | The blended table | The blend is larger, and holds rows, so each erasure would have to rewrite a month of them. Neither is signed |
+| Reading stored segments | They become memory files, and the existing reader, replay and redaction run on those | A second implementation over rows; or an export to a temporary directory, which puts queries on the auditor's disk |
+| An upload that races an erasure | It carries the count of erasures that it has applied, and redacts its bytes in memory until the file is redacted | Waiting for the file's redaction would stop uploads for the length of a scan, and break the 5 s bound |
+| The follower's priority | Normal with a shared store | In idle time it cannot promise 5 s on saturated cores. A reply can now wait for a scheduler tick while a table is prepared ([routing-latency.md](routing-latency.md)) |
+
+## Measurements
+
+`python -m benchmarks.routing.firm_store`, on 32 cores with a load average of 45 to 65 from other work. The first run of the lone node compiled kernels, and is left out.
+
+| | Lone node | With the store | Largest lag |
+|---|---|---|---|
+| 300 decisions/s | 0.072, 0.073 cores | 0.092 to 0.102 | 1.06 s |
+| 30,000 decisions/s | 0.175 to 0.182 | 0.252 to 0.260 | 1.99 s |
+
+Erasing 9,090 of 909,000 records took 113 s under the profiler, of which 54 s compared every record with every erased query in the search for unattributed ones. An audit record with
+another client's label can never be one, so it is now skipped, and the command takes 26 s. The rest is six passes over the store: loading, hashing each decision ID, and converting the
+queries. An index of labels per chunk was not built. A chunk holds a second of mixed traffic, so a client with 1% of 100 requests a second is in 63% of them, and one unlabeled request makes a chunk a
+candidate for every erasure. At 35,000 records a second, ten million decisions a day for 30 days take over two hours, so a firm of that size needs a shorter retention or a scan of the labels alone.
+
+## What the store did not make needless
+
+The plan was to delete the copies in `/dev/shm`. Each has a history that still needs it:
+
+| File | Lone node | With a shared store |
+|---|---|---|
+| Second floor, table copy | A restart during a coordinator outage | A restart while the store is down |
+| Second block list and erasure log | A restored data directory | The same, while the store is down |
+| Third floor | A snapshot of `--floor-directory` | The same, while the store is down |
+| The coordinator's copy of the blocks; the client's delivery of erasures | A reboot on an old disk | Not needed, but it is the same code |
+
+So `router/` grew. What went is the procedure for users: links, `rsync`, a command for each node, and moving the state directory for an erasure.
