@@ -20,7 +20,7 @@ from fedrouter.policy.table.reference import apply_quality_link
 _MAX_REGION_VARIANCE = 0.2
 # Each model with a linear term adds a feature to every decision.
 _MAX_LINEAR_MODEL_COUNT, _MIN_LINEAR_ROW_COUNT = 11, 100
-_SOLVER_STEP_COUNT = 20
+_SOLVER_STEP_COUNT, _WEIGHT_LEVEL_COUNT = 20, 16
 
 
 def add_preferences(
@@ -63,8 +63,7 @@ def _add_linear_term(
     model_rows = [np.flatnonzero((models == model) & (precisions > 0)) for model in selected]
     totals = np.array([sum_in_order(precisions[rows]) for rows in model_rows])
     moments = [
-        _sum_moments(queries[rows] * inverse_norms[rows, None], gradients[rows], precisions[rows])
-        for rows in model_rows
+        _sum_moments(queries[rows], inverse_norms[rows], gradients[rows], precisions[rows]) for rows in model_rows
     ]
     centers, scores, grams = map(np.array, zip(*moments, strict=True))
     slopes = _solve_slopes(scores, grams, totals / sum_in_order(totals))
@@ -81,14 +80,18 @@ def _add_linear_term(
     return _append_features(replace(arrays, quality_scores=scores), slopes, loadings, center), gradients
 
 
-def _sum_moments(queries: Floats, gradients: Floats, precisions: Floats) -> tuple[Floats, Floats, Floats]:
-    """Return the mean of `queries` [n, D], and around it the gradient [D] and the information [D, D] of a slope."""
-    total, roots = sum_in_order(precisions), np.sqrt(precisions)
-    columns = np.column_stack([queries * roots[:, None], roots, gradients / roots])
-    products = multiply_matrices(columns.T, columns)
-    center = products[-2, :-2] / total
-    centered = products[:, :-2] - np.outer(products[:, -2], center)
-    return center, centered[-1], centered[:-2]
+def _sum_moments(
+    queries: NDArray[np.int8], inverse_norms: Floats, gradients: Floats, precisions: Floats
+) -> tuple[Floats, Floats, Floats]:
+    """Return the mean of the unit queries, and around it the gradient [D] and the information [D, D] of a slope."""
+    weights, total = np.sqrt(precisions) * inverse_norms, sum_in_order(precisions)
+    # These integers have exact sums of products, in any order.
+    rows = np.rint(queries * (weights * (_WEIGHT_LEVEL_COUNT / weights.max()))[:, None])
+    unit, factors = weights.max() / _WEIGHT_LEVEL_COUNT, np.array([precisions, gradients]) / np.sqrt(precisions)
+    factor_unit = np.abs(factors).max() / 2**20
+    sums, score = np.rint(factors / factor_unit) @ rows * (unit * factor_unit)
+    center = sums / total
+    return center, score - sum_in_order(gradients) * center, rows.T @ rows * (unit * unit) - np.outer(sums, center)
 
 
 def _solve_slopes(scores: Floats, grams: Floats, shares: Floats) -> Floats:
