@@ -16,6 +16,7 @@ from fedrouter.firm_store.usage import IS_LIVE, spend, writers
 from fedrouter.formats.usage import FIRM_SCOPE
 
 TOPIC = Topic("leases", dependencies=(usage.TOPIC,))
+_CONTROLLER_TOPIC = Topic("budget", dependencies=(usage.TOPIC,))
 
 AccountKey = tuple[str, str]  # The month and the scope.
 
@@ -62,7 +63,7 @@ def renew_leases(
         bulk.insert_rows(connection, spend, sorted((*row, writer_id) for row in rows), _SET_LEASES, names)
 
 
-@TOPIC.procedure("exclusive")
+@_CONTROLLER_TOPIC.procedure("exclusive")
 def update_controller(connection: Connection, month: str, update_state: Callable[[str, int, float], str]) -> None:
     """Call `update_state` with the budget controller's state as JSON, and the firm's call count and cost."""
     sums = select(func.sum(spend.c.call_count), func.sum(spend.c.cost))

@@ -66,10 +66,10 @@ class ConversationIndex:
 
     async def find_turn(self, keys: Sequence[int], has_identifiers: bool) -> PreviousTurn | None:
         """Return the latest turn under the first of `keys` that has any. Concurrent calls share a query."""
-        local_turns = [self._find_local_turn(key) for key in keys]
-        needs_store = self._store.is_shared or (has_identifiers and not any(local_turns))
+        needs_store = self._store.is_shared or (has_identifiers and not any(map(self._find_local_turn, keys)))
         stored_turns = await self._find_stored_turns(keys) if needs_store else {}
-        for key, turn in zip(keys, local_turns, strict=True):
+        for key in keys:
+            turn = self._find_local_turn(key)
             if (stored := stored_turns.get(_to_signed(key))) and stored.model in self._hashes_by_model:
                 age_seconds = time.time() - stored.time
                 if turn is None or age_seconds < turn.age_seconds:

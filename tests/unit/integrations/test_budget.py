@@ -126,6 +126,14 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, monkeypatch):
     asyncio.run(start_call(recorder, 5))
 
 
+def test_thousands_of_scopes_have_leases_before_an_outage(open_recorder, firm_store):
+    recorder = open_recorder(None, **{f"key_{index}": 1000 for index in range(5000)})
+    asyncio.run(start_call(recorder, 1, Caller(key="0")))
+    with stop_store(firm_store):
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        asyncio.run(asyncio.wait_for(start_call(recorder, 1, Caller(key="4999")), 20))
+
+
 def test_spent_budget_stays_spent_during_an_outage(open_recorder, firm_store):
     recorder = open_recorder(1)
     assert asyncio.run(spend_budget(recorder, 1, 0.5)) == 2

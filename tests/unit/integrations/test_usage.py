@@ -17,7 +17,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.firm_store import erasures, usage
+from fedrouter.firm_store import conversations, erasures, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import create_erasure_entry
@@ -32,6 +32,7 @@ from fedrouter.integrations.usage import call_log
 from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.call_log import LOG_SUFFIX, LogEntry
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.migration import migrate_conversations
 from fedrouter.integrations.usage.reading import list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
@@ -126,6 +127,28 @@ def test_migration_counts_once_although_a_backup_returns(firm_store, tmp_path):
         assert not list(tmp_path.glob("usage/*"))
         assert firm_store.run(usage.get_spend, "2027-02") == {"firm": 3.75}
     assert [find_record(firm_store, None, record.decision_id) for record in RECORDS] == RECORDS
+
+
+def test_directory_of_a_killed_gateway_of_release_0_3_4_opens(firm_store, tmp_path):
+    """It has an answer and its judge's call, and calls that were waiting, streaming and refused."""
+    shutil.copytree(FIXTURES / "gateway-0.3.4", tmp_path, dirs_exist_ok=True)
+    ship_logs(firm_store, tmp_path)
+    rows = {(row.model, row.client, row.outcome): row.cost for row in list_totals(firm_store, None, ["2027-02"])}
+    assert rows == {
+        ("small", "Acme", "answer"): 1,
+        ("large", "Acme", "unanswered"): 2,
+        ("small", "Beta", "unanswered"): 4,
+        ("small", "Beta", "answer"): 8,
+    }
+    assert UsageLabels(firm_store).redact_records(create_erasure_entry({"client": ["Acme"]})) == 2
+    assert {row.client for row in list_totals(firm_store, None, ["2027-02"])} == {"", "Beta"}
+    migrate_conversations(firm_store, tmp_path, ["small", "large"])
+    turns = firm_store.run(conversations.find_turns, [2, 1 - 2**63]).values()
+    assert {(turn.model, turn.token_count, turn.time) for turn in turns} == {
+        ("small", 5, FEBRUARY),
+        ("large", 1234, FEBRUARY),
+    }
+    assert not [*tmp_path.glob("usage/*"), *tmp_path.glob("conversations*")]
 
 
 def test_log_of_this_release_opens(firm_store, tmp_path):

@@ -105,11 +105,11 @@ class UsageRecorder:
         try:
             for attempt_index in range(2**31):
                 with writer.mutex:
-                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), writer.is_offline)
+                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
                 if verdict is Verdict.GRANTED:
                     break
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
-                if attempt_index % 2 or writer.is_offline:
+                if attempt_index % 2 or not writer.can_renew():
                     await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
                 else:
                     await writer.wait_for_commit(writer.start_commit())
@@ -159,7 +159,7 @@ class UsageRecorder:
                 writer.leases.add_cost(get_month(record.time), record.get_caller().list_scopes(), record.cost)
             if (reservation := self._reservations.pop(record.decision_id, None)) is not None:
                 writer.leases.release_reservation(reservation)
-        if writer.leases.is_urgent and not writer.is_offline:
+        if writer.leases.is_urgent and writer.can_renew():
             writer.start_commit()
 
     def append_grade(self, record: UsageRecord, quality: float) -> None:
@@ -222,7 +222,7 @@ class UsageRecorder:
         if reservation.verdict is Verdict.SPENT:
             raise BudgetExhaustedError(f"{budget} is spent")
         if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:
-            is_offline = writer.is_offline or not writer.may_lease
+            is_offline = not (writer.can_renew() and writer.may_lease)
             cause = "the firm store cannot renew its lease" if is_offline else "calls in progress may spend the rest"
             raise RetryLaterError(
                 f"{budget} admitted no request within {_ADMISSION_TIMEOUT_SECONDS:g} s: {cause}",

@@ -8,7 +8,7 @@ import math
 import threading
 import time
 import uuid
-from collections.abc import Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -48,7 +48,7 @@ class Writer:
         # These depend on a prompt, so they stay off this machine's disk.
         self._pending_turns = collections.deque[Turn](maxlen=_MAX_PENDING_COUNT)
         self._sequence = self._shipped_sequence = 0
-        self._has_dropped_entries = self._is_renewal_due = False
+        self._has_dropped_entries = self._is_renewal_due = self._has_renewal_failed = False
         self._heartbeat_time = -math.inf
         self._snapshot_state: object = None
         self._commits = RecordLog[None](
@@ -74,6 +74,9 @@ class Writer:
             self._sequence += 1
             self._log.append_entry(entry := LogEntry(self._sequence, turns=logged_turns))
             self._pending_entries.append(entry)
+
+    def can_renew(self) -> bool:
+        return not (self.is_offline or self._has_renewal_failed)
 
     def start_commit(self, should_renew: bool = False) -> int:
         """Return a position for `wait_for_commit`."""
@@ -127,20 +130,14 @@ class Writer:
 
     def _commit_group(self, _: object) -> None:
         """A second attempt keeps one broken connection from passing for an outage."""
-        for is_last_attempt in (self.is_offline, True):
-            try:
-                self._ship_entries()
-                if self.may_lease and (self._is_renewal_due or self.leases.is_urgent):
-                    self._renew_leases()
-            except Exception as error:
-                if not is_last_attempt:
-                    continue
-                if not self.is_offline:
-                    _logger.error("usage waits for the firm store", extra={"error": str(error)})
-                self.is_offline = True
-            else:
-                self.is_offline = False
-            return
+        was_offline, error = self.is_offline, _run_step(self._ship_entries)
+        if error is not None and not was_offline and (error := _run_step(self._ship_entries)) is not None:
+            _logger.error("usage waits for the firm store", extra={"error": str(error)})
+        self.is_offline = error is not None
+        if not self.is_offline and self.may_lease and (self._is_renewal_due or self.leases.is_urgent):
+            if (error := _run_step(self._renew_leases)) is not None and not self._has_renewal_failed:
+                _logger.error("budget leases cannot be renewed", extra={"error": str(error)})
+            self._has_renewal_failed = error is not None
 
     def _ship_entries(self) -> None:
         while self._has_dropped_entries:
@@ -205,3 +202,12 @@ class Writer:
             if renewal is not None:
                 with self.mutex:
                     self.leases.finish_renewal(renewal, is_committed)
+
+
+def _run_step(step: Callable[[], None]) -> Exception | None:
+    """Any error must leave the entries queued, and their requests with the local log."""
+    try:
+        step()
+    except Exception as error:
+        return error
+    return None

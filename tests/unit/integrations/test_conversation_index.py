@@ -1,0 +1,75 @@
+"""Where a conversation's model is remembered."""
+
+import asyncio
+import contextlib
+import os
+from unittest import mock
+
+import pytest
+
+from fedrouter.firm_store import conversations, usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.integrations.conversation_index import ConversationIndex
+from fedrouter.integrations.usage.recorder import UsageRecorder
+from tests.support.cluster import wait_until
+from tests.support.gateway import clear_volatile_state
+from tests.support.routing import fail_writing
+from tests.support.usage import stop_store
+
+PROMPT_KEY, ID_KEY = 2**64 - 1, 7
+
+
+@pytest.fixture
+def open_index(store_url, tmp_path):
+    def open_index(machine="a"):
+        (directory := tmp_path / machine).mkdir(exist_ok=True)
+        store = stack.enter_context(FirmStore(store_url, directory))
+        recorder = stack.enter_context(contextlib.closing(UsageRecorder(store, directory)))
+        (index := ConversationIndex(store, directory, recorder)).add_models("ab")
+        recorder.start_syncing()
+        return index, recorder, store
+
+    with contextlib.ExitStack() as stack:
+        yield open_index
+
+
+def find_turn(index, *keys):
+    turn = asyncio.run(index.find_turn(keys, has_identifiers=True))
+    return turn and (turn.model, turn.token_count, turn.tag)
+
+
+def test_reboot_keeps_ids_and_only_a_shared_store_gets_a_prompts_hash(open_index, tmp_path):
+    index, recorder, store = open_index()
+    index.record_turn({PROMPT_KEY: 10, ID_KEY: 20}, [ID_KEY], "b", tag=3)
+    assert [find_turn(index, key) for key in (PROMPT_KEY, ID_KEY)] == [("b", 10, 3), ("b", 20, 3)]
+    recorder.close()
+    clear_volatile_state(tmp_path / "a")
+    index = open_index()[0]
+    assert find_turn(index, ID_KEY) == ("b", 20, 3)
+    assert find_turn(index, PROMPT_KEY) == (("b", 10, 3) if store.is_shared else None)
+    index.record_turn({ID_KEY: 30}, [ID_KEY], "a")
+    assert find_turn(index, 8, ID_KEY) == ("a", 30, 0)
+
+
+def test_turn_that_a_full_disk_has_refused_is_stored_later(open_index):
+    index, recorder, store = open_index()
+    with stop_store(store), mock.patch.object(os, "pwrite", fail_writing):
+        index.record_turn({ID_KEY: 20}, [ID_KEY], "b")
+        asyncio.run(recorder.flush_records())
+    assert wait_until(lambda: store.run(conversations.find_turns, [ID_KEY]))[ID_KEY].model == "b"
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_latest_turn_of_any_machine_wins_and_an_outage_leaves_the_own(open_index):
+    (first, first_recorder, first_store), (second, second_recorder, store) = open_index("a"), open_index("b")
+    with stop_store(first_store):
+        first.record_turn({ID_KEY: 10}, [ID_KEY], "a")
+        assert find_turn(first, ID_KEY) == ("a", 10, 0)
+        second.record_turn({ID_KEY: 20, PROMPT_KEY: 5}, [ID_KEY], "b")
+        asyncio.run(second_recorder.flush_records())
+    first_recorder.start_syncing().commit_now()
+    assert [find_turn(index, ID_KEY) for index in (first, second)] == [("b", 20, 0)] * 2
+    turns = store.run(conversations.find_turns, [ID_KEY])
+    store.run(usage.delete_expired_rows, turns[ID_KEY].time + 2 * 86_400)
+    assert store.run(conversations.find_turns, [ID_KEY, -1]) == turns
