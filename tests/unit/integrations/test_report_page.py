@@ -1,5 +1,6 @@
 """The page's figures against the records that they come from, and the page in a browser."""
 
+from collections import Counter
 from datetime import UTC, datetime
 
 import pytest
@@ -53,6 +54,9 @@ def test_figures_are_the_sums_of_the_records(firm_store):
     # The mix of 5:3:2 costs 0.5 * 0.04 + 0.3 * 0.2 + 0.2 of the baseline.
     assert overview.findings.holdout.saving.low < 0.72 < overview.findings.holdout.saving.high
     assert [drop.model for drop in overview.findings.grade_drops] == ["", "small"]
+    calls = [(entry.client, entry.provider, entry.call_counts["answer"]) for entry in overview.recipients]
+    assert {entry[:2]: entry[2] for entry in calls} == Counter((record.client, record.provider) for record in RECORDS)
+    assert "too many clients" in render_page(UsageReader(firm_store, None, "2026-06").read_overview(None, None, 42))
     assert UsageReader(firm_store, None, "2026-05").read_findings().grade_drops == []
 
 

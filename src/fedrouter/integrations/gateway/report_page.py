@@ -21,6 +21,7 @@ _HEADER_LINES = (
 _CHALLENGE_LINE = b'www-authenticate: Basic realm="fedrouter report", charset="UTF-8"\r\n'
 # Each build takes a thread, and slows the worker's event loop.
 _MAX_BUILD_COUNT = 2
+_MAX_CLIENT_COUNT = 500
 
 
 class ReportPage:
@@ -44,7 +45,9 @@ class ReportPage:
         connection.reply_from_task(_encode_page(build))
 
     def _build_page(self, month: str, client: str | None) -> str:
-        overview = UsageReader(self._store, None, month).read_overview(self._get_baseline_model(), client)
+        overview = UsageReader(self._store, None, month).read_overview(
+            self._get_baseline_model(), client, _MAX_CLIENT_COUNT
+        )
         return render_page(overview, is_served=True)
 
 

@@ -1,7 +1,7 @@
 """Collects the figures of the page from the firm store."""
 
 import contextlib
-import heapq
+import math
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from datetime import date, timedelta
@@ -13,7 +13,7 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage import Gap
-from fedrouter.firm_store.usage_sums import sum_totals
+from fedrouter.firm_store.usage_sums import list_clients, list_deliveries, sum_totals
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import get_day
@@ -79,7 +79,7 @@ class Overview(msgspec.Struct, frozen=True):
     findings: Findings
     gaps: list[Gap]
     client: str | None
-    recipients: list[Recipient]
+    recipients: list[Recipient] | None
 
 
 class UsageReader:
@@ -110,15 +110,17 @@ class UsageReader:
         )
 
     def read_recipients(self, client: str | None) -> list[Recipient]:
-        filters = {}
+        labels = None
         if client:
-            filters["client"] = recipients.select_labels(
-                {total.client for total in self._sum_totals(["client"], {})}, client
-            )
-        return recipients.list_recipients(self._sum_totals(recipients.KEY_NAMES, filters))
+            all_labels = {*self._store.run(list_clients), *(record.client for record in self._local_records)}
+            labels = recipients.select_labels(all_labels, client)
+        return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records))
 
-    def read_overview(self, baseline_model: str | None, client: str | None) -> Overview:
-        totals = self._sum_totals(["model"], {"period": self._months})
+    def read_overview(
+        self, baseline_model: str | None, client: str | None, max_client_count: float = math.inf
+    ) -> Overview:
+        """Without `client`, the recipients are left out if the month has more than `max_client_count` clients."""
+        totals = self._sum_totals(("model", "team"), {"period": self._months})
         self._baseline_model, prices_by_model = baseline_model, self._store.run(usage.get_prices)
         for month in self._months if baseline_model else ():
             with contextlib.suppress(InvalidInputError):  # The model has neither prices nor requests in that month.
@@ -127,21 +129,47 @@ class UsageReader:
         first_month = min([self._month, *(total.period for total in totals)])
         months = [month for month in self._months if month >= first_month]
         days = [day for day in self._days if day.startswith(self._month)]
+        matter_totals = self._read_matter_totals(months)
+        breakdowns = {
+            title: self._create_breakdown(matter_totals if "client" in names else totals, names, months)
+            for title, names in _GROUPINGS.items()
+        }
+        is_listed = client or len(breakdowns["client"].rows) + breakdowns["client"].rest_count <= max_client_count
         return Overview(
             self._month, baseline_model, self._create_series(totals, months),
-            self._create_series(self._sum_totals((), {"period": days}), days),
-            {title: self._read_breakdown(names, months) for title, names in _GROUPINGS.items()}, self.read_findings(),
-            list_gaps(self._store, self._data_directory, self._month), client, self.read_recipients(client),
+            self._create_series(self._sum_totals((), {"period": days}), days), breakdowns, self.read_findings(),
+            list_gaps(self._store, self._data_directory, self._month), client,
+            self.read_recipients(client) if is_listed else None,
         )  # fmt: skip
 
-    def _read_breakdown(self, names: tuple[str, ...], months: Sequence[str]) -> Breakdown:
-        groups = _group_totals(self._sum_totals(names, {"period": [self._month]}), names)
-        keys = heapq.nlargest(_MAX_ROW_COUNT, sorted(groups), lambda key: sum(total.cost for total in groups[key]))
-        filters = {"period": months[:-1], **{name: {key[index] for key in keys} for index, name in enumerate(names)}}
-        earlier_groups = _group_totals(self._sum_totals(names, filters), names)
-        rows = {key: self._create_series([*earlier_groups.get(key, ()), *groups.pop(key)], months) for key in keys}
-        rest = self._create_series([total for group in groups.values() for total in group], [self._month])
-        return Breakdown(names, rows, len(groups), rest[self._month])
+    def _read_matter_totals(self, months: Sequence[str]) -> list[UsageTotal]:
+        """Return all of this month, and those of earlier months whose client has a row on the page."""
+        totals = self._sum_totals(_GROUPINGS["matter"], {"period": [self._month]})
+        clients = {
+            key[0]
+            for title in ("client", "matter")
+            for key in self._rank_labels(totals, _GROUPINGS[title])[:_MAX_ROW_COUNT]
+        }
+        return totals + self._sum_totals(_GROUPINGS["matter"], {"period": months[:-1], "client": clients})
+
+    def _rank_labels(self, totals: Iterable[UsageTotal], names: Sequence[str]) -> list[tuple[str, ...]]:
+        """Return this month's labels by descending cost. A free call without an answer has only a recipient."""
+        costs: dict[tuple[str, ...], float] = {}
+        for total in totals:
+            if total.period == self._month and (total.cost or (total.call_count and total.outcome == "answer")):
+                key = _get_labels(total, names)
+                costs[key] = costs.get(key, 0.0) + total.cost
+        return sorted(costs, key=lambda key: (-costs[key], key))
+
+    def _create_breakdown(
+        self, totals: Sequence[UsageTotal], names: tuple[str, ...], months: Sequence[str]
+    ) -> Breakdown:
+        keys = self._rank_labels(totals, names)
+        groups, rest = {key: list[UsageTotal]() for key in keys[:_MAX_ROW_COUNT]}, list[UsageTotal]()
+        for total in totals:
+            groups.get(_get_labels(total, names), rest).append(total)
+        rows = {key: self._create_series(group, months) for key, group in groups.items()}
+        return Breakdown(names, rows, len(keys) - len(rows), self._create_series(rest, months)[self._month])
 
     def _sum_totals(self, names: Collection[str], filters: Mapping[str, Collection[str]]) -> list[UsageTotal]:
         return self._store.run(sum_totals, names, filters, self._local_records, self._baseline_model)
@@ -160,10 +188,5 @@ class UsageReader:
         return series
 
 
-def _group_totals(totals: Iterable[UsageTotal], names: Sequence[str]) -> dict[tuple[str, ...], list[UsageTotal]]:
-    """A call that is neither an answer nor billed, such as a refusal, appears only among the recipients."""
-    groups: dict[tuple[str, ...], list[UsageTotal]] = {}
-    for total in totals:
-        if total.cost or (total.call_count and total.outcome == "answer"):
-            groups.setdefault(tuple(getattr(total, name) for name in names), []).append(total)
-    return groups
+def _get_labels(total: UsageTotal, names: Sequence[str]) -> tuple[str, ...]:
+    return tuple([getattr(total, name) for name in names])

@@ -5,10 +5,8 @@ from collections.abc import Iterable
 
 import msgspec
 
-from fedrouter.firm_store.usage_totals import UsageTotal
+from fedrouter.firm_store.usage_sums import Delivery
 from fedrouter.formats.identifiers import hash_identifier, list_possible_labels, parse_identifier
-
-KEY_NAMES = ("client", "provider", "model")
 
 
 class Recipient(msgspec.Struct):
@@ -32,19 +30,21 @@ def select_labels(labels: Iterable[str], client: str) -> list[str]:
     ]
 
 
-def list_recipients(totals: Iterable[UsageTotal]) -> list[Recipient]:
+def list_recipients(deliveries: Iterable[Delivery]) -> list[Recipient]:
     """Requests without a client come last."""
-    groups: dict[tuple[str, str], list[UsageTotal]] = {}
-    for total in totals:
-        if total.call_count:
-            groups.setdefault((total.client, total.provider), []).append(total)
+    groups: dict[tuple[str, str], list[Delivery]] = {}
+    for delivery in deliveries:
+        groups.setdefault((delivery.client, delivery.provider), []).append(delivery)
     recipients = []
-    for (client, provider), group in groups.items():
-        months, counts = [total.period for total in group], Counter[str]()
-        for total in group:
-            counts[total.outcome] += total.call_count
-        models = sorted({total.model for total in group} - {""})
-        recipients.append(Recipient(client, provider, min(months), max(months), models, dict(sorted(counts.items()))))
+    for labels, group in groups.items():
+        months, counts = (
+            (min(entry.first_month for entry in group), max(entry.last_month for entry in group)),
+            Counter[str](),
+        )
+        for entry in group:
+            counts[entry.outcome] += entry.call_count
+        models = sorted({entry.model for entry in group} - {""})
+        recipients.append(Recipient(*labels, *months, models, dict(sorted(counts.items()))))
     return sorted(
         recipients, key=lambda entry: (not entry.client, entry.client.casefold(), entry.client, entry.provider)
     )
