@@ -10,19 +10,21 @@ from numpy.typing import NDArray
 
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.shrinkage import LEVEL_COUNT, Floats, TreePosterior, TreeSolver
-from fedrouter.policy.builder.model.similarity import MIN_VARIANCE, Deviations, ModelCovariance
+from fedrouter.policy.builder.model.similarity import MIN_VARIANCE, PRIOR_COUNTS, Deviations, ModelCovariance
 from fedrouter.policy.builder.settings import PolicySettings
 
 # One float32 per cell.
 Cells = NDArray[np.floating[Any]]
 
 ROOT_VARIANCE = 25.0
-# Of the difficulty, the discrimination and the similarity's kernels, each with a number of pseudo-observations.
-_INITIAL_FACTOR_VARIANCES, _PRIOR_COUNTS = np.array([(0.1, 1), (0.1, 1), *[(0.01, 0.25)] * 4]).T
+# Of the difficulty, the discrimination and the similarity's kernels.
+_INITIAL_FACTOR_VARIANCES, _PRIOR_COUNTS = (0.1, 0.1, 0.01, 0.01, 0.01, 0.01), np.append(1, PRIOR_COUNTS)
 # The prior of a loading is 1 +/- 0.4.
 _LOADING_PRECISION = 6.0
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
+# Later steps of the outliers' variances are halved, because full ones can alternate with the leaves' own variance.
+_UNDAMPED_UPDATE_COUNT = 5
 
 
 class RegionEffects:
@@ -34,7 +36,7 @@ class RegionEffects:
 
     def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
         self._design, self._initial_scores, self._settings = design, initial_scores, settings
-        self._factor_variances = np.tile(_INITIAL_FACTOR_VARIANCES, (LEVEL_COUNT, 1))
+        self._factor_variances, self._update_count = np.tile(_INITIAL_FACTOR_VARIANCES, (LEVEL_COUNT, 1)), 0
         self._set_factors(np.ones(design.model_count), np.zeros(design.model_count))
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
@@ -75,9 +77,9 @@ class RegionEffects:
         excess = np.maximum(residuals**2 - self._settings.outlier_deviations**2 * variances, 0)
         sample_counts, firm_counts = self._design.count_evidence(is_excluded)
         is_well_observed = (sample_counts >= _MIN_OUTLIER_SAMPLE_COUNT) & (firm_counts >= _MIN_OUTLIER_FIRM_COUNT)
-        # A full step can alternate with the leaves' own variance.
-        previous = np.where(self.outlier_variances > 0, self.outlier_variances, excess)
-        self.outlier_variances = np.where(is_well_observed, (excess + previous) / 2, 0)
+        self._update_count += 1
+        step = (excess - self.outlier_variances) / (1 + (self._update_count > _UNDAMPED_UPDATE_COUNT))
+        self.outlier_variances = np.where(is_well_observed, self.outlier_variances + step, 0)
 
     def list_gradients(self, posterior: TreePosterior) -> list[Floats]:
         """Return each level's gradients, in units of the models' own deviation."""

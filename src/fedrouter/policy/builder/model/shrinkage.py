@@ -4,6 +4,7 @@ A node's vector has one score per model and equals its parent's vector plus a de
 level share a covariance across models, so evidence on one model also informs the models that resemble it.
 """
 
+import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -74,7 +75,7 @@ class TreeSolver:
             if own_variances is not None and not self._levels:
                 rest = rest + self._split_blocks(own_variances)[..., None] * identity
             gains = np.linalg.inv(identity + rest @ information)
-            membership = create_membership_matrix(parents, int(parents.max()) + 1, np.ones(len(parents)))
+            membership = create_membership_matrix(parents, int(parents.max(initial=0)) + 1, np.ones(len(parents)))
             messages = information @ gains
             self._levels.append(_Level(parents, membership, gains @ rest, gains, messages, float(factor_variance)))
             information = _sum_children(self._levels[-1], messages)
@@ -140,7 +141,7 @@ class TreeSolver:
         return np.asarray(values.take(self._blocks, axis=-1) * (self._blocks >= 0))
 
     def _join_blocks(self, values: Floats) -> Floats:
-        return values.reshape(len(values), -1).take(self._positions, axis=1)
+        return values.reshape(len(values), self._blocks.size).take(self._positions, axis=1)
 
 
 def _multiply(matrices: Floats, vectors: Floats) -> Floats:
@@ -148,4 +149,4 @@ def _multiply(matrices: Floats, vectors: Floats) -> Floats:
 
 
 def _sum_children(level: _Level, values: Floats) -> Floats:
-    return np.asarray(level.membership @ values.reshape(len(values), -1)).reshape(-1, *values.shape[1:])
+    return np.asarray(level.membership @ values.reshape(-1, math.prod(values.shape[1:]))).reshape(-1, *values.shape[1:])

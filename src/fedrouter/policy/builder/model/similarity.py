@@ -17,6 +17,8 @@ MIN_VARIANCE = 1e-8
 MAX_BLOCK_SIZE = 16
 # A multiplicative step cannot raise a variance of 0, so each is at least this share of the largest.
 _MIN_VARIANCE_SHARE = 0.003
+# Pseudo-observations of the current value of a shared variance, and of each kernel's.
+PRIOR_COUNTS = np.array([1, 0.25, 0.25, 0.25, 0.25])
 
 
 class Deviations(NamedTuple):
@@ -111,7 +113,10 @@ class ModelCovariance:
         self.gradients = gradients * np.sqrt(variances[1:].sum())
         # After a merge, each variance applies to the new families.
         self._kernels = bases[1:] = self._similarity.kernels
-        target = np.tensordot(variances * np.sqrt((squares + 1) / (counts + 1)), bases, 1) + MIN_VARIANCE * bases[-1]
+        target = (
+            np.tensordot(variances * np.sqrt((squares + PRIOR_COUNTS) / (counts + PRIOR_COUNTS)), bases, 1)
+            + MIN_VARIANCE * bases[-1]
+        )
         if len(self._similarity.blocks) > 1:
             self.matrix = target
             return
