@@ -1,12 +1,18 @@
 """No combination of the token sums of several models isolates a prompt's length."""
 
+import shutil
+from pathlib import Path
+
 import numpy as np
+import pandas as pd
 import pytest
 
+from fedrouter import summarize_log
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import ModelSpec, PriceChange
+from fedrouter.formats.summary import Summary
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.leak_checker import find_isolated_queries
 
@@ -103,3 +109,23 @@ def test_new_price_needs_no_reread(tmp_path, rows):
         pool = [ModelSpec("small", None, changes, 2, 8)]
         summarize_with_ledger(ledger, log, firm_id="firm", models=pool, report_statistics=statistics.append)
     assert [entry.read_row_count for entry in statistics] == [20, 0]
+
+
+def test_dollar_cells_of_release_0_3_4_send_the_same_sums_and_new_rows_send_tokens(tmp_path):
+    """Its log has token counts and a row with a fee, and one cell spans the change of the input price."""
+    shutil.copytree(Path(__file__).parents[2] / "fixtures/ledger-v4-prices", tmp_path, dirs_exist_ok=True)
+    pool = [ModelSpec("small", None, (PriceChange(1_700_000_062_000, 11 / 14, 0.5, 4.0),), 1.0, 4.0)]
+    options = {"firm_id": "firm", "models": pool, "state_directory": tmp_path / "state"}
+    expected = Summary.from_bytes((tmp_path / "upload.summary").read_bytes()).list_entries()
+    entries = summarize_log(tmp_path / "log.parquet", **options).list_entries()
+    for name in ("count", "cost", "net_cost", "output_tokens"):
+        np.testing.assert_array_equal(entries[name], expected[name])
+
+    log = pd.read_parquet(tmp_path / "log.parquet")
+    embeddings = list(1 + np.random.default_rng(1).normal(size=(len(log), 16)))
+    new_rows = log.assign(embedding=embeddings, timestamp=log.timestamp + pd.Timedelta(days=1), cost=log.cost * 0.93)
+    pd.concat([log, new_rows.assign(quality=log.quality[::-1].to_numpy())]).to_parquet(tmp_path / "log.parquet")
+    entries = summarize_log(tmp_path / "log.parquet", **options).list_entries()
+    has_tokens = entries["output_tokens"] > 0
+    assert entries["cost"][~has_tokens].sum() == pytest.approx(expected["cost"].sum())
+    assert entries["count"][has_tokens].sum() > len(new_rows) / 2
