@@ -29,4 +29,4 @@ because logs may state a free model through `default_costs`. A sum without any k
 
 `tests/unit/client/test_cost_sources.py` has these histories. With rows that are all estimates, five rounds keep the known costs within 5%, whether or not the log rotates.
 
-**Not solved.** Rows that earlier releases wrote name no source, and are dated as before.
+**Not solved.** Rows that earlier releases wrote name no source, and are [dated](token-sums.md#dollars-are-frozen-under-one-price) like any other.

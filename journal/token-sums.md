@@ -1,0 +1,96 @@
+# Uploads state tokens, and the node prices them
+
+**Problem.** An upload stated dollars, which mix three things: the lengths, the list price of that day, and the firm's own discount and prompt cache.
+Four places tried to take them apart again. The client divided each row by a price factor and rescaled frozen cells, the builder guessed discounts, the
+coordinator restated tables, and the blend scaled the result. In an earlier experiment, hidden discounts on seven models raised regret from 7.0 to 14.4.
+With caching, expected costs were 17% to 20% off, and true own prices raised regret by 40% in one of three worlds. Each price change made every client read its whole log again.
+
+The provider's reply has the lengths, and the firm's log has the bill. So both are now recorded.
+
+| Where | What it holds |
+|---|---|
+| A cell | Sums of input, cached and output tokens, and the ratio of the bills to the list price. Without tokens or list prices, dollars |
+| The table | Output tokens times the registered price, the input price, and each region's cached share |
+| The blend | The firm's rows, from which a node fits its prices, its answers' lengths and its cached shares |
+
+The table keeps its array of costs instead of a new one of tokens. The two differ by a constant per model, and earlier tables then replay through the same kernel.
+A decision's products stay integers, and its price is float32 in a fixed order. With a cached share of 0, that order rounds as before.
+
+## What a cell may send
+
+The generated histories of `test_release_privacy.py` came first. A prompt's tokens are now one variable for all models, and every token sum must equal that of the rows which its quality sum decodes to.
+
+| Beside the token sums, send | Why not |
+|---|---|
+| The exact dollars | Less the tokens at the list price, they leave the one row that paid a fee or a new price |
+| The exact dollars if no row deviates | The test needs list prices, which the operator can falsify for a round |
+| No dollars | `cost_sums` would be wrong, and only a firm's own bills could show an unentered price |
+| The median ratio of bill to list price | It is one row's ratio, and with a crafted price that row's mix of tokens |
+| The mean ratio, frozen once (chosen) | It is exact if the rows agree, and otherwise rounded to 4% |
+
+- A cell that shares only some queries with another model's sends no input tokens. Its dollars would give them away, so they use the mean prompt of its centroid.
+- A cell that has sent dollars never gets tokens, for the first reason in the table. So an upgraded firm's old rows stay in dollars.
+- Without tokens and with answers of one length, two models' dollars still gave a prompt. The client can see that, as a line through the two models' costs, and then rounds the
+  overlapping cell to steps of four rows. Rounding every overlapping cell would add 23% noise to each cell of five in every calibration run.
+
+## Dollars are frozen under one price
+
+Rows on different sides of a known price change share no cell, so no row has a weight of its own. That strands up to four rows per cluster and model at each change.
+A price that is entered later scales all cells that one pass froze by one factor, from the share of the pass's time span that follows the change. The span is rounded, and
+no row's own time enters, which closes the leak of a row's time. `undated_rows.py`, `price_factors.py` and a third of `corrections.py` are deleted, and a price is no longer part of a segment's fingerprint.
+
+If the change falls within the span, traffic need not be even. Those cells are then scaled to the firm's usual costs of that model. Two versions failed first:
+
+| Version | Result |
+|---|---|
+| Give them the mean cost of their centroid's other cells | 23% of the rows were in centroids without any, and became unknown |
+| Scale them by the ratio in the centroids that have others | 9 of 30 centroids had, and their mix of old and new rows left an error of 6% |
+
+Costs of this design: a query that is repeated across a change counts at its first row's price. In the family `drift`, whose first logs span three changes, regret rose by 0.5% to 1.0% (seeds 301 to 303).
+`default`, `discrete` and `anisotropic` gave the same regret to every digit. A first pass over a million rows took 10% to 14% more CPU, measured together with unrelated changes, and a later one the same.
+
+## The builder
+
+A model uses token sums alone if they come from most of its sources or from five, and hold most of its samples or 2,000. With a lower limit, two false firms could displace all dollar sums, and after an upgrade a few new rows would replace years of evidence.
+
+Bills show an unentered price. The table holds it as a factor in the header, apart from the arrays, and any entered price deletes it, so nothing can apply twice and nothing is restated.
+The level is the third highest of the latest ratios for a cut, and the upper quartile for a rise. Routing selects against the first: a discount draws its firm's traffic to the model,
+so all recent bills can be discounted ones. A cut therefore also needs a step in those firms' own bills, or half of all firms at one price. For dollar sums, three firms without a step now refute a cut too.
+
+We meant to delete the guessing of discounts. Logs without `output_tokens` still need it, and feedback that gives only a cost is such a log. Replacing the estimate of a prompt's paid share by a plain half left a cost 44% too high after a cut of
+the input price alone, so it came back. What went is the guess for models without a list price.
+
+## The blend
+
+Per model, the ratio of bill to list price is linear in the prompt's share of the list price, which gives both prices. A search for the last step in that ratio selects the rows: three rows follow a new price, and one fee does not.
+Where the log lacks `cached_tokens`, the median model's lower input price is read as cache use, so that it also applies to untried models and to stated prices.
+
+The first version took any row after the table's billed change as proof that the firm's bills already showed it. With one or two such rows, the step was not yet found, and the firm kept the old price.
+Those rows are now divided by the table's factor before the search.
+
+## Results
+
+Regret times 1,000 of the first table with the blend, for 100 firms on vectors and tuning seed 1, from `python -m benchmarks.decisions.prices --firms 100`. Each cell has the commit before this design, and then this design alone.
+
+| The firms have | Prices hidden | True prices stated | Error of the expected cost |
+|---|---|---|---|
+| List prices | 15.2, 15.1 | 15.2, 15.1 | 0.8%, 0.8% |
+| Discounts on logged models | 13.6, 12.5 | 12.4, 12.5 | 8.2%, 0.9% |
+| A prompt cache, logged or not | 14.8, 14.8 | 14.8, 14.8 | 2.2%, 1.2% |
+| Both | 14.5, 12.2 | 15.9, 12.2 | 10.6%, 1.3% |
+| Both, and half log no tokens | 16.0, 12.8 | 16.2, 12.2 | 18.8%, 5.9% |
+| Both, and a tenth log tokens | 15.8, 14.7 | 14.7, 13.4 | 34.0%, 11.0% |
+| Both, and none logs tokens | 15.0, 14.9 | 13.6, 13.6 | 11.2%, 11.2% |
+| Discounts on untried models too | 17.7, 18.2 | 12.4, 12.4 | 12.7%, 12.8% |
+
+The gain is nearly all the blend's. We expected more of the builder, but screening had already kept these discounts out of the shared table: its regret at list prices was 15.4, and is now 15.3, as without discounts. On RouterBench, whose logs have only input tokens, no variant fell, and one rose by 0.0002.
+[Decisions](../docs/decisions.md#a-firms-own-prices) has the figures of the reported seeds.
+
+## What no upload can show
+
+| Limit | One history | Another, with the same logs |
+|---|---|---|
+| A discount on a model that the firm has never used | The firm would pay the list price | It has a contract for half. Only `prices` or a first bill says so |
+| Without tokens, a discount that all sources of a model have | They pay half, and the others must expect twice their cost | Its answers are half as long for everyone |
+| Without tokens, the prompt's share of a cost | The firm's prompts are long and its answers short | The reverse. A request that states its length then has another price |
+| Without tokens, all prices are backdated into one upload | Its rows paid the doubled prices, so the table's costs must stay | They paid the old ones for requests of twice the length, so the costs must double |
