@@ -6,7 +6,9 @@
 guessed lowercase name that is an ordinary word still beat a decoy 76% of the time, and a guessed fact 88%. Only the firm
 knows which words belong to its matters.
 
-## A list of what stays
+## The first design: a list of what stays
+
+This section and the next two describe the first design, in which nodes applied the list. [The last](#only-uploads-and-only-the-matters-rows) has today's.
 
 The obvious design lists the words to remove. But a node embeds a new matter's queries before any log has them, and a
 feedback row keeps only the vector. So the list names the words that stay, and a word that the log has not shown in 6
@@ -71,11 +73,53 @@ feedback remained. The ledger now records it, and keeps it in force while the lo
 cached texts that have one of its words; other changes cost a hosted embedder no call. Calibration
 rows carry their text's digest: without it, 10 of 20 became second queries after a change of `party_list`.
 
-## Open
+## Only uploads, and only the matter's rows
 
-- The remaining share above. An erasure misses such a node record if it has no label, and a request that is in both the log
-  and the feedback counts twice. The cure is a digest of the text in the node's records.
-- A firm that never had a text log has nothing to count, so only its labels and `party_list` apply. Nodes could count words.
-- A common word that one large matter dominates is removed from all texts, and is then rarer than in other firms. For
-  matters of 1,000 queries, the lower-scoring of two guesses was the secret 60% to 64% of the time. Removing the word only
-  from that matter's rows would need the label wherever a text is embedded.
+That design cost 5.6 of 45.8 in regret (x 1,000) on legal text, and a word's absence gave a large matter away 64% of the time. I
+blamed the removal from the whole firm for both. Since nodes [record excerpts](feedback-excerpts.md), the list applies only where a
+vector leaves the firm, and the client has each row's labels there. So the mask, its delivery, its copy in the ledger and the rule
+for two lists are deleted.
+
+- **Routing and the blend use the allowlist alone.** A firm's rare words are where other firms' evidence helps most.
+- **A glossary is exempt** from the rules for rare and concentrated words: about 750 model-written words of practice areas and
+  tasks, and the allowlist's terms. It was written without reading the generator's lists. It has no allegation, product or industry.
+  One of the generator's facts that a test used, "invoice", is in it, and so is disclosed.
+- **A concentrated word is thinned.** The test repeats on the next three buckets until it fails. Those buckets and the unlabeled
+  texts keep the word at its rate in the remaining ones, by a hash of the text's other words. With fewer than 6 uses there, it goes everywhere.
+
+Regret x 1,000 of `benchmarks.policy.legal_text`, seed 1, 150 firms. One seed cannot rank differences below about 1.
+
+| Design | Default wording | Formulaic |
+|---|---|---|
+| The first | 40.4 | Not run |
+| **Today's** | 37.6 | 12.5 |
+| Without the glossary | 38.5 | 13.9 |
+| Removal from all of the firm's rows instead of thinning | 37.4 | 11.7 |
+| Without the rules for rare and concentrated words | 37.3 | 11.5 |
+
+So my guess was wrong for regret: thinning gains nothing there. The gain comes from unfiltered routing and from the glossary.
+Thinning stays because it removes the hint of an absent word. `python -m benchmarks.alternatives.word_list_variants` has these designs.
+
+HELDOUT
+
+Three leaks appeared on seed 2 and in tests. The shares are of the uses of a fact that stay, in unlabeled matters of 1,000 queries:
+
+| Change | Log | Feedback |
+|---|---|---|
+| Thinning, with the name hashes as labels | 27% | 22% |
+| Also counting a sentence's first word as a name (rejected) | 61% | 57% |
+| Only real labels give a usual rate, because one matter has several name hashes | 8% | 8% |
+| And a word is suspect if any one name accompanies most of its uses | 0% | 4% |
+
+A party that is named after a common word showed through its lowercase spellings (66% at 200 queries, ± 4.6). A word is now also thinned in
+each matter that mostly capitalizes it, even a word of the glossary.
+
+**A log of one matter** has the same bytes whether "walrus" is its fact or the firm's everyday word. The safe side is to remove a word that
+only one matter uses, 6 times or more, whatever the other texts number. Such a log keeps the glossary, and a second matter restores the rest for later rows.
+
+**Texts that keep few words** filled a floor: 38 German texts that kept three words each, and one English query. The rule that refused a whole log below 40% is now a
+rule for each text, which the node also applies to its excerpt: one that loses most words to the allowlist is embedded as empty, so all such texts count once. I considered
+counting only linearly independent members, but real German shares hundreds of words with English, and would pass.
+
+**A round costs what is new.** The counts of the leading segments that two passes found unchanged are cached, so each file is counted twice and then never again. Counts
+that only ever grow would be simpler, but would miss a relabeled row, and a repeated upload would get other bytes. Rotating out the oldest file, or an erasure, counts everything again.

@@ -53,9 +53,9 @@ replayed.
   would lose over half of them is now refused.
 - Earlier ledgers have no text digests. A query whose row was erased, excluded or archived at the first upload was
   forgotten, and 173 to 186 of 300 such rows were released again when they returned. Each later text is now also embedded
-  without the filter, and compared with those queries' old signatures. That is open for transformers and endpoints: the
-  first would run twice, and the second would receive the names.
-- A firm with only old feedback could build no blend, so its `party_list` never reached its nodes. It now sends the list
-  alone.
+  without the filter, and compared with those queries' old signatures. A transformer would run twice for that, and an
+  endpoint would receive the names, so their cached vectors of the old space are kept instead, if such a query exists.
+- A firm with only old feedback could build no blend, so its `party_list` never reached its nodes. Nodes
+  [no longer need the list](feedback-excerpts.md).
 
 Old feedback has no text to embed again, so its sums end. Ready vectors are not touched.

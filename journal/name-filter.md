@@ -80,9 +80,13 @@ so their scores fill cells. A group still needs 20 vectors that are no near copi
 no centroid. RouterBench has 34,516 distinct vectors instead of 34,570, and a legal log of 100,000 rows releases 99,984
 queries either way. Texts in another script at first kept their punctuation, so 24 of them and one English query formed a
 group whose mean showed that query. A text without an allowed word is now empty; a log of whose words under 40% stay is refused,
-because German texts did the same with "die" and "in". Above that share, and in feedback, such texts still pad a floor.
+because German texts did the same with "die" and "in". Above that share, and in feedback, such texts still padded a floor, so
+[the rule now applies to each text](firm-word-list.md#only-uploads-and-only-the-matters-rows).
 Without names, groups mix clients more, so erasing one client retires more groups: a test in which
 each client had its own words lost every sum.
+
+The empty text's vector was only the length feature, which every region of short questions takes for its own. A pseudorandom word's vector beside that feature was
+still familiar. The last column of the words, in which regions differ least, scored 12 to 13 against thresholds of 22 to 47 in tables of 3, 10 and 60 firms.
 
 ## Limits
 

@@ -69,8 +69,8 @@ def _list_warnings(review: "WordReview") -> list[str]:
         warnings.append(f"{review.vector_row_count:,} rows hold ready vectors, from which no name can be removed.")
     if review.feedback_row_count > review.text_row_count:
         warnings.append(
-            f"{review.feedback_row_count:,} rows are feedback, which has no text in which to find a matter's words. "
-            "They lack only the words that your nodes removed at the time."
+            f"{review.feedback_row_count:,} rows are feedback on ready vectors, from which your word list can remove "
+            "nothing."
         )
     if review.decoded_removed_words:
         warnings.append(

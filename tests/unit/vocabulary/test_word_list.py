@@ -411,7 +411,6 @@ def test_erasure_finds_an_unlabeled_record_that_was_routed_under_another_word_li
     assert not queries.match_records(vectors, 0 * digests).any()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: only a static embedder is run unfiltered")
 def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_again(tmp_path):
     def summarize_rows(rows, config_text):
         options = {"state_directory": tmp_path / "state", "log_config": write_config(tmp_path, config_text)}
@@ -430,6 +429,7 @@ def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_ag
         pairs = zip(create_rows(300, 2), archive, strict=True)
         repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
         assert summarize_rows(rows + repeats, config_text) == query_count
+    assert LedgerStore(tmp_path / "state").load_ledger().queries.count == 700
 
 
 _NO_DIGEST_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the ledger has no digest")

@@ -140,11 +140,16 @@ class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
 
 
 class EarlierSpace(msgspec.Struct, frozen=True):
-    """A space from before a change of the embedder. `Ledger.earlier_signatures` has `query_count` entries for it."""
+    """A space from before a change of the embedder. `Ledger.earlier_signatures` has `query_count` entries for it.
+
+    `unfiltered_name` is its name if it got the name filter while a query without a text digest had no row.
+    Only the cached vectors of that space can then link such a query's text.
+    """
 
     origin: list[int]
     query_count: int
     embedder: EmbedderSpec | None = None
+    unfiltered_name: str = ""
 
 
 class LedgerHeader(msgspec.Struct, kw_only=True):
@@ -172,7 +177,6 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     passes_since_erasure: dict[IdentifierKind, int] = {}
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
-    word_mask: bytes = b""  # The firm's word list at the latest pass, which its nodes then get.
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
 
@@ -187,7 +191,10 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
         """Return the space before the name filter, whose signatures alone identify the rows that were absent then."""
         dimension = self.embedding_space and self.embedding_space.dimension
         spaces = (space for space in reversed(self.earlier_spaces) if len(space.origin) == dimension)
-        return next((space for space in spaces if space.embedder and not space.embedder.allowlist), None)
+        return next(
+            (space for space in spaces if space.unfiltered_name or (space.embedder and not space.embedder.allowlist)),
+            None,
+        )
 
     def list_embedders(self) -> list[EmbedderSpec | None]:
         """Return the embedder of each earlier space and of the present one, if the federation named it."""

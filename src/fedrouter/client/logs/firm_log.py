@@ -39,5 +39,5 @@ def open_filtered_log(
         erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),
         earlier_models=header.models,
     )
-    source.unfiltered_spec = space.embedder if (space := header.find_unfiltered_space()) else None
+    source.unfiltered_space = header.find_unfiltered_space()
     return source

@@ -1,6 +1,5 @@
 """Converts the optional columns that describe a request: its ID, time and size, and the decision that routed it."""
 
-import re
 from typing import Any
 
 import numpy as np
@@ -17,7 +16,7 @@ from fedrouter.client.logs.scalars import (
     parse_numbers,
     parse_timestamps,
 )
-from fedrouter.formats.identifiers import HASH_PREFIX
+from fedrouter.formats.identifiers import parse_hash
 
 MAX_TOKEN_COUNT = 10**9
 # Cells pass through float64, which holds every integer up to this one.
@@ -72,14 +71,8 @@ def convert_optional_columns(
         factors = parse_numbers(batch.cells["price_factor"])
         fields["price_factors"] = np.where((factors > 0) & (factors < np.inf), factors, 0)
     if "text_digest" in batch.cells:
-        fields["text_digests"] = map_cells(batch.cells["text_digest"], _parse_text_digest, np.uint64)
+        fields["text_digests"] = map_cells(batch.cells["text_digest"], parse_hash, np.uint64)
     return fields
-
-
-def _parse_text_digest(cell: str) -> int:
-    """Calibration records its text's digest, because that text's vector changes with the firm's word list."""
-    digits = cell.removeprefix(HASH_PREFIX)
-    return int(digits, 16) if digits != cell and re.fullmatch("[0-9a-f]{16}", digits) else 0
 
 
 def find_estimates(batch: RawBatch) -> NDArray[np.bool_]:

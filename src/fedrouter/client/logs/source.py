@@ -25,6 +25,7 @@ from fedrouter.client.erasure.cache_locations import (
 )
 from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
+from fedrouter.client.ledger.state import EarlierSpace
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import ExcludedQueries, LogBatch, list_free_periods
 from fedrouter.client.logs import langfuse, readers
@@ -106,7 +107,7 @@ class FileLog:
         self.embedder_spec: EmbedderSpec | None = None
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
-        self.unfiltered_spec: EmbedderSpec | None = None
+        self.unfiltered_space: EarlierSpace | None = None
         self._word_counts_path: Path | None = None
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
@@ -333,8 +334,9 @@ class FileLog:
             batch = batch.add_text_digests()
             if self.is_feedback_segment(index):
                 batch = batch.add_fields(is_feedback=np.ones(len(batch.problems), np.bool_))
-            if batch.texts and self._unfiltered_embedder:
-                batch = self._add_earlier_vectors(batch, batch.texts, embedding_space, self._unfiltered_embedder)
+            if batch.texts and (earlier := self.unfiltered_space) and len(earlier.origin) == embedding_space.dimension:
+                space = replace(embedding_space, name=earlier.unfiltered_name)
+                batch = self._add_earlier_vectors(batch, batch.texts, space, self._unfiltered_embedder)
             elif batch.python_cells:
                 batch = self._add_earlier_vectors(batch, batch.python_cells, embedding_space, self.embedder)
             yield from ((index, rows) for rows in batch.list_ledger_rows())
@@ -346,12 +348,8 @@ class FileLog:
 
     @cached_property
     def _unfiltered_embedder(self) -> Embedder | None:
-        """The ledger's embedder before the name filter, if it takes only microseconds and has today's dimension."""
-        spec = self.unfiltered_spec
-        if not (spec and self.embedder and spec.dimension == self.embedder.embedding_space.dimension):
-            return None
-        embedder = load_embedder(spec, fetch_file=self._fetch_file)
-        return embedder if embedder.is_inline else None
+        spec = self.unfiltered_space.embedder if self.unfiltered_space else None
+        return load_embedder(spec, fetch_file=self._fetch_file) if spec else None
 
     def _add_earlier_vectors(
         self, batch: ConvertedBatch, texts: dict[int, str], space: EmbeddingSpace, embedder: Embedder | None

@@ -7,6 +7,7 @@ journal/embedder-change.md, and journal/name-filter-upgrade.md for the noise.
 
 from collections.abc import Iterator, Sequence
 
+import msgspec
 import numpy as np
 import xxhash
 
@@ -28,6 +29,7 @@ from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.segments import register_free_models
 from fedrouter.embedders import Embedder
 from fedrouter.errors import LedgerError
+from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
@@ -65,6 +67,10 @@ def _convert_ledger(
     ledger.drop_waiting_queries(np.ones(ledger.waiting_queries.count, np.bool_))
     is_filtered = bool((embedder := get_text_embedder(source)) and embedder.word_filter)
     is_found = _replace_embeddings(ledger, _link_rows(ledger, source, space), space.dimension, settings, is_filtered)
+    is_known_by_vector = ~is_found
+    is_known_by_vector[ledger.text_digests.values["query"]] = False
+    if is_known_by_vector.any() and (old_space := header.embedding_space) and adds_default_allowlist(old_space, space):
+        header.earlier_spaces[-1] = msgspec.structs.replace(header.earlier_spaces[-1], unfiltered_name=old_space.name)
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
     withdraw_queries(ledger, np.flatnonzero(~is_found), WithholdReason.ABSENT_AT_EMBEDDER_CHANGE)
     ingest_log(ledger, source, pool, settings, get_time_ms())

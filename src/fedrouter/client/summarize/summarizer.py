@@ -198,8 +198,9 @@ def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
         record_erased_texts(ledger, source)
     if refusal:
         raise refusal
-    if space and space != ledger.header.embedding_space:
-        # The ledger now links texts by their digests, and a later label might not reach these vectors.
+    needed_names = [entry.unfiltered_name for entry in ledger.header.earlier_spaces]
+    if space and space != ledger.header.embedding_space and space.name not in needed_names:
+        # The ledger now links every text by its digest.
         for directory in list_recorded_cache_directories(store.directory):
             delete_cached_space(directory, space)
     if isinstance(source, DescribedLogSource):
@@ -261,7 +262,6 @@ def create_summary(
     declare_row_identity(ledger, get_row_identity(source, settings))
     sizes = get_ledger_sizes(ledger)
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
-    ledger.header.word_mask = getattr(source, "word_mask", b"") or ledger.header.word_mask
     withhold_cut_queries(ledger, source)
     withdraw_unembedded_queries(ledger, source)
     if ledger.evaluations.values["is_routed"].any():

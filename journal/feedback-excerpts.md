@@ -1,0 +1,58 @@
+# What a node records of a text
+
+## Problem
+
+A node kept only a query's vector, made under the firm's word list of that moment. Three bugs followed.
+
+- The list changes, so for 1% to 12% of texts the node's vector differed from the log's. An erasure then missed an unlabeled
+  record, and a request in both the log and the feedback counted twice.
+- A firm with a gateway and no text log had nothing to count. A guess at a large matter's fact beat a decoy 89% of the time.
+- The nodes needed the list, so it also filtered routing, which [cost regret](firm-word-list.md).
+
+The node had the text in each case. It now records two facts about it, routes on the allowlist alone, and has no list.
+
+## The digest
+
+Eight bytes in the audit record, the decision ID and the feedback row. It is the value by which the ledger already knew a
+logged text, so no linking code was added, and an erasure zeroes it.
+
+It is not keyed on the node. A key would have to reach every node before its first decision, and would lie on the same disk as
+the records, which also hold the vector and unkeyed digests of labels. The ledger keys it, and a decision ID encrypts it.
+
+The earlier definition used two Unicode passes and a pattern. Now the ASCII codec skips to each non-ASCII run, and a kernel
+collapses the separators. With `bytes.split` in place of the kernel, a text of 132 KB took 6.7 times its embedding, and with it
+1.8 times. We did not hash only a long text's ends, because two questions between the same preamble and document would be one query.
+
+## The excerpt
+
+| Option | Why not |
+|---|---|
+| Nodes count words in the firm store | Counts give a list, but the first feedback's vectors already hold the facts. An erasure could not subtract a matter |
+| Decode each feedback vector | A guess, and only for a static model |
+| Word indices in the audit record | 128 bytes more for every decision, and the ID must work without that record |
+| The raw question in the ID, filtered when a grade arrives | Cheapest, but IDs are stored outside any erasure's reach |
+| **The allowed words in the ID** | |
+
+The excerpt is the filtered text, or above 1,024 bytes its question. It is encrypted in the decision ID, which grows by 4
+characters for 3 bytes, and is written only if a grade arrives, into the row that an erasure blanks. The client reads it like a
+logged text, so the word list, the floors and a change of the embedder treat both alike. For a short text the two vectors are equal.
+
+It has two additions. One symbol, chosen by the greatest count of the remainder's fingerprint, keeps "Summarize this" about
+different documents from being one query. A last word holds hashes of the names, of 6 to 8 bits each, which stand in for a missing label.
+
+## What went wrong
+
+- The first excerpt had one name hash, as the log did. The process test then decoded a word at a score of 21 (threshold 7): its
+  300 unlabeled chats named one party among changing others, so the greatest hash was seldom that party's. The earlier design had
+  passed only because nodes removed every unseen word. Now each name has a bit.
+- A property test found "ord" in an excerpt of "landlord": the question rule can cut a long sentence inside a word.
+
+## Limits
+
+- A grade on a short ID has a digest and no excerpt. It enters the blend, and no upload.
+- A client without an embedder cannot filter an excerpt, and refuses the feedback.
+- **A text that was erased and deleted under release 0.3.4** is in the ledger only as the signature of its unfiltered vector. I
+  expected the digest to link its repeat through a node, but that ledger has no digests. The excerpt links it if it has no name or
+  number. Otherwise the client cannot tell the erased text from the same words about another party, which must be released. The
+  node could, by embedding every text a second time with its names, for good. We chose not to, so this stays a known issue and
+  is not inherent.
