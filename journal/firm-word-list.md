@@ -100,8 +100,6 @@ Regret x 1,000 of `benchmarks.policy.legal_text`, seed 1, 150 firms. One seed ca
 So my guess was wrong for regret: thinning gains nothing there. The gain comes from unfiltered routing and from the glossary.
 Thinning stays because it removes the hint of an absent word. `python -m benchmarks.alternatives.word_list_variants` has these designs.
 
-HELDOUT
-
 Three leaks appeared on seed 2 and in tests. The shares are of the uses of a fact that stay, in unlabeled matters of 1,000 queries:
 
 | Change | Log | Feedback |
