@@ -72,7 +72,7 @@ def append_chunk(
     return status
 
 
-@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+@TOPIC.procedure("read")
 def get_statuses(connection: Connection, names: Collection[str]) -> dict[str, SegmentStatus]:
     return {
         row[0]: SegmentStatus(*row[1:]) for row in connection.execute(_SELECT_STATUS.where(_segments.c.name.in_(names)))

@@ -11,7 +11,13 @@ from typing import ParamSpec, Self, TypeVar
 
 from sqlalchemy.exc import ProgrammingError
 
-from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, Database, LockMode, StoreUnavailableError
+from fedrouter.database.interface import (
+    LONG_TIMEOUT_SECONDS,
+    SHORT_TIMEOUT_SECONDS,
+    Database,
+    LockMode,
+    StoreUnavailableError,
+)
 from fedrouter.database.sqlite import SqliteDatabase
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.firm_store.schema import prepare_topic
@@ -29,6 +35,7 @@ SHARED_MARKER_NAME = "shared-store"
 # Bounds the connections that one process opens for its event loop.
 THREAD_COUNT = 4
 _SCHEMA_LOCK_NAME = "schema"
+_UNDEFINED_TABLE_STATE = "42P01"
 _EMPTY_TOPIC = Topic("core")
 
 
@@ -80,7 +87,7 @@ class FirmStore:
         """Raise ConflictError if a shared store answers at once, and is another firm's or federation's."""
         if self.is_shared:
             with suppress(StoreUnavailableError):
-                self._prepare_topic(_EMPTY_TOPIC, time.monotonic() + 1)
+                self._prepare_topic(_EMPTY_TOPIC, time.monotonic() + SHORT_TIMEOUT_SECONDS)
 
     def run(
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
@@ -138,31 +145,39 @@ class FirmStore:
         self, deadline: float, target: Procedure[Parameters, ResultT], /, *args: Parameters.args,
         **kwargs: Parameters.kwargs,
     ) -> ResultT:  # fmt: skip
-        self._prepare_topic(target.topic, deadline)
-        timeout_seconds = _get_remaining_seconds(deadline)
-        with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
-            return target(connection, *args, **kwargs)
+        timeout_seconds = _get_remaining_seconds(deadline + self._prepare_topic(target.topic, deadline))
+        try:
+            with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
+                return target(connection, *args, **kwargs)
+        except ProgrammingError as error:
+            if getattr(error.orig, "sqlstate", None) != _UNDEFINED_TABLE_STATE:
+                raise
+            self._prepared_topics.clear()
+            raise StoreUnavailableError("the firm store has lost its tables, which the next call creates") from None
 
-    def _prepare_topic(self, topic: Topic, deadline: float) -> None:
+    def _prepare_topic(self, topic: Topic, deadline: float) -> float:
+        """Return the seconds spent on creating tables, which do not count toward `deadline`."""
         if topic in self._prepared_topics:
-            return
+            return 0.0
         # Reading first lets a process start on a full disk, and keeps it out of the lock's queue.
-        locks: tuple[LockMode, ...] = ("read", "exclusive")
-        for lock in locks:
-            timeout_seconds = _get_remaining_seconds(deadline)
-            try:
-                with self._database.begin_transaction(lock, timeout_seconds, _SCHEMA_LOCK_NAME) as connection:
-                    store_id = prepare_topic(connection, topic, self._credentials, may_write=lock == "exclusive")
-                    if store_id is None:
-                        raise _MissingSchemaError  # An empty PostgreSQL database could not commit.
-            except _MissingSchemaError:
-                continue
-            except ProgrammingError as error:
-                reason = str(error.orig).partition("\n")[0]
-                raise InvalidInputError(f"the role in store_url cannot use the firm store: {reason}") from None
-            self._store_id = store_id
-            self._prepared_topics.add(topic)
-            return
+        with suppress(_MissingSchemaError):
+            self._check_schema(topic, "read", _get_remaining_seconds(deadline))
+            return 0.0
+        start_time = time.monotonic()
+        self._check_schema(topic, "exclusive", LONG_TIMEOUT_SECONDS)
+        return time.monotonic() - start_time
+
+    def _check_schema(self, topic: Topic, lock: LockMode, timeout_seconds: float) -> None:
+        try:
+            with self._database.begin_transaction(lock, timeout_seconds, _SCHEMA_LOCK_NAME) as connection:
+                store_id = prepare_topic(connection, topic, self._credentials, may_write=lock == "exclusive")
+                if store_id is None:
+                    raise _MissingSchemaError  # An empty PostgreSQL database could not commit.
+        except ProgrammingError as error:
+            reason = str(error.orig).partition("\n")[0]
+            raise InvalidInputError(f"the role in store_url cannot use the firm store: {reason}") from None
+        self._store_id = store_id
+        self._prepared_topics.add(topic)
 
 
 class _MissingSchemaError(Exception):

@@ -39,6 +39,7 @@ from fedrouter.router.messages import Feedback, FeedbackKeywords, FeedbackReceip
 from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
 from fedrouter.router.serving.warm_up import compile_missing_kernels
 from fedrouter.router.settings import (
+    DEFAULT_AUDIT_RETENTION_DAYS,
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -104,6 +105,7 @@ class Router:
         max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE,
         blend_path: PathLike | None = None,
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
+        audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS,
         on_audit_failure: AuditFailurePolicy = "drop",
         feedback_retention_days: int | None = None,
         feedback_secret: bytes | None = None,
@@ -129,10 +131,12 @@ class Router:
             max_exploration_rate=max_exploration_rate,
             blend_path=None if blend_path is None else parse_path("blend_path", blend_path).absolute(),
             audit_size_mib=audit_size_mib,
+            audit_retention_days=audit_retention_days,
             on_audit_failure=on_audit_failure,
             feedback_retention_days=feedback_retention_days,
             feedback_secret=feedback_secret,
         )
+        self.store.check_owner()
         with convert_os_errors():
             self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings, self._loader)

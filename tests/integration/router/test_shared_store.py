@@ -9,6 +9,7 @@ import time
 import pytest
 
 from fedrouter.embedders import resolve_embedder
+from fedrouter.firm_store import erasures, files
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
@@ -296,18 +297,23 @@ def test_lone_node_brings_its_state_into_the_store(firm):
     assert str(node.data_directory / SHARED_MARKER_NAME) in result.stderr
 
 
-def test_running_nodes_refill_a_store_from_an_old_backup(firm):
+def test_running_node_refills_a_store_that_has_lost_its_disk(firm):
     (node,) = firm.start_nodes("node")
     route_queries(node, client="Roe")
     firm.run_command("client", "erase", "--client=Roe")
     firm.run_command("router", "block", model := get_first_answer(node)["model"])
-    tables = "table_versions, files, blocks, revision, nodes, erasures, erasure_completions"
-    run_statement(firm.store_url, f"TRUNCATE {tables}")
-    firm.publisher.set_available(False)
+    run_statement(firm.store_url, "ALTER SCHEMA public RENAME TO lost; CREATE SCHEMA public")
+    route_queries(node, client="Acme")
 
-    counts = "SELECT (SELECT count(*) FROM erasures) > 0, (SELECT max(version) FROM table_versions)"
-    wait_until(lambda: run_statement(firm.store_url, counts) == [(True, 1)])
+    with FirmStore(firm.store_url) as store:
+        wait_until(lambda: store.run(files.get_latest_version) and store.run(erasures.count_erasures))
+    firm.publisher.close()
     assert model not in list_offered_models(get_first_answer(firm.create_node("new").start()))
+    report = firm.run_command("audit", "replay")
+    assert (report["replayed_count"], [(gap["count"], gap["cause"]) for gap in report["gaps"]]) == (
+        12,
+        [(10, "erased")],
+    )
 
 
 def test_node_of_another_federation_is_refused(firm, tmp_path):

@@ -16,6 +16,7 @@ from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS, RoutingSetting
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.providers import ClientSettings
 from fedrouter.router.settings import (
+    DEFAULT_AUDIT_RETENTION_DAYS,
     DEFAULT_AUDIT_SIZE_MIB,
     DEFAULT_EXPLORATION_RATE,
     DEFAULT_MAX_EXPLORATION_RATE,
@@ -88,6 +89,7 @@ class NodeOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_on
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
+    audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS
     on_audit_failure: AuditFailurePolicy = "drop"
     feedback_retention_days: int | None = None
 

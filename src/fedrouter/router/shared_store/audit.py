@@ -6,7 +6,7 @@ import time
 from collections.abc import Collection, Iterator, Mapping
 from io import FileIO
 
-from fedrouter.errors import FedRouterError, InvalidAuditLogError
+from fedrouter.errors import FedRouterError, InvalidAuditLogError, RetryLaterError
 from fedrouter.firm_store import audit, files
 from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.core import FirmStore
@@ -99,6 +99,9 @@ class AuditUploader:
             arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count
             if (result := self._store.run(audit.append_chunk, *arguments)) is None:
                 self._erasure_count = exchange_erasures(self._store, self._directory)
+            elif result.size < start:
+                self._clear_cache()
+                raise RetryLaterError("the firm store has lost audit records, which the next upload sends again")
             else:
                 self._statuses[segment.get_name()] = stored = result
 

@@ -49,7 +49,7 @@ class StoreFollower:
         self._blend = BlendExchange(settings)
         self._stop_event, self._upload_event = threading.Event(), threading.Event()
         self._failed_steps: set[str] = set()
-        self._exchanged_erasures: tuple[int, str | None] | None = None
+        self._exchanged_erasures: tuple[int, int, str | None] | None = None
         self._state: controls.FirmState | None = None
         self._was_erasure_incomplete = self._is_reachable = self._has_controls = False
         self._first_poll_event = threading.Event()
@@ -133,8 +133,10 @@ class StoreFollower:
         # Before the erasures, so that a damaged erasure log keeps no block from the node.
         self._exchange_blocks(state.blocks)
         log_signature = get_file_signature(self._erasures.log.path)
-        if (state.erasure_count, log_signature) != self._exchanged_erasures:
-            self._exchanged_erasures = exchange_erasures(self._store, self._settings.data_directory), log_signature
+        # A store from a backup can reach its earlier count with other entries, but not its earlier revision.
+        if (state.erasure_count, state.revision, log_signature) != self._exchanged_erasures:
+            erasure_count = exchange_erasures(self._store, self._settings.data_directory)
+            self._exchanged_erasures = erasure_count, state.revision, log_signature
         with contextlib.suppress(OSError):
             self._erasures.renew_lease(start_time)
         has_blend = self._try_step(self._exchange_blend)
