@@ -10,13 +10,12 @@ import msgspec
 
 from fedrouter.coordinator.console import charts
 from fedrouter.coordinator.console.listing import PAGE_SIZE, Listing, filter_entries, normalize_name, select_page
-from fedrouter.coordinator.console.queries import find_table_at, get_round_times
 from fedrouter.coordinator.rounds.rules import format_coverage
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.members import list_firms
 from fedrouter.coordinator.store.nodes import list_nodes
-from fedrouter.coordinator.store.rounds import get_round, list_rounds
-from fedrouter.coordinator.store.tables import list_tables, read_table_content
+from fedrouter.coordinator.store.rounds import get_round, get_round_times, list_rounds
+from fedrouter.coordinator.store.tables import find_table_at, list_tables, read_table_content
 from fedrouter.coordinator.store.transactions import Store
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import Page, Request, RoundSelector

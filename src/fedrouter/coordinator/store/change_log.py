@@ -26,12 +26,12 @@ from fedrouter.coordinator.store.schema import (
     rounds,
     upload_contents,
 )
+from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, generate_revision, procedure
 from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import HistoryEntry, Page
 from fedrouter.formats.changes import MEMBER_KEY_PREFIX, Change, ChangeLog
 from fedrouter.formats.commands import BASELINE_VERSION, Command, FormerToken, MemberRecord
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.messages import PROTOCOL_VERSION
 
 IS_PUBLIC = ~changes.c.key.startswith(MEMBER_KEY_PREFIX)
@@ -96,9 +96,7 @@ def replay_change_log(transaction: Transaction, new_changes: Collection[Change],
 def _write_federation(
     transaction: Transaction, old: Federation, new: Federation, new_commands: Sequence[Command], *, is_restored: bool
 ) -> None:
-    _discard_mispriced_uploads(
-        transaction, *((*entry.state.models, *entry.state.retired_models) for entry in (old, new))
-    )
+    _discard_mispriced_uploads(transaction, old.state, new.state)
     transaction.write_state(new.state)
     if (old.members, old.former_tokens) != (new.members, new.former_tokens):
         defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
@@ -121,14 +119,12 @@ def _write_federation(
         _delete_uploads(transaction, end_versions)
 
 
-def _discard_mispriced_uploads(
-    transaction: Transaction, old_models: Sequence[ModelSpec], new_models: Sequence[ModelSpec]
-) -> None:
+def _discard_mispriced_uploads(transaction: Transaction, old: FederationState, new: FederationState) -> None:
     """Clients divide costs by the price history of the upload's round, so no later round may reuse a corrected one."""
-    old_by_name = {model.name: model for model in old_models}
+    old_by_name = old.get_known_models()
     times = [
         time_ms
-        for model in new_models
+        for model in new.get_known_models().values()
         for time_ms, _ in list_price_corrections(old_by_name.get(model.name, model), model, transaction.now_ms)
     ]
     if times:

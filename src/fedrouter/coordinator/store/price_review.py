@@ -64,10 +64,8 @@ def _apply_confirmed_change(transaction: Transaction, target: Any, request: NewM
 
 def _apply_change(transaction: Transaction, target: Any, request: Any) -> tuple[PoolChange, tuple[str, ...]]:
     """Return the change and the warnings about its prices."""
-    old_state = transaction.state
-    change, state = target(transaction, request), transaction.state
-    (model,) = (model for model in (*state.models, *state.retired_models) if model.name == request.name)
-    return change, tuple(list_price_warnings((*old_state.models, *old_state.retired_models), model))
+    old_models, change = list(transaction.state.get_known_models().values()), target(transaction, request)
+    return change, tuple(list_price_warnings(old_models, transaction.state.get_known_models()[request.name]))
 
 
 def _compute_effect(transaction: Transaction, change: PoolChange) -> dict[str, Any] | None:

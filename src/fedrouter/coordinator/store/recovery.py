@@ -21,7 +21,7 @@ from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, m
 from fedrouter.coordinator.store.origins import find_latest_estimates, read_origin
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, embedder_files, members, participants, routing_tables
-from fedrouter.coordinator.store.state import ROUND_FIELDS, FederationState, RestoreDetectedError
+from fedrouter.coordinator.store.state import ROUND_FIELDS, RestoreDetectedError
 from fedrouter.coordinator.store.tables import (
     find_table_record,
     insert_table,
@@ -164,13 +164,9 @@ def adopt_changes(transaction: Transaction, offered_changes: Sequence[Change], i
             _republish_latest_estimates(transaction)
         elif state.models != old_state.models:
             republish_latest_table(transaction, "recover")
-    if _list_model_names(old_state) - _list_model_names(state):
+    if old_state.get_known_models().keys() - state.get_known_models().keys():
         refuse_unfinished_round(transaction, "a member proved another model pool after it opened")
     return len(lost)
-
-
-def _list_model_names(state: FederationState) -> set[str]:
-    return {model.name for model in (*state.models, *state.retired_models)}
 
 
 def _find_lost_changes(transaction: Transaction, offered_changes: Sequence[Change], is_admin: bool) -> set[Change]:

@@ -10,17 +10,10 @@ from fedrouter.coordinator.store.rounds import (
     change_state,
     get_round,
     list_active_participants,
-    refuse_unfinished_round,
     require_round,
 )
 from fedrouter.coordinator.store.schema import rounds, routing_tables
-from fedrouter.coordinator.store.tables import (
-    check_removed_firms,
-    find_table_record,
-    publish_table,
-    read_table_data,
-    republish_latest_table,
-)
+from fedrouter.coordinator.store.tables import find_table_record, read_table_data, republish_latest_table, restore_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats import commands
@@ -66,16 +59,12 @@ def roll_back_table(transaction: Transaction, request: Rollback) -> TableRecord:
     """Publish an old table's estimates and prices under a new version, and refuse any unfinished round."""
     data, state = read_table_data(transaction, request.version), transaction.state
     state.embedding_space.check_match(data.header.embedding_space, f"table version={request.version}")
-    check_removed_firms(transaction, request.version)
-    refuse_unfinished_round(transaction, f"the operator rolled back to table version={request.version}")
-    current_models = {model.name: model for model in (*state.models, *state.retired_models)}
-    new_commands: list[commands.Command] = [commands.RestoreTable(request.version)]
+    current_models, price_commands = state.get_known_models(), []
     for model in data.header.models:
         prices, current = {name: getattr(model, name) for name in _PRICE_FIELDS}, current_models.get(model.name, model)
         if any(getattr(current, name) != price for name, price in prices.items()):
-            new_commands.append(commands.SetModelFields(model.name, prices))
-    log_commands(transaction, new_commands)
-    record = publish_table(transaction, data, f"rollback {request.version}", is_chosen=True)
+            price_commands.append(commands.SetModelFields(model.name, prices))
+    record = restore_table(transaction, data, "rollback", "rolled back to", *price_commands)
     if request.discard_periods:
         _discard_periods(transaction, record.version)
     return record

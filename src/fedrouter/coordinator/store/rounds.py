@@ -60,6 +60,12 @@ def get_model_names(row: RoundRow) -> tuple[str, ...]:
     return msgspec.json.decode(row.model_names, type=tuple[str, ...])
 
 
+@procedure("read")
+def get_round_times(transaction: Transaction) -> dict[int, int]:
+    """Return the time at which each round opened, by round ID."""
+    return {row.round_id: row.opened_ms for row in transaction.execute(select(rounds.c.round_id, rounds.c.opened_ms))}
+
+
 def count_active_firms(transaction: Transaction) -> int:
     return transaction.execute(select(func.count()).where(_IS_ACTIVE_FIRM)).scalar_one()
 

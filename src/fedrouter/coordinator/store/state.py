@@ -57,6 +57,9 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
         if self.restore_alarm is not None:
             raise RestoreDetectedError(self.restore_alarm)
 
+    def get_known_models(self) -> dict[str, ModelSpec]:
+        return {model.name: model for model in (*self.retired_models, *self.models)}
+
     def get_trusted_key_chain(self) -> bytes:
         return self.key_chain if self.trusted_key_chain is None else self.trusted_key_chain
 

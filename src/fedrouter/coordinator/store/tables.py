@@ -8,17 +8,14 @@ import msgspec
 from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.commands import Federation, apply_command, list_effective_commands
-from fedrouter.coordinator.prices import (
-    change_price,
-    list_price_corrections,
-)
-from fedrouter.coordinator.rounds.rules import is_unfinished
+from fedrouter.coordinator.prices import change_price, list_price_corrections
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
 from fedrouter.coordinator.store.origins import find_first_version, insert_origin, list_builds, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     find_round,
+    find_unfinished_round,
     get_model_names,
     refuse_unfinished_round,
 )
@@ -65,6 +62,13 @@ def find_table_record(transaction: Transaction, version: int | None = None) -> T
     """Return the table `version`, or else the latest."""
     query = _SELECT_LATEST if version is None else _SELECT_RECORDS.where(routing_tables.c.version == version)
     row = transaction.execute(query).first()
+    return None if row is None else TableRecord(*row)
+
+
+@procedure("read")
+def find_table_at(transaction: Transaction, time_ms: int) -> TableRecord | None:
+    """Return the table that was in force at `time_ms`."""
+    row = transaction.execute(_SELECT_LATEST.where(routing_tables.c.published_ms <= time_ms)).first()
     return None if row is None else TableRecord(*row)
 
 
@@ -280,8 +284,8 @@ def _read_replaced_prices(transaction: Transaction, origin: TableOrigin) -> list
     for change, entry in list_effective_commands(log) if log[-1].version > origin.round_id else ():
         command, state = entry.command, federation.state
         if isinstance(command, commands.SetPrice | commands.SetModelFields) and change.version > origin.round_id:
-            models = (model for model in (*state.models, *state.retired_models) if model.name == command.name)
-            replaced_prices += [(model, entry.time_ms) for model in models if entry.time_ms]
+            old_model = state.get_known_models().get(command.name)
+            replaced_prices += [(old_model, entry.time_ms)] if old_model and entry.time_ms else []
         apply_command(federation, command)
     return replaced_prices
 
@@ -316,17 +320,17 @@ def republish_latest_table(transaction: Transaction, cause: str) -> int | None:
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def republish_table(transaction: Transaction, request: TableSelector) -> TableRecord:
     """Publish an old table's content under a new version, and refuse any unfinished round."""
-    source = find_table_record(transaction, request.version)
-    if source is None:
-        raise NotFoundError(f"table version={request.version} does not exist")
-    check_removed_firms(transaction, source.version)
-    refuse_unfinished_round(transaction, f"the operator republished table version={source.version}")
-    data = read_table_data(transaction, source.version)
-    log_commands(transaction, [commands.RestoreTable(source.version)])
-    return publish_table(transaction, data, f"republish {source.version}", is_chosen=True)
+    return restore_table(transaction, read_table_data(transaction, request.version), "republish", "republished")
 
 
-def check_removed_firms(transaction: Transaction, version: int) -> None:
+def restore_table(transaction: Transaction, data: TableData, cause: str, verb: str, *prices: Command) -> TableRecord:
+    _check_removed_firms(transaction, version := data.header.version)
+    refuse_unfinished_round(transaction, f"the operator {verb} table version={version}")
+    log_commands(transaction, [commands.RestoreTable(version), *prices])
+    return publish_table(transaction, data, f"{cause} {version}", is_chosen=True)
+
+
+def _check_removed_firms(transaction: Transaction, version: int) -> None:
     """Refuse to put a removed firm's evidence back in force once a table without it has been published."""
     origin = read_origin(transaction, version)
     if origin.round_id > transaction.state.removal_round_id:
@@ -351,7 +355,7 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
     state = transaction.state
     if any(model.name == request.name for model in state.models):
         raise ConflictError(f"model={request.name!r} is already in the pool")
-    model = next((model for model in state.retired_models if model.name == request.name), ModelSpec(request.name))
+    model = state.get_known_models().get(request.name, ModelSpec(request.name))
     parse_model_pool((*state.models, model))
     new_commands: list[Command] = [commands.AddModel(model.name)]
     if fields := {key: value for key in ("context_tokens", "family", "effort") if (value := getattr(request, key))}:
@@ -376,8 +380,7 @@ def retire_model(transaction: Transaction, request: ModelSelector) -> PoolChange
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     """Change the price of a model, which may be retired, and publish."""
-    retired = {model.name: model for model in transaction.state.retired_models}
-    old_model = retired.get(request.name) or _require_model(transaction, request.name)
+    old_model = transaction.state.get_known_models().get(request.name) or _require_model(transaction, request.name)
     model = _change_price(transaction, old_model, request)
     if request.effective_time_ms is None:
         _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
@@ -439,8 +442,8 @@ def _check_followed_change(transaction: Transaction, name: str, price_ratio: flo
 
 def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, model: ModelSpec) -> None:
     """Refuse a backdated price that the round's table could not be restated for. An upload may be in progress."""
-    row = find_round(transaction)
-    if row is None or not is_unfinished(row.state) or model.name not in get_model_names(row):
+    row = find_unfinished_round(transaction)
+    if row is None or model.name not in get_model_names(row):
         return
     corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
     latest = find_table_record(transaction)

@@ -6,22 +6,17 @@ from dataclasses import dataclass, field
 from typing import Any, TypeVar
 
 import msgspec
-from sqlalchemy import Row, bindparam, func, insert, select, update
+from sqlalchemy import Row, bindparam, insert, select, update
 from sqlalchemy.exc import IntegrityError
 
 from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
-from fedrouter.coordinator.store.schema import members, participants, routing_tables, upload_contents
+from fedrouter.coordinator.store.schema import members, participants, upload_contents
 from fedrouter.coordinator.store.state import FederationState
-from fedrouter.coordinator.store.tables import find_table_record
-from fedrouter.coordinator.store.transactions import (
-    LONG_TIMEOUT_SECONDS,
-    Store,
-    Transaction,
-    procedure,
-)
+from fedrouter.coordinator.store.tables import find_table_at, find_table_record
+from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store, Transaction, procedure
 from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Participant
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
@@ -85,7 +80,7 @@ def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str)
 
 def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, ...]:
     """Return the round's frozen pool with current price histories, which clients need to normalize new costs."""
-    specs = {model.name: model for model in (*state.retired_models, *state.models)}
+    specs = state.get_known_models()
     return tuple(specs[name] for name in get_model_names(row))
 
 
@@ -130,13 +125,12 @@ def list_receipts(transaction: Transaction, caller: Caller) -> list[Acknowledged
     for upload in reversed(transaction.execute(query, {"firm": caller.name}).all()):
         row = find_round(transaction, upload.round_id)
         assert row is not None
-        versions = select(func.max(routing_tables.c.version)).where(routing_tables.c.published_ms <= row.opened_ms)
-        receipt, models = (
+        receipt, table = (
             _create_receipt(upload).sign(transaction.private_key),
-            get_round_models(transaction.state, row),
+            find_table_at(transaction, row.opened_ms),
         )
-        version, end_ms = transaction.execute(versions).scalar(), row.sealed_ms or row.finished_ms or row.deadline_ms
-        entries.append(AcknowledgedUpload(receipt, models, version, end_ms))
+        models, end_ms = get_round_models(transaction.state, row), row.sealed_ms or row.finished_ms or row.deadline_ms
+        entries.append(AcknowledgedUpload(receipt, models, table.version if table else None, end_ms))
     return entries
 
 
