@@ -1,7 +1,7 @@
 """A firm's summary: the only data derived from queries that leaves a firm."""
 
-from dataclasses import dataclass, field
-from typing import Any
+from dataclasses import dataclass, field, replace
+from typing import Any, cast
 
 import msgspec
 import numpy as np
@@ -33,7 +33,8 @@ MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
 MAX_MEAN_TOKEN_COUNT = 10**9
 _ROUNDING_TOLERANCE = 1e-3
-_ARRAY_NAMES = ("centroids", "sizes", "counts", "quality_sums", "cost_sums")
+_TOTAL_NAMES = ("counts", "quality_sums", "cost_sums")
+_ARRAY_NAMES = ("centroids", "sizes", *_TOTAL_NAMES)
 
 
 class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -81,21 +82,29 @@ class Summary:
         return max(int(self.sizes.sum()), int(self.counts.sum()) + int(omitted_counts.sum()))
 
     def to_bytes(self) -> bytes:
+        """If some models have no sums, the totals have columns only for the others, which `model_indices` lists."""
         header = _Header(**{name: getattr(self, name) for name in _Header.__struct_fields__})
         arrays = self._get_arrays()
+        if all(arrays[name].shape[1:] == (len(self.models),) for name in _TOTAL_NAMES):
+            is_used = np.concatenate([arrays[name] for name in _TOTAL_NAMES]).any(axis=0)
+            is_used |= np.isin(np.arange(len(self.models)), self.period_sums["model"])
+            if is_used.any() and not is_used.all():
+                arrays |= {name: arrays[name].compress(is_used, axis=1) for name in _TOTAL_NAMES}
+                arrays["model_indices"] = np.flatnonzero(is_used).astype(np.uint16)
         if len(self.period_sums):
             records = np.frombuffer(self.period_sums.tobytes(), np.uint8)
             arrays["period_sums"] = records.reshape(len(self.period_sums), -1)
         return _FORMAT.encode(header, arrays)
 
     @classmethod
-    def from_bytes(cls, content: bytes) -> "Summary":
-        """Decode and validate against the default floors."""
+    def from_bytes(cls, content: bytes, *, is_sparse: bool = False) -> "Summary":
+        """Decode and validate against the default floors. With `is_sparse`, omit the models that have no column."""
         check_type("content", content, bytes | bytearray)
         if len(content) > MAX_SUMMARY_SIZE:
             raise InputTooLargeError(f"summary has size={len(content)} bytes, expected <= {MAX_SUMMARY_SIZE}")
         container = select_summary_format(content, _FORMAT)
         header, arrays = container.decode(content)
+        indices = arrays.pop("model_indices", None)
         if arrays.keys() - {"period_sums"} != set(_ARRAY_NAMES):
             raise InvalidSummaryError(
                 f"summary has {len(arrays)} arrays, expected exactly {list(_ARRAY_NAMES)} and optionally period_sums"
@@ -103,8 +112,17 @@ class Summary:
         if "period_sums" in arrays:
             arrays["period_sums"] = decode_period_sums(arrays["period_sums"], container)
         summary = cls(**{**msgspec.structs.asdict(header), **arrays})
-        summary.validate()
-        return summary
+        if indices is None:
+            summary.validate()
+            return summary
+        sparse_summary = summary._select_models(indices)
+        sparse_summary.validate()
+        if is_sparse:
+            return sparse_summary
+        for name in _TOTAL_NAMES:
+            totals = np.zeros((len(summary.sizes), len(summary.models)), arrays[name].dtype)
+            totals[:, indices], arrays[name] = arrays[name], totals
+        return replace(summary, **{name: cast(Any, arrays[name]) for name in _TOTAL_NAMES})
 
     def validate(self, min_centroid_size: int = MIN_CENTROID_SIZE, min_cell_size: int = MIN_CELL_SIZE) -> None:
         """Check shapes, ranges and floors. Floors below the defaults have no effect."""
@@ -146,6 +164,16 @@ class Summary:
         for name in OPTIONAL_SUM_FIELDS:
             unlisted[name] = np.nan
         return entries
+
+    def _select_models(self, indices: NDArray[Any]) -> "Summary":
+        """Keep the models at `indices`, for which the totals have their columns."""
+        _FORMAT.check_arrays({"model_indices": indices}, {"model_indices": (np.uint16, (indices.size,))})
+        model_count, entries = len(parse_model_pool(self.models)), self.period_sums.copy()
+        is_valid = (np.diff(indices.astype(int), prepend=-1) > 0) & (indices < model_count)
+        _require(is_valid, "model_indices", indices, f"ascending values below {model_count}")
+        _require(np.isin(entries["model"], indices), "period_sums.model", entries["model"], "one of model_indices")
+        entries["model"] = indices.searchsorted(entries["model"])
+        return replace(self, models=tuple(self.models[index] for index in indices), period_sums=entries)
 
     def _compute_unlisted_sums(self) -> tuple[NDArray[Any], NDArray[Any], NDArray[Any]]:
         """Return the counts, quality sums and cost sums [k, model_count] that `period_sums` does not cover."""

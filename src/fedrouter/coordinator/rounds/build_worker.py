@@ -115,7 +115,7 @@ def _read_summaries(store: Store, manifest: Manifest, known_digests: Container[s
     for entry, content in zip(entries, contents, strict=True):
         if (digest := compute_digest(content)) != entry.upload_digest:
             raise InvalidSummaryError(f"the stored upload of firm={entry.firm_id!r} does not match its digest")
-        yield digest, Summary.from_bytes(content)
+        yield digest, Summary.from_bytes(content, is_sparse=True)
 
 
 def _read_reusable_summaries(store: Store, build_input: BuildInput) -> Iterator[tuple[ReusedUpload, Summary]]:
@@ -127,7 +127,7 @@ def _read_reusable_summaries(store: Store, build_input: BuildInput) -> Iterator[
             try:
                 if compute_digest(content) != entry.upload_digest:
                     raise InvalidSummaryError("the stored upload does not match its digest")
-                summary = Summary.from_bytes(content)
+                summary = Summary.from_bytes(content, is_sparse=True)
                 check_privacy_settings(summary, build_input.state)
             except InvalidInputError as error:
                 logger.info("upload_not_reused", extra={"firm": entry.firm_id, "reason": str(error)})
