@@ -104,6 +104,8 @@ The first page of `client preview` uses the same pursuit, on the centroids and o
 - Removed words stay in the dictionary, because released groups can hold them. With the firm's list, that raised a false warning in 9 of 10 logs, mostly for "mention"
   beside a kept "mentions". We now decode control means from the filtered texts, and require twice their score. Subtracting their score hid 2 of 4 true words.
   A first upload of texts cannot hold a removed word, so it skips them.
+- For words that only ready vectors hold, the dictionary is the whole allowlist, where synonyms share a score: four facts of a large matter scored 3.2 to 8.4. A further
+  pass with the 2,000 best candidates gives 8.1 to 28.0.
 
 **Not measured:** real legal text, trained decoders, hosted embedders, and decoding of tables with the linear term. Tables of 0.3.4 disclosed no single firm's matter
 above the control, with 5 to 100 firms.

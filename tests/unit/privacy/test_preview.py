@@ -27,8 +27,7 @@ def remove_names(matter):
     return replace(matter, place="local", case_number="7", **names)
 
 
-RELABELED_LOG = FIRM.generate_log(0, [remove_names(MATTER)])
-UNLABELED_LOG = RELABELED_LOG.drop(["client", "matter"])
+UNLABELED_LOG = FIRM.generate_log(0, [remove_names(MATTER)]).drop(["client", "matter"])
 
 
 def preview_table(table, directory, embedder="default", log_config=None):
@@ -66,9 +65,11 @@ def test_facts_of_an_unlabeled_matter_are_shown_until_the_party_list_has_them(tm
 
 
 def test_removed_words_that_released_groups_hold_get_a_warning(tmp_path):
-    pyarrow.parquet.write_table(UNLABELED_LOG, log_path := tmp_path / "log.parquet")
+    # With 400 queries, the faintest fact scores just around the decoder's threshold.
+    log = FIRM.generate_log(0, [remove_names(replace(MATTER, query_count=800))])
+    pyarrow.parquet.write_table(log.drop(["client", "matter"]), log_path := tmp_path / "log.parquet")
     summarize_log(log_path, firm_id="f", models=MODELS, state_directory=tmp_path / "state", embedder="default")
-    preview = preview_table(RELABELED_LOG, tmp_path)
+    preview = preview_table(log, tmp_path)
     assert set(MATTER.facts) <= set(preview.words.decoded_removed_words)
     assert "WARNING: these words are removed now" in get_first_page(preview)
 

@@ -18,6 +18,7 @@ from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means
 # The key in `WordReview.removed_words` for the words that the allowlist lacks. The others are `RemovalReason` values.
 UNLISTED_REASON = "unlisted"
 _MAX_TEXT_COUNT, _MAX_DICTIONARY_SIZE, _MAX_REMOVED_WORD_COUNT = 100_000, 10_000, 1000
+_MAX_CANDIDATE_COUNT = 2000
 # The texts that a model which is not inline embeds again, and how far a removed word must outscore their means.
 _SLOW_TEXT_COUNT, _MIN_CONTROL_RATIO = 5000, 2
 # These are in most texts, so the decoder needs them to explain a centroid.
@@ -68,6 +69,7 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         if has_other_vectors and isinstance(source.embedder, StaticEmbedder) and source.embedder.word_filter:
             # A second pass, because so large a dictionary would lose some of the texts' own words.
             other_words = sorted(source.embedder.word_filter.forms_by_word.keys() - dictionary)
+            other_words = _select_candidates(source.embedder, other_words, dictionary, means)
             absent_words = all_removed_words.union(other_words)
             words = _decode_words(source.embedder, other_words + dictionary, absent_words, means, inputs)
             decoded_words = [
@@ -120,6 +122,13 @@ def _list_removed_words(source: FileLog, text_counts: Counter[str]) -> dict[str,
         if use.removal_reason:
             removed_words.setdefault(use.removal_reason.value, []).append(word)
     return removed_words
+
+
+def _select_candidates(embedder: Embedder, words: list[str], known_words: list[str], means: list[Means]) -> list[str]:
+    """Return those of `words` that explain most of `means` beside `known_words`. Among all, synonyms share a score."""
+    decoder = WordDecoder(remove_word_filter(embedder).embed_texts([*words, *known_words, *_SYMBOLS]))
+    scores = decoder.score_words(np.concatenate([entry.centroids for entry in means]))[:, : len(words)]
+    return [words[index] for index in np.sort(np.argsort(-scores.sum(axis=0))[:_MAX_CANDIDATE_COUNT]).tolist()]
 
 
 def _decode_words(
