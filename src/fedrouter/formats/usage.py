@@ -26,9 +26,14 @@ class Caller(NamedTuple):
     team: str = ""
     key: str = ""
 
-    def list_scopes(self) -> list[str]:
+    def list_scopes(self) -> tuple[str, ...]:
         """Return the names of the budgets toward which this caller's calls count."""
-        return [FIRM_SCOPE, *(f"{kind}:{value}" for kind, value in zip(self._fields, self, strict=True) if value)]
+        return _list_scopes(self)
+
+
+@functools.lru_cache(8192)
+def _list_scopes(caller: Caller) -> tuple[str, ...]:
+    return FIRM_SCOPE, *(f"{kind}:{value}" for kind, value in zip(caller._fields, caller, strict=True) if value)
 
 
 class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -299,7 +299,11 @@ class RoutedRequest:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
         if not self._owner.usage.has_budget():
             return 0.0
-        return max(map(self._compute_reservation, self._owner.list_dearest_models(self._capable_models)), default=0.0)
+        models, highest_costs = self._capable_models, self._owner.usage.highest_costs
+        dearest_models = {*self._owner.find_dearest_models(tuple(models))}
+        if not self.profile.max_output_tokens or len(self._owner.tariffs) < len(self._models):
+            dearest_models.update(sorted(highest_costs.keys() & models, key=highest_costs.__getitem__)[-1:])
+        return max(map(self._compute_reservation, dearest_models), default=0.0)
 
     def _compute_reservation(self, model: str) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""

@@ -3,10 +3,11 @@
 import asyncio
 import contextlib
 import copy
+import functools
 import logging
 import threading
 import time
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping
 from typing import Any
 
 import msgspec
@@ -121,18 +122,16 @@ class TextRouter:
                 for name, spec in specs_by_name.items()
                 if (tariff := create_tariff(self._models[name], spec, table.version))
             }
+            self.find_dearest_models = functools.lru_cache(256)(self._find_dearest_models)
             self.usage.prices = {name: self.tariffs[name].prices for name in models if name in self.tariffs}
             self._pool = table, models
         return models
 
-    def list_dearest_models(self, models: Sequence[str]) -> Collection[str]:
-        """Return those with the highest input price, output price and recorded cost."""
+    def _find_dearest_models(self, models: tuple[str, ...]) -> Collection[str]:
+        """Return those with the highest input price and output price."""
         prices = {name: tariff.prices for name in models if (tariff := self.tariffs.get(name))}
-        dearest_models = {max(models, key=lambda name: self.usage.highest_costs.get(name, 0.0))} if models else set()
-        if prices:
-            dearest_models.add(max(prices, key=lambda name: prices[name].input_price))
-            dearest_models.add(max(prices, key=lambda name: prices[name].output_price))
-        return dearest_models
+        keys = (lambda name: prices[name].input_price), (lambda name: prices[name].output_price)
+        return {max(prices, key=key) for key in keys if prices}
 
     def get_tariffs_by_provider_name(self) -> dict[str, Tariff]:
         return {self.provider_names.get(name, name): tariff for name, tariff in self.tariffs.items()}

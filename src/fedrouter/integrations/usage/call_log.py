@@ -4,9 +4,11 @@ Each writer has one file of JSON lines in the data directory's `usage/`, and a s
 disk is full or stalled. It locks them for as long as it lives, so unlocked files are a dead writer's.
 """
 
+import asyncio
 import collections
 import contextlib
 import fcntl
+import itertools
 import os
 import threading
 from collections.abc import Iterator, Sequence
@@ -37,6 +39,8 @@ class LogEntry(msgspec.Struct, frozen=True, array_like=True, gc=False):
     turns: Sequence[Turn] = ()
 
 
+# A list is a snapshot, which replaces all earlier entries.
+_Item = LogEntry | list[LogEntry]
 _encode_lines = msgspec.json.Encoder().encode_lines
 _decode_entry = msgspec.json.Decoder(LogEntry).decode
 
@@ -49,14 +53,14 @@ class _LogFile:
         self._file: FileIO | None = None
         self._size = self.last_sequence = 0
 
-    def append_entries(self, entries: Sequence[LogEntry], should_flush: bool = False) -> None:
+    def append_entries(self, entries: Sequence[LogEntry]) -> None:
         if self._file is None:
             return self.replace_entries(entries)
         if self._is_volatile and self._size > _MAX_VOLATILE_SIZE:
             raise OSError(f"{self._path} has more than {_MAX_VOLATILE_SIZE} bytes")
         # The first line feed ends a line that a failed write has cut short.
         write_content(self._file, self._size, memoryview(content := b"\n" + _encode_lines(entries)))
-        if should_flush:
+        if not self._is_volatile:
             flush_file(self._file)
         self._size, self.last_sequence = self._size + len(content), max(self.last_sequence, entries[-1].sequence)
 
@@ -104,25 +108,46 @@ class CallLog:
         self._disk_file = _LogFile(disk_path)
         self._volatile_file = _LogFile(volatile_paths[0], is_volatile=True) if volatile_paths else None
         self._volatile_mutex = threading.Lock()
-        # A list is a snapshot, which replaces all earlier entries.
-        self._queue = collections.deque[LogEntry | list[LogEntry]]()
-        self._log = RecordLog[LogEntry | list[LogEntry]](
+        self._buffer: list[_Item] = []
+        self._buffer_mutex = threading.Lock()
+        self._queue = collections.deque[list[_Item]]()  # What `_log` has yet to write.
+        self._log = RecordLog[list[_Item]](
             "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
         )
         self._position, self.durable_sequence = -1, 0
 
-    def append_entry(self, item: LogEntry | list[LogEntry]) -> None:
-        self._queue.append(item)
+    def append_entry(self, item: _Item) -> None:
+        """The entries of one event loop iteration wake the log's thread once."""
+        with self._buffer_mutex:
+            self._buffer.append(item)
+            is_first = len(self._buffer) == 1
         try:
-            self._position = self._log.append_record(item)
-        except RetryLaterError:
-            self._write_volatile_file([self._queue.pop()])
+            loop = asyncio.get_running_loop()
+        except RuntimeError:
+            self.submit_entries()
+        else:
+            if is_first:
+                loop.call_soon(self.submit_entries)
+
+    def submit_entries(self) -> None:
+        with self._buffer_mutex:
+            items, self._buffer = self._buffer, []
+            if items:
+                self._queue.append(items)
+                try:
+                    self._position = self._log.append_record(items)
+                except RetryLaterError:
+                    self._write_volatile_file([self._queue.pop()])
 
     async def wait_until_written(self) -> None:
-        """Afterwards, the entries so far survive this process, and all but the open calls survive a power loss."""
+        """Afterwards, the entries so far survive a power loss, or only this process if the disk has failed."""
+        if self._buffer:
+            await asyncio.sleep(0)
+        self.submit_entries()
         await self._log.wait_until_finished(self._position)
 
     def close(self, should_delete: bool) -> None:
+        self.submit_entries()
         self._log.close()
         for file in filter(None, (self._disk_file, self._volatile_file)):
             with contextlib.suppress(OSError):
@@ -133,22 +158,20 @@ class CallLog:
         for file in filter(None, (self._disk_file, self._volatile_file)):
             file.close()
 
-    def _write_group(self, items: list[LogEntry | list[LogEntry]]) -> None:
+    def _write_group(self, items: list[list[_Item]]) -> None:
         snapshot, entries = _split_group(items)
         try:
-            should_flush = any(not entry.is_open for entry in entries)
             if snapshot:
                 self._disk_file.replace_entries(snapshot + entries)
             else:
-                self._disk_file.append_entries(entries, should_flush)
+                self._disk_file.append_entries(entries)
         except OSError:
             self._write_volatile_file(items)
             raise
         finally:
             for _ in items:
                 self._queue.popleft()
-        if snapshot or should_flush:
-            self.durable_sequence = self._disk_file.last_sequence
+        self.durable_sequence = self._disk_file.last_sequence
         if snapshot and (file := self._volatile_file):
             with self._volatile_mutex:
                 if file.last_sequence <= snapshot[-1].sequence:
@@ -158,7 +181,7 @@ class CallLog:
         if is_stalled:
             self._write_volatile_file(list(self._queue.copy()))
 
-    def _write_volatile_file(self, items: list[LogEntry | list[LogEntry]]) -> None:
+    def _write_volatile_file(self, items: list[list[_Item]]) -> None:
         """Memory-backed storage cannot stall, so any thread may write there."""
         snapshot, entries = _split_group(items)
         with self._volatile_mutex, contextlib.suppress(OSError):
@@ -168,11 +191,11 @@ class CallLog:
                 file.append_entries(snapshot + entries)
 
 
-def _split_group(items: list[LogEntry | list[LogEntry]]) -> tuple[list[LogEntry], list[LogEntry]]:
+def _split_group(items: list[list[_Item]]) -> tuple[list[LogEntry], list[LogEntry]]:
     """Return the last snapshot, and the entries after it."""
     snapshot: list[LogEntry] = []
     entries: list[LogEntry] = []
-    for item in items:
+    for item in itertools.chain.from_iterable(items):
         if isinstance(item, list):
             snapshot, entries = item, []
         else:

@@ -100,6 +100,7 @@ class Writer:
 
     def compact_log(self, erased_set: ErasedSet) -> None:
         """Keep only the open calls and what the store lacks, without erased labels."""
+        self._log.submit_entries()  # An event loop may have ended before it did.
         with self.mutex:
             state = self._sequence, self._shipped_sequence, erased_set
             if self.is_offline or self._has_dropped_entries or state == self._snapshot_state:

@@ -3,6 +3,7 @@
 import contextlib
 import itertools
 import os
+import time
 from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
@@ -26,6 +27,7 @@ from fedrouter.router.state.retention_clock import get_retention_time
 
 _IMPORT_STATE_NAME = "feedback-imported.v1.json"
 _IMPORT_ROW_COUNT = 256
+_REPEAT_SECONDS = 30.0
 
 
 class StoredFeedback:
@@ -93,17 +95,17 @@ class GradeSharing:
     """Gives a shared store the node's keys, so that any node accepts its decision IDs, and then its feedback files."""
 
     def __init__(self, settings: NodeSettings) -> None:
-        self._settings, self._shared_keys, self._has_imported = settings, set[bytes](), False
+        self._settings, self._shared_keys, self._repeat_time = settings, set[bytes](), 0.0
 
     def share_keys_and_files(self) -> None:
+        """This is repeated now and then, for a store that has come back empty."""
         settings = self._settings
         keys = {*load_keys(settings.data_directory), *([choose_key(settings)] if settings.feedback_secret else [])}
-        if keys - self._shared_keys:
-            settings.store.run(grades.add_decision_keys, keys)
-            self._shared_keys = keys
-        if not self._has_imported:
+        if keys - self._shared_keys or time.monotonic() >= self._repeat_time:
+            if keys:
+                settings.store.run(grades.add_decision_keys, keys)
             StoredFeedback(settings).import_files()
-            self._has_imported = True
+            self._shared_keys, self._repeat_time = keys, time.monotonic() + _REPEAT_SECONDS
 
 
 def open_feedback(settings: NodeSettings) -> FeedbackFiles | StoredFeedback:
