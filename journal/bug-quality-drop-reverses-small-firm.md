@@ -18,4 +18,15 @@ chance. The test for an inversion takes that for 4 standard errors.
 
 A missed inversion lasts, whereas the false one ends after a round. We did not keep the limit.
 
-**Test.** The first case of `test_firm_with_few_cells_is_reversed_only_if_an_inversion_explains_its_scores` is expected to fail.
+**A limit of -2 is kept.** It applies to all firms, and the residual variance is that around the limited line, so a steep line
+through two cells no longer has a residual of 0. The threshold now follows from the builder's false-positive rate and the firm count.
+These are reversals in 200 constructed worlds each, with 8 firms:
+
+| The small firm | Before | Now |
+|---|---|---|
+| True, with 2 or 3 cells of a model that has lost up to half its quality | 28 | 4 |
+| Inverted, with 3 to 9 cells of three models | 190 | 191 |
+| Inverted, with 2 to 8 cells of one model | 59 | 55 |
+
+**Test.** `test_firm_with_few_cells_is_reversed_only_if_an_inversion_explains_its_scores` passes for a steep line. Its case with a slope
+above -2 is expected to fail.

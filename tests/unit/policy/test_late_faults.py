@@ -120,17 +120,20 @@ def test_newly_inverted_scores_are_flagged_if_no_other_firm_has_new_rows(loop):
 @pytest.mark.parametrize(
     ("counts", "qualities", "is_inverted"),
     [
+        ([[0, 0, 100]] * 2, [[0, 0, 0.35], [0, 0, 0.75]], False),
         pytest.param(
             [[0, 0, 100]] * 2,
-            [[0, 0, 0.35], [0, 0, 0.75]],
+            [[0, 0, 0.55], [0, 0, 0.66]],
             False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="any two cells lie on a line"),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the slope is near that of an inversion"
+            ),
         ),
         ([[40, 40, 40]], [[0.75, 0.45, 0.15]], True),
     ],
 )
 def test_firm_with_few_cells_is_reversed_only_if_an_inversion_explains_its_scores(counts, qualities, is_inverted):
-    """In the first case, one cell precedes a loss in quality and the other follows it."""
+    """In the first two cases, the cells have different shares of rows from before a loss in quality."""
     cooperative, topics = create_cooperative(topic_count=4), range(len(counts))
     cooperative.quality[:] = np.array([0.25, 0.55, 0.8]) + np.outer([1, -1, 1, -1], [0.03] * 3)
     summaries = cooperative.create_summaries(7, counts=2000)

@@ -13,7 +13,7 @@ from fedrouter.policy.builder.model.regression import QualityRegression, Regress
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
 from fedrouter.policy.builder.regions import Metric, Regions
-from fedrouter.policy.builder.screening import SUSPECT_COUNT, Screening, estimate_common_discounts
+from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, Screening, estimate_common_discounts
 from fedrouter.policy.builder.screening.prices import InputCosts, complete_costs
 from fedrouter.policy.builder.slope_arrays import create_slope_arrays
 from fedrouter.policy.table.reference import invert_quality_link
@@ -66,7 +66,7 @@ def assemble_arrays(
     qualities, margins = bounds.qualities, _append_mean_row(bounds.margins, weights)
     margins[:, sample_counts[-1] == 0] = NO_EVIDENCE_MARGIN
     # With this many sources, the suspect ones are a minority. A small federation needs half of its firms at most.
-    min_source_count = min(2 * SUSPECT_COUNT + 1, design.firm_count / 2)
+    min_source_count = min(2 * MAX_FAULTY_FIRM_COUNT + 1, design.firm_count / 2)
     is_price_provisional = is_price_missing | ((payer_counts < min_source_count) & (payer_counts > 0))
     is_provisional = is_price_provisional | bounds.is_limited | (grader_counts < min_source_count)
     is_provisional &= firm_counts[-1] > 0

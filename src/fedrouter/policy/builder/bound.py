@@ -17,7 +17,7 @@ from fedrouter.policy.builder.model.joint_fit import Contributions, JointFit
 from fedrouter.policy.builder.model.regression import QualityRegression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.model.smoothing import Smoother
-from fedrouter.policy.builder.screening import SUSPECT_COUNT, LevelPrior, predict_from_other_models
+from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, LevelPrior, predict_from_other_models
 from fedrouter.policy.builder.settings import PolicySettings
 
 # Thin evidence is at most this share of all samples, because it is all that most regions of a small cooperative have.
@@ -85,7 +85,7 @@ def compute_bounds(
     source_levels, precisions = quality.estimate_levels()
     precisions = precisions * ~quality.is_excluded
     # A source that screening has excluded as too favorable is one of the suspects.
-    suspect_counts = SUSPECT_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
+    suspect_counts = MAX_FAULTY_FIRM_COUNT - np.count_nonzero(quality.is_excluded & (source_levels > 0), axis=0)
     is_dominant = _select_dominant_sources(quality, contributions, weights, suspect_counts)
     strengths, threshold = _measure_evidence(design, quality.is_excluded)
     trusted_shares = np.interp(strengths / threshold, _PARTIAL_TRUST_RANGE, (0, 1))
@@ -151,7 +151,7 @@ def compute_bounds(
     # Against as few excluded sources, screening cannot tell which side the suspects are on.
     included_counts = np.count_nonzero(precisions, axis=0)
     side_counts = np.maximum(included_counts, design.firm_counts[-1] - included_counts)
-    bounds[:, (side_counts <= SUSPECT_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
+    bounds[:, (side_counts <= MAX_FAULTY_FIRM_COUNT) & (design.firm_count >= _LARGE_FIRM_COUNT)] = 0
     is_limited = weights @ source_margins > _MIN_REPORTED_MARGIN
     return Bounds(
         qualities, np.maximum(qualities - bounds, 0), np.maximum(upper - lower, 0) / 2, is_limited, coefficients
@@ -264,7 +264,7 @@ def _compute_routed_shares(design: Design) -> Floats:
     counts = design.firm_counts[:-1]
     sums = sum_cells(design.contribution_region_models, routed / totals, *counts.shape)
     routing_firm_counts = np.count_nonzero(design.sum_by_source(design.is_routed), axis=0)
-    sums *= routing_firm_counts >= min(SUSPECT_COUNT + 1, design.firm_count / 2)
+    sums *= routing_firm_counts >= min(MAX_FAULTY_FIRM_COUNT + 1, design.firm_count / 2)
     by_model, by_region = (sums.sum(axis) / np.maximum(counts.sum(axis), 1) for axis in (0, 1))
     return np.asarray(np.maximum(by_model, by_region[:, None]))
 

@@ -4,9 +4,15 @@
 """
 
 from dataclasses import dataclass
+from statistics import NormalDist
 
 # The probability that noise passes one test of the builder, such as that for a change of one model.
 FALSE_POSITIVE_RATE = 1e-3
+
+
+def compute_critical_score(test_count: float = 1) -> float:
+    """Return the standard score that noise exceeds in any of `test_count` one-sided tests at FALSE_POSITIVE_RATE."""
+    return -NormalDist().inv_cdf(FALSE_POSITIVE_RATE / max(test_count, 1))
 
 
 @dataclass(frozen=True)

@@ -23,6 +23,8 @@ _COVARIANCE_PRIOR_COUNT = 5.0
 # A model's Hessian comes from at most this many cells, and is then damped, because a sample understates it in some
 # directions. The gradient uses all cells, so neither changes the solution.
 _MAX_HESSIAN_CELL_COUNT, _DAMPING = 2048, 0.4
+# It is computed again once this share of the model's weight has moved between its cells.
+_MAX_WEIGHT_CHANGE = 0.1
 
 
 class LinearUncertainty(NamedTuple):
@@ -32,12 +34,14 @@ class LinearUncertainty(NamedTuple):
     variances: Floats  # [L, M]
     parameter_counts: Floats  # [L]
     information: Floats  # [M, M]
+    hessians: tuple[Cells, Floats]
 
 
 class LinearSystem(NamedTuple):
     """The normal equations of a step [L, M] in the coefficients, from their prior and the variation within regions."""
 
     gradient: Floats  # [L, M]
+    gram_weights: Cells  # Those that `grams` were computed with.
     grams: Floats  # [M, L, L]
     prior_covariance: Floats  # [M, M]; at a variance of 1.
     prior_precision: Floats  # Its inverse.
@@ -53,7 +57,9 @@ class LinearSystem(NamedTuple):
         solver = TreeSolver([], [self.prior_covariance], precisions, similarity)
         _, variances, (deviations,) = solver.compute_posterior(np.zeros_like(precisions))
         counts = (precisions * variances).sum(axis=1)
-        return LinearUncertainty(solver, variances * self.prior_variances, counts, deviations.information)
+        return LinearUncertainty(
+            solver, variances * self.prior_variances, counts, deviations.information, (self.gram_weights, self.grams)
+        )
 
 
 class LinearEffects:
@@ -71,31 +77,47 @@ class LinearEffects:
         starts = np.searchsorted(design.models[order], np.arange(design.model_count + 1))
         self._model_cells = [order[start:end] for start, end in pairwise(starts)]
         self.coefficients: Floats = np.zeros((len(self._bands), design.model_count))
+        self._centroid_order = np.argsort(design.centroids, kind="stable")
+        # The `gram_weights` and `grams` of the last iteration's system.
+        self._hessians = (
+            np.zeros_like(design.counts),
+            np.zeros((design.model_count, *self._bands.shape * 2), np.float32),
+        )
         self.parameter_count = 0.0
         self.values: Cells = np.zeros_like(design.counts)  # Relative to the cell's region.
 
     def create_system(self, residuals: Cells, weights: Cells) -> LinearSystem:
         """`residuals` are net of all terms, this one included."""
         design, coordinates = self._design, self._design.centroid_coordinates
-        grams = np.zeros((design.model_count, len(self._bands), len(self._bands)), np.float32)
-        for gram, cells in zip(grams, self._model_cells, strict=True):
-            if not weights[cells].any():
+        (old_weights, old_grams), grams = self._hessians, np.zeros_like(self._hessians[1])
+        old_totals, totals = (
+            np.bincount(design.models, values, len(grams)) + 1e-20 for values in (old_weights, weights)
+        )
+        ratios = np.minimum(totals / old_totals, 1e6).astype(np.float32)
+        changes = np.bincount(design.models, np.abs(old_weights * ratios[design.models] - weights), len(grams)) / totals
+        for model, cells in enumerate(self._model_cells):
+            if changes[model] < _MAX_WEIGHT_CHANGE:
+                grams[model] = ratios[model] * old_grams[model]
                 continue
             stride = 1 + len(cells) // _MAX_HESSIAN_CELL_COUNT
             sample_weights = weights[cells[::stride]]
-            sample_weights = sample_weights * (weights[cells].sum() / (sample_weights.sum() + 1e-20))
+            sample_weights = sample_weights * (totals[model] / (sample_weights.sum() + 1e-20))
             sample = coordinates[design.centroids[cells[::stride]]] * np.sqrt(sample_weights, dtype=np.float32)[:, None]
-            gram[:] = sample.T @ sample
-            np.fill_diagonal(gram, gram.diagonal() * (1 + _DAMPING * (1 - 1 / stride)))
-        indices, shape = (design.models, design.centroids), (design.model_count, len(coordinates))
-        moments = sparse.coo_array(((weights * residuals).astype(np.float32), indices), shape) @ coordinates
+            grams[model] = sample.T @ sample
+            np.fill_diagonal(grams[model], grams[model].diagonal() * (1 + _DAMPING * (1 - 1 / stride)))
+        is_reused = (changes < _MAX_WEIGHT_CHANGE)[design.models]
+        hessians = np.where(is_reused, old_weights * ratios[design.models], weights), grams
+        # In the order of the centroids, the product reads `coordinates` once.
+        order, shape = self._centroid_order, (design.model_count, len(coordinates))
+        indices = design.models[order], design.centroids[order]
+        moments = sparse.coo_array(((weights * residuals).astype(np.float32)[order], indices), shape) @ coordinates
         precision, variances = np.linalg.inv(self.covariance.matrix), self._variances[:, None]
         gradient = moments.T - self.coefficients @ precision / variances
-        return LinearSystem(gradient, grams, self.covariance.matrix, precision, variances)
+        return LinearSystem(gradient, *hessians, self.covariance.matrix, precision, variances)
 
     def apply_step(self, step: Floats, uncertainty: LinearUncertainty) -> None:
         """Add `step` [L, M], and raise the marginal likelihood of the prior, given its `uncertainty`."""
-        design, self.coefficients = self._design, self.coefficients + step
+        design, self.coefficients, self._hessians = self._design, self.coefficients + step, uncertainty.hessians
         values = design.centroid_coordinates @ self.coefficients.astype(np.float32)
         self.values = values[design.centroids, design.models]
         scaled, counts = self.coefficients / np.sqrt(self._variances)[:, None], uncertainty.parameter_counts

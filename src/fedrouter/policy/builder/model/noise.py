@@ -5,7 +5,7 @@ from numpy.typing import NDArray
 
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
-from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
+from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, compute_medians
 
 # A firm's or a source's own residual variance gets half the weight once it has this many cells.
 _DISPERSION_PRIOR_COUNT = 30
@@ -81,14 +81,14 @@ class NoiseModel:
         self.variances = np.clip(self.variances, _MIN_VARIANCES, self._max_variances)
 
     def _restart_dispersions(self, is_noisy: NDArray[np.bool_], is_source: NDArray[np.bool_]) -> None:
-        """Restart each model whose fit suits at most SUSPECT_COUNT sources, with the weight on the others.
+        """Restart each model whose fit suits at most MAX_FAULTY_FIRM_COUNT sources, with the weight on the others.
 
         False sources with cells in every region outvote each true one separately. If the others really are noisy, they
         lose their weight again, so a model restarts only once. Both arguments are [firm_count, M].
         """
         is_fitted = is_source & ~is_noisy
-        needs_restart = is_fitted.any(axis=0) & (is_fitted.sum(axis=0) <= SUSPECT_COUNT) & ~self._is_restarted
-        needs_restart &= (is_source & is_noisy).sum(axis=0) > SUSPECT_COUNT
+        needs_restart = is_fitted.any(axis=0) & (is_fitted.sum(axis=0) <= MAX_FAULTY_FIRM_COUNT) & ~self._is_restarted
+        needs_restart &= (is_source & is_noisy).sum(axis=0) > MAX_FAULTY_FIRM_COUNT
         restarted_dispersions = np.where(is_fitted, self.dispersions.max(axis=0), self._initial_dispersions)
         self.dispersions = np.where(needs_restart, restarted_dispersions, self.dispersions)
         self._is_restarted |= needs_restart

@@ -236,9 +236,10 @@ class QualityRegression(Regression):
     basis_counts = (1, 2)
 
     def __init__(self, design: Design, settings: PolicySettings) -> None:
-        totals = np.bincount(design.models, design.quality, design.model_count)
-        means = (totals + 0.5) / (np.bincount(design.models, minlength=design.model_count) + 1)
-        super().__init__(design, logit(means), design.quality_offsets, True, settings)
+        sums = np.array([np.bincount(design.models, values, design.model_count) for values in (design.quality, None)])
+        # An untried model starts from its family.
+        totals, counts = np.where(sums[1] > 0, sums, sums @ design.similarity.kernels[0])
+        super().__init__(design, logit((totals + 0.5) / (counts + 1)), design.quality_offsets, True, settings)
         self._selection = SelectionModel(design)
 
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:

@@ -5,10 +5,9 @@ from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.special import ndtri
 
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
+from fedrouter.policy.builder.settings import compute_critical_score
 
 Floats = NDArray[np.floating[Any]]
 
@@ -59,7 +58,7 @@ class Similarity:
             is_allowed = (sizes[:, None] + sizes <= MAX_BLOCK_SIZE) & ~np.outer(is_stated, is_stated)
             scores = np.triu(is_allowed * products / np.sqrt(squares + 1e-30), 1)
             first, second = np.unravel_index(scores.argmax(), scores.shape)
-            if scores[first, second] < -ndtri(FALSE_POSITIVE_RATE):
+            if scores[first, second] < compute_critical_score():
                 break
             for values in (members, sums, is_stated):
                 values[first] += values[second]

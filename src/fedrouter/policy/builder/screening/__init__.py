@@ -10,6 +10,7 @@ from fedrouter.policy.builder.evidence import is_evidence_thin
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
 from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.settings import compute_critical_score
 
 # With fewer firms, there is no majority to contradict.
 MIN_SCREENED_FIRM_COUNT = 3
@@ -19,13 +20,14 @@ MAX_FIRM_COST_RATIO = 10.0
 MIN_FIRM_COST_RATIO = 0.25
 # Above this factor, a firm is not suspected of such a discount.
 _MIN_FULL_PAYER_COST_RATIO = 0.75
-_MAX_INVERTED_SLOPE = -0.3
-_MIN_STANDARD_SCORE = 4.0
+# Inverted scores have a slope of -1 on the others'. A much steeper line through a few cells explains nothing.
+_MIN_INVERTED_SLOPE, _MAX_INVERTED_SLOPE = -2.0, -0.3
 # In the pooled means, a firm's cells in one region and model count as at most this many samples.
 _MAX_SAMPLE_COUNT = 100
 _PRIOR_SAMPLE_COUNT = 20
-# A source contradicts a level from this distance on: standard errors, plus a constant.
-_STANDARD_ERROR_COUNT, _MIN_TOLERANCE = 3.5, 0.1
+# A source contradicts a level from this distance on: standard errors, plus a constant. It has four tests: too high and
+# too low, in quality and in cost.
+_STANDARD_ERROR_COUNT, _MIN_TOLERANCE = compute_critical_score(4), 0.1
 # Two sets of sources contradict each other only if both have samples in the same regions: this fraction of the smaller
 # set's, or this many beyond the first such region, which may hold two topics.
 _MIN_SHARED_FRACTION, _MIN_SHARED_COUNT = 0.25, 20
@@ -34,7 +36,7 @@ _MAX_NEAR_DEVIATION = 0.35
 # Fewer sources of a model are often all that near to its price by chance.
 _MIN_UNANIMOUS_COUNT = 10
 # This many firms may upload anything about a model. So may this share of its sources, if that is more.
-SUSPECT_COUNT, _MAX_LOW_SHARE = 2, 0.1
+MAX_FAULTY_FIRM_COUNT, _MAX_LOW_SHARE = 2, 0.1
 # Negative log probabilities: of each source that contradicts a level, and of any erring to the model's disadvantage.
 _QUALITY_LOSSES, _COST_LOSSES = (1.0, 0.5), (0.6, 1.6)
 # The weight of a source's price if its firm has a discount on another model.
@@ -121,8 +123,9 @@ def _find_opposed_firms(design: Design) -> NDArray[np.bool_]:
     predictions = average_other_firms(centered, design.region_models, design.contributions)
     common_slopes, common_agreement = _regress_by_firm(design, common, weights, design.firm_models)
     slopes, overall_agreement = _regress_by_firm(design, predictions, weights, design.firms)
-    is_inverted = (common_slopes < _MAX_INVERTED_SLOPE) & (common_agreement < -_MIN_STANDARD_SCORE)
-    is_inverted |= (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < -_MIN_STANDARD_SCORE) & (common_agreement < 3)
+    max_score, is_agreeing = -compute_critical_score(2 * design.firm_count), common_agreement > compute_critical_score()
+    is_inverted = (common_slopes < _MAX_INVERTED_SLOPE) & (common_agreement < max_score)
+    is_inverted |= (slopes < _MAX_INVERTED_SLOPE) & (overall_agreement < max_score) & ~is_agreeing
     return np.asarray(is_inverted)
 
 
@@ -137,7 +140,7 @@ def screen_sources(
     is_known = (grader_counts > 0) & (cost.sources.count_sources() > 0)
     # The suspects must not make a low price plausible through low scores. A quality that depended on the verdict on
     # the price would let the two verdicts alternate.
-    ranks = np.clip(grader_counts - SUSPECT_COUNT - 1, 0, grader_counts // 2)
+    ranks = np.clip(grader_counts - MAX_FAULTY_FIRM_COUNT - 1, 0, grader_counts // 2)
     high_levels = quality.levels + _select_ranked(quality.sources.mask_means(), ranks)
     list_ratios = cost.levels - np.log(np.where(list_prices > 0, list_prices, 1))
     cost_priors = [
@@ -149,7 +152,7 @@ def screen_sources(
     errors = _find_errors(quality.sources, quality.is_excluded, [quality_prior], _QUALITY_LOSSES)[1]
     is_disjoint, is_specialty = _find_disjoint_sources(design, quality.sources.means, errors)
     errors[is_disjoint] = 0
-    max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, SUSPECT_COUNT))
+    max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, MAX_FAULTY_FIRM_COUNT))
     errors *= np.count_nonzero(errors, axis=0) <= max_count
     return Screening(errors, is_specialty, *_find_cost_errors(cost, cost_variance, cost_priors))
 
@@ -175,7 +178,9 @@ def _find_disjoint_sources(
         # Thin evidence stays excluded, because luck explains it as well.
         is_separate &= ~is_evidence_thin(counts.sum(axis=0), has_error.sum(axis=0))
         is_narrower = np.count_nonzero(counts, axis=0) <= np.count_nonzero(other_counts, axis=0)
-        is_separate &= ~is_narrower | (has_error.sum(axis=0) > SUSPECT_COUNT)  # The suspects can claim any specialty.
+        is_separate &= ~is_narrower | (
+            has_error.sum(axis=0) > MAX_FAULTY_FIRM_COUNT
+        )  # The suspects can claim any specialty.
         is_disjoint |= has_error & is_separate
         is_specialty |= np.where(is_narrower, counts > other_counts, other_counts > counts) & is_separate
     return is_disjoint, is_specialty
@@ -241,8 +246,9 @@ def _estimate_unit_errors(log_costs: np.ma.MaskedArray) -> Floats:
     is_source = ~np.ma.getmaskarray(log_costs)
     excesses = log_costs - _select_ranked(log_costs, (log_costs.count(axis=0) > 1).astype(np.intp))
     errors = excesses.filled(np.inf).min(axis=1, initial=np.inf)
-    is_outvoted = (is_source @ is_source.T).sum(axis=1) >= MIN_SCREENED_FIRM_COUNT
-    return np.where(is_outvoted & (errors > np.log(MAX_FIRM_COST_RATIO) - _MIN_TOLERANCE), errors, 0)
+    is_outvoted = errors > np.log(MAX_FIRM_COST_RATIO) - _MIN_TOLERANCE
+    is_outvoted[is_outvoted] = (is_source[is_outvoted] @ is_source.T).sum(axis=1) >= MIN_SCREENED_FIRM_COUNT
+    return np.where(is_outvoted, errors, 0)
 
 
 def _find_errors(
@@ -259,11 +265,17 @@ def _find_errors(
     tolerances = factors * (_MIN_TOLERANCE + _STANDARD_ERROR_COUNT / np.sqrt(sources.precisions + 1e-30))
     ranks = np.rint(np.linspace(0, np.maximum(counts - 1, 0), _CANDIDATE_COUNT)).astype(np.intp)
     candidates = np.take_along_axis(np.ma.sort(sources.mask_means(), axis=0).filled(0), ranks, axis=0)
-    distances = np.clip((sources.means - candidates[:, None]) / tolerances, -1, 1)
-    source_loss, low_loss = unit_losses
-    squares = factors * np.where(distances > 0, weights, 1) * distances**2
-    losses = source_loss * squares.sum(axis=1) + low_loss * np.minimum(distances.min(axis=1), 0) ** 2
-    losses[(distances == -1).sum(axis=1) > np.maximum(SUSPECT_COUNT, _MAX_LOW_SHARE * counts)] = np.inf
+    # Each model's sources are consecutive, and the first firm stands in for a model without any.
+    models, firms = np.nonzero(((sources.precisions > 0) | (np.arange(len(factors))[:, None] == 0)).T)
+    starts, cells, (source_loss, low_loss) = models.searchsorted(range(len(counts))), (firms, models), unit_losses
+    distances = np.clip((sources.means[cells] - candidates[:, models]) / tolerances[cells], -1, 1)
+    squares = np.where(distances > 0, (factors * weights)[cells], factors[cells]) * distances**2
+    losses = source_loss * np.add.reduceat(squares, starts, axis=1)
+    losses += low_loss * np.minimum(np.minimum.reduceat(distances, starts, axis=1), 0) ** 2
+    losses[
+        np.add.reduceat(distances == -1, starts, axis=1, dtype=int)
+        > np.maximum(MAX_FAULTY_FIRM_COUNT, _MAX_LOW_SHARE * counts)
+    ] = np.inf
     for offsets, variances in priors:
         losses += _PRIOR_FREEDOM / 2 * np.log1p((candidates - offsets) ** 2 / (variances * _PRIOR_FREEDOM))
     levels = np.take_along_axis(candidates, losses.argmin(axis=0)[None], axis=0)[0]
@@ -312,8 +324,10 @@ def _regress_by_firm(
         np.bincount(design.firms, weights * values, design.firm_count)
         for values in (inputs * inputs, inputs * outputs, outputs * outputs)
     )
-    slopes = products / (input_squares + 1e-9)
+    slopes = np.maximum(products / (input_squares + 1e-9), _MIN_INVERTED_SLOPE)
     freedom = np.maximum(np.bincount(design.firms, minlength=design.firm_count) - 2, 1)
     # The floor is a tenth of the variance of a fair binary score.
-    residual_variances = np.maximum((output_squares - slopes * products) / freedom, 0.025)
+    residual_variances = np.maximum(
+        (output_squares - slopes * (2 * products - slopes * input_squares)) / freedom, 0.025
+    )
     return slopes, slopes * np.sqrt(input_squares / residual_variances)

@@ -9,11 +9,17 @@ from numpy.typing import NDArray
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, Regression
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, SUSPECT_COUNT, Screening
+from fedrouter.policy.builder.screening import (
+    MAX_FAULTY_FIRM_COUNT,
+    MAX_FIRM_COST_RATIO,
+    MIN_SCREENED_FIRM_COUNT,
+    Screening,
+)
+from fedrouter.policy.builder.settings import compute_critical_score
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
 _MIN_COST_RATIO = 5.0
-_MIN_QUALITY_ERROR, _MIN_STANDARD_SCORE = 0.75, 5.0
+_MIN_QUALITY_ERROR = 0.75
 
 
 def describe_flags(
@@ -67,8 +73,9 @@ def _confirm_errors(errors: Floats, regression: Regression) -> Floats:
     """Keep the `errors` of the sources that differ beyond doubt from more included sources than could be false."""
     means, precisions = regression.estimate_levels()
     variances, confirmed = 1 / (precisions + 1e-30), errors.copy()
+    min_score = compute_critical_score(2 * np.square(np.count_nonzero(precisions, axis=0)).sum())
     for firm, model in np.argwhere(errors):
         squares = (means[:, model] - means[firm, model]) ** 2 / (variances[:, model] + variances[firm, model])
-        is_contradicting = (squares > _MIN_STANDARD_SCORE**2) & ~regression.is_excluded[:, model]
-        confirmed[firm, model] *= np.count_nonzero(is_contradicting) > SUSPECT_COUNT
+        is_contradicting = (squares > min_score**2) & ~regression.is_excluded[:, model]
+        confirmed[firm, model] *= np.count_nonzero(is_contradicting) > MAX_FAULTY_FIRM_COUNT
     return confirmed

@@ -12,7 +12,7 @@ from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import SUSPECT_COUNT, compute_medians
+from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, compute_medians
 from fedrouter.policy.derivation import was_free
 from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 
@@ -52,7 +52,7 @@ def separate_input_costs(
     cut_factors, has_token_costs = _compute_cut_factors(pool, changes), evidence.has_token_costs
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
     firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
-    suspect_count = min(SUSPECT_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
+    suspect_count = min(MAX_FAULTY_FIRM_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
     has_lengths = np.count_nonzero(firm_sums) > suspect_count
     token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
     token_costs *= has_lengths | has_token_costs
@@ -167,7 +167,7 @@ def complete_costs(
             np.where(has_discount, costs * factors, expected_costs),
             is_replaced | has_discount,
         )
-    is_replaced &= ~prices.has_token_costs | (design.firm_counts[-1] <= 2 * SUSPECT_COUNT)
+    is_replaced &= ~prices.has_token_costs | (design.firm_counts[-1] <= 2 * MAX_FAULTY_FIRM_COUNT)
     is_replaced &= expected_costs.any(axis=0) & (is_unknown | (2 * design.firm_counts[-1] < design.firm_count))
     return np.where(is_replaced, expected_costs, costs), is_replaced
 

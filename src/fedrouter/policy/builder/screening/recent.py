@@ -11,12 +11,13 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import combine_keys
 from fedrouter.policy.builder.incremental.contrasts import Observations
 from fedrouter.policy.builder.screening import MAX_FIRM_COST_RATIO, MIN_SCREENED_FIRM_COUNT, compute_medians
+from fedrouter.policy.builder.settings import compute_critical_score
 
 _MIN_SAMPLE_COUNT = 30
 # In log cost. Without it, noise would hide half of the errors of exactly MAX_FIRM_COST_RATIO.
 _COST_TOLERANCE = 0.25
-# Scores must move by this share of what an inversion implies, by this much quality, and by this many standard errors.
-_MIN_INVERSION_SHARE, _MIN_QUALITY_STEP, _MIN_STANDARD_SCORE = 0.7, 0.15, 5.0
+# Scores must move by this share of what an inversion implies, and by this much quality.
+_MIN_INVERSION_SHARE, _MIN_QUALITY_STEP = 0.7, 0.15
 _MAX_SCORE_VARIANCE = 0.25
 
 
@@ -49,7 +50,7 @@ def _find_inversions(quality: Observations, firm_count: int) -> Array:
     implied_steps = 1 - 2 * rows.predicted
     sizes = np.sqrt(_average_by_firm(rows, implied_steps**2, firm_count))
     steps = _average_by_firm(rows, implied_steps * (rows.observed - rows.predicted), firm_count) / (sizes + 1e-9)
-    is_significant = steps * np.sqrt(effective_counts / _MAX_SCORE_VARIANCE) > _MIN_STANDARD_SCORE
+    is_significant = steps * np.sqrt(effective_counts / _MAX_SCORE_VARIANCE) > compute_critical_score(firm_count)
     return np.asarray(is_significant & (steps > np.maximum(_MIN_INVERSION_SHARE * sizes, _MIN_QUALITY_STEP)))
 
 
