@@ -45,8 +45,9 @@ class ModelChange(msgspec.Struct, frozen=True, kw_only=True):
     size: float  # The mean change where it applies: quality points, or relative cost (0.5 is +50%).
     query_share: float  # The share of the cooperative's queries in the topics that changed.
     is_declared: bool = False  # It follows from new list prices, and is not estimated.
-    # Bills for known tokens show it. The arrays lack it, and it ends when the model's list prices change.
+    # Bills for known tokens show it. The arrays lack it, and it lasts while the model has these `list_prices`.
     is_billed: bool = False
+    list_prices: tuple[float | None, float | None] = (None, None)
 
 
 class TableHeader(msgspec.Struct, frozen=True, kw_only=True):

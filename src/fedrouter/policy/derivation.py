@@ -88,13 +88,10 @@ def derive_table_data(
 
 
 def list_billed_changes(header: TableHeader, pool: Sequence[ModelSpec]) -> list[ModelChange]:
-    """Return the billed changes of the models whose prices are the same in `pool`. An entered price replaces one."""
-    old_prices, prices = (
-        {(model.name, model.get_list_prices(*model.price_changes[-1:])) for model in models}
-        for models in (header.models, pool)
-    )
-    names = {name for name, _ in old_prices & prices}
-    return [change for change in header.model_changes if change.is_billed and change.model in names]
+    """Return the billed changes that no entered price has replaced, including those of retired models."""
+    prices = {model.name: (model.current_input_price, model.current_output_price) for model in pool}
+    changes = (change for change in header.model_changes if change.is_billed)
+    return [change for change in changes if prices.get(change.model, change.list_prices) == change.list_prices]
 
 
 def _apply_first_input_prices(

@@ -174,3 +174,38 @@ def test_discounted_firms_that_alone_use_a_model_do_not_lower_its_price(initial_
     loop.logs[4:] = [log[(log.table_version < 0) | (log.model != "first")] for log in loop.logs[4:]]
     loop.publish_table()
     assert get_loop_cost(loop.table) == pytest.approx(1, rel=0.04)
+
+
+@pytest.mark.parametrize("factor", [0.001, 10, 100])
+def test_costs_in_another_unit_are_flagged(initial_loop, factor):
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[1] = 15
+    loop.route_period()
+    log = loop.logs[5]
+    loop.logs[5] = log.replace_columns(
+        cost=log.cost * np.where((log.table_version > 0) & (log.model == "first"), factor, 1)
+    )
+    reason = f"latest costs of first are about {factor} times their tokens' price (discount or wrong unit?)"
+    assert loop.publish_table() == {"firm-5": reason}
+
+
+def test_bills_from_just_before_a_retirement_count_when_the_model_returns(initial_loop):
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[0] = 3
+    loop.route_period()
+    first_model = loop.pool.pop(0)
+    loop.publish_table()
+    loop.pool.append(first_model)
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(3, rel=0.05)
+
+
+def test_retired_model_returns_with_its_billed_price_unless_one_was_entered(initial_loop):
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[0] = 3
+    loop.run_rounds(1)
+    first_model = loop.pool.pop(0)
+    loop.publish_table()
+    for model in (first_model, msgspec.structs.replace(first_model, price_changes=(PriceChange(1, 3),))):
+        returned = derive_table_data(loop.table.data, [model, *loop.pool], version=99, parent_digest="")
+        assert get_loop_cost(RoutingTable(returned)) == pytest.approx(3, rel=0.05)

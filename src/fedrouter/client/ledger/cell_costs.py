@@ -27,7 +27,12 @@ class CostBases:
     """Of the waiting evaluations `members`. Only those with equal `labels` may share a cell."""
 
     def __init__(self, ledger: Ledger, pool: Sequence[ModelSpec], values: CurrentValues, members: Array) -> None:
-        self._ledger, self._pool, self._members = ledger, pool, members
+        # Without its model's prices, a row with tokens would be frozen as dollars. It waits for the model to return.
+        is_in_pool = np.isin(ledger.header.models, [model.name for model in pool])
+        members = members[
+            is_in_pool[ledger.evaluations.values["model"][members]] | np.isnan(values.output_tokens[members])
+        ]
+        self._ledger, self._pool, self.members = ledger, pool, members
         evaluations, self._stated_factors = ledger.evaluations.values, values.price_factor[members]
         self._times_ms = np.tile(evaluations["time_ms"][members], (2, 1))
         # A row without a timestamp or a table version was logged since the release before the pass that first read it.
@@ -50,10 +55,10 @@ class CostBases:
     def convert_costs(self) -> None:
         """Set the `cost` of the members that are now in a cell, and those cells' prices. See EVALUATION_DTYPE."""
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
-        frozen = np.flatnonzero(evaluations["row_count"][self._members] > 0)
+        frozen = np.flatnonzero(evaluations["row_count"][self.members] > 0)
         if not len(frozen):
             return
-        members, span_ms = self._members[frozen], round_span(self._times_ms[:, frozen])
+        members, span_ms = self.members[frozen], round_span(self._times_ms[:, frozen])
         for name in ("cached_tokens", "output_tokens"):
             evaluations[name][members[~self.has_tokens[frozen]]] = np.nan
         member_cells = evaluations["cell"][members]

@@ -362,10 +362,10 @@ def _freeze_evidence(
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
     cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
-    bases = CostBases(ledger, pool, values, members := cutter.select_waiting_evaluations())
+    bases = CostBases(ledger, pool, values, cutter.select_waiting_evaluations())
     is_cluster_released = _count_grouped_queries(ledger, groups) >= settings.min_centroid_size
     old_cell_count = ledger.cells.count
-    cutter.freeze_cells(members, bases.labels, bases.has_tokens, is_cluster_released)
+    cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
     bases.convert_costs()
     mark_shared_queries(ledger)
     round_shared_costs(ledger, old_cell_count)

@@ -30,8 +30,6 @@ _MEAN_FIELDS = (
 # Token sums replace a model's dollar sums if they come from most of its sources, or from this many, and hold most of
 # its samples, or this many.
 _TOKEN_SOURCE_COUNT, _TOKEN_SAMPLE_COUNT = 5, 2000
-# A bill that differs from the list price by more than this factor is in another unit.
-_MAX_BILL_RATIO = 50
 
 
 @dataclass(frozen=True, eq=False)
@@ -182,7 +180,7 @@ def _select_token_costs(
         has_token_costs &= token_values.sum(axis=0) > np.minimum(values.sum(axis=0) / 2, min_count - 1)
     cells["cell_costs"] = np.where(has_token_costs[models], np.nan_to_num(output_costs), costs)
 
-    is_billed &= (costs * _MAX_BILL_RATIO > list_costs) & (costs < _MAX_BILL_RATIO * list_costs)
+    is_billed &= (costs > 0) & (list_costs > 0)
     rows = np.flatnonzero(has_token_costs[models] & is_billed)
     periods = np.unique(cells["cell_periods"][rows], return_inverse=True)[1]
     keys = models[rows], firms[rows], periods

@@ -12,7 +12,7 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.bills import detect_billed_changes
+from fedrouter.policy.builder.bills import describe_wrong_units, detect_billed_changes
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.changes import ChangeAnalysis
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
@@ -65,6 +65,7 @@ class IncrementalUpdate:
         billed_changes = detect_billed_changes(evidence.bills, pool, known_changes, len(evidence.firm_ids), version)
         dollar_models = {model.name for model in compress(pool, ~evidence.has_token_costs)}
         self._billed_changes = tuple(change for change in billed_changes if change.model not in dollar_models)
+        self._billing_faults = describe_wrong_units(evidence.bills, pool, self._billed_changes)
         if previous:
             changes = tuple(change for change in previous.header.model_changes if not change.is_billed)
             previous = TableData(msgspec.structs.replace(previous.header, model_changes=changes), previous.arrays)
@@ -100,9 +101,9 @@ class IncrementalUpdate:
             self.evidence = shift_reused_uploads(self.evidence, table, executor)
 
     def list_recent_faults(self) -> list[tuple[int, str]]:
-        """Return the index of each firm whose latest period contradicts its first, with a reason."""
+        """Return the index of each firm whose latest period contradicts its first or the prices, with a reason."""
         if self._analysis is None:
-            return []
+            return self._billing_faults
         topics = self._residuals.topics.region_topics
         quality, costs = (self._residuals.list_observations(metric, topics) for metric in (QUALITY, COST))
         # A model that fails in one topic would look like an inversion by that topic's specialists, and a price cut like
@@ -112,7 +113,9 @@ class IncrementalUpdate:
             model.name: settled_costs.select_rows(settled_costs.models == index)
             for index, model in enumerate(self._residuals.table.header.models)
         }
-        return describe_recent_faults(quality, costs, costs_by_model, len(self.evidence.firm_ids))
+        return self._billing_faults + describe_recent_faults(
+            quality, costs, costs_by_model, len(self.evidence.firm_ids)
+        )
 
     def _select_settled_rows(self, rows: Observations, metric_name: str) -> Observations:
         """Return the rows after the period of their model's latest change in that metric, or none if it is new."""
