@@ -23,7 +23,7 @@ class ClosedLoop:
     """
 
     def __init__(self, half_price_firm_count=0, quality=None, has_output_tokens=False, **settings):
-        self._half_price_firm_count, self._has_output_tokens = half_price_firm_count, has_output_tokens
+        self._half_price_firm_count, self.has_output_tokens = half_price_firm_count, has_output_tokens
         self.quality = np.tile([0.65, 0.65, 0.58, 0.0], (TOPIC_COUNT, 1)) if quality is None else quality
         self.cost_factors, self.topics = np.ones(len(MODELS)), list(range(TOPIC_COUNT - 1))
         self.pool = [ModelSpec(name, input_price=1.0, output_price=2.0) for name in MODELS[:3]]
@@ -90,7 +90,7 @@ class ClosedLoop:
         quality = self._compute_quality(rows)[np.arange(len(rows)), models] + 0.02 * (firm % 5 - 2)
         tokens = np.ceil(rng.lognormal(6.4, 1, len(rows))).astype(int)
         output_tokens = OUTPUT_TOKENS * rng.exponential(size=len(rows))
-        if self._has_output_tokens:
+        if self.has_output_tokens:
             rows = rows.replace_columns(output_tokens=(output_tokens := np.ceil(output_tokens).astype(int)))
         costs = (tokens + 2 * output_tokens) * self.cost_factors[models] / 1e6
         costs[(models == 0) & (firm < self._half_price_firm_count)] /= 2

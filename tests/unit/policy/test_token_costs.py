@@ -13,6 +13,7 @@ from fedrouter.formats.pricing import Prices, TokenUsage, compute_call_cost
 from fedrouter.policy.derivation import derive_table_data
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.closed_loop import OUTPUT_TOKENS, ClosedLoop
+from tests.unit.policy.test_learning import drop_first_logs
 
 NAMES = ("a", "b", "c", "d")
 POOL = [
@@ -209,3 +210,14 @@ def test_retired_model_returns_with_its_billed_price_unless_one_was_entered(init
     for model in (first_model, msgspec.structs.replace(first_model, price_changes=(PriceChange(1, 3),))):
         returned = derive_table_data(loop.table.data, [model, *loop.pool], version=99, parent_digest="")
         assert get_loop_cost(RoutingTable(returned)) == pytest.approx(3, rel=0.05)
+
+
+def test_first_token_sums_replace_a_cut_that_a_sequential_table_has_learned_from_dollars():
+    loop = ClosedLoop()
+    drop_first_logs(loop, has_fresh_ledgers=True)
+    loop.cost_factors[0] = 0.2
+    loop.run_rounds(2)
+    loop.has_output_tokens = True
+    for _ in range(2):
+        loop.run_rounds(1)
+        assert get_loop_cost(loop.table) == pytest.approx(0.2, rel=0.05)

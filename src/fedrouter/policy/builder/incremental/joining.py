@@ -12,6 +12,7 @@ from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.assembly import quantize_regions
 from fedrouter.policy.builder.incremental.residuals import find_regions
+from fedrouter.policy.builder.model.design import MIN_COST
 from fedrouter.policy.builder.regions import Metric
 from fedrouter.policy.builder.slope_arrays import quantize_features
 from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
@@ -69,7 +70,9 @@ def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
     if current.has_measured_lengths() and not arrays.has_measured_lengths():
         tokens = np.full_like(tokens, current.typical_input_tokens[-1])
     costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
-    costs = np.where(arrays.has_token_costs & current.has_token_costs, arrays.costs, costs)
+    # Dollars may hold a price that nobody has entered, so a model's first token sums replace their level.
+    scales = np.where(arrays.has_token_costs, 1, current.costs[-1] / np.maximum(arrays.costs[-1], MIN_COST))
+    costs = np.where(current.has_token_costs, arrays.costs * scales, costs)
     # No prior is needed for the use of the cache, which every firm's latest rows show.
     cached_shares = current.cached_shares[np.append(find_regions(current, arrays.region_centers), -1)]
     arrays = replace(arrays, costs=costs, cached_shares=cached_shares)
