@@ -54,10 +54,11 @@ def test_small_inverted_log_causes_no_preference(blend_rows, seed):
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
 @pytest.mark.parametrize("grade_count", [1, 400])
-def test_placeholder_log_beside_real_feedback_causes_no_preference(blend_rows, placeholder, grade_count):
+def test_placeholder_log_beside_real_feedback_causes_no_preference(blend_rows, caplog, placeholder, grade_count):
     feedback = create_rows(grade_count, seed=1).assign(table_version=7)
     blend = blend_rows(create_rows(4000).assign(quality=placeholder), feedback)
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
+    assert "row_count=4000 rows for placeholders" in caplog.text
 
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])

@@ -1,5 +1,6 @@
 """Selects the rows of a firm's blend, in bounded memory."""
 
+import logging
 import os
 from collections.abc import Iterable, Sequence
 from dataclasses import replace
@@ -15,8 +16,12 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
+from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails, select_grades
+from fedrouter.policy.table.blend.posterior import compute_prior, fit_posterior
+from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.routing_table import RoutingTable
+
+logger = logging.getLogger(__name__)
 
 BLEND_ROW_COUNT = 32768
 # Rows of one period count as equally recent, so that one busy day does not fill the sample.
@@ -53,7 +58,18 @@ def create_blend(
             label_sets = [_select_label_sets(label_sets, parts[0])]
     _, queries, models, quality, costs, *details = columns = _select_rows(parts, max_row_count)
     used_sets = _select_label_sets(label_sets, columns)
-    return Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=used_sets)
+    blend = Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=used_sets)
+    _warn_of_faulty_scores(table, blend)
+    return blend
+
+
+def _warn_of_faulty_scores(table: RoutingTable, blend: Blend) -> None:
+    _, grades = select_grades(table.data, blend, predict_rows(table.data, blend))
+    posterior = fit_posterior(compute_prior(table.data), grades)
+    if posterior.reversed_count:
+        logger.warning("the blend uses 1 - quality for row_count=%d rows that seem inverted", posterior.reversed_count)
+    if count := np.count_nonzero(posterior.precisions == 0):
+        logger.warning("the blend takes the scores of row_count=%d rows for placeholders, as they hardly vary", count)
 
 
 def _create_empty_columns(space: EmbeddingSpace) -> Columns:

@@ -52,7 +52,7 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
 
 
 def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions, Grades]:
-    """Return `table` with the firm's costs, and the rows that follow each reported change in their model's quality."""
+    """Return `table` with the firm's costs, and the result of `select_grades`."""
     table.header.embedding_space.check_match(blend.header.embedding_space, "the blend")
     if table.header.blend_digest:
         raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
@@ -62,9 +62,15 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
     header = msgspec.structs.replace(table.header, blend_digest=blend.digest, format_version=format_version)
     table = TableData(header, table.arrays)
     table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
+    return table, *select_grades(table, blend, predictions)
+
+
+def select_grades(table: TableData, blend: Blend, predictions: Predictions) -> tuple[Predictions, Grades]:
+    """Return the rows that follow each reported change in their model's quality."""
+    details = get_details(blend).select_rows(predictions.blend_rows)
     is_current = find_current_rows(table, "quality", predictions, details)
     rows, is_routed = predictions.select_rows(is_current), details.table_versions[is_current] > 0
-    return table, rows, Grades(rows.models, rows.predicted_quality, rows.observed_quality, is_routed)
+    return rows, Grades(rows.models, rows.predicted_quality, rows.observed_quality, is_routed)
 
 
 def get_details(blend: Blend) -> RowDetails:

@@ -57,7 +57,8 @@ class Posterior(NamedTuple):
     dispersion: float  # The variance of the firm's scores as a share of that of binary scores.
     # [n]; the first and the negated second derivative of each row's log-likelihood by its log-odds.
     gradients: Floats
-    precisions: Floats
+    precisions: Floats  # 0 for a placeholder.
+    reversed_count: int = 0  # The number of rows whose scores seem inverted.
 
 
 class _Fit(NamedTuple):
@@ -98,7 +99,8 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
             candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
             # A false reversal hides a failing model, so this hypothesis has normal priors: the firm must look ordinary.
             if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
-                fit, scale, max_density = candidate.posterior, candidate.scale, density
+                fit = candidate.posterior._replace(reversed_count=int(is_inverted.sum()))
+                scale, max_density = candidate.scale, density
     gains = multiply_matrices(prior.covariance[:, tried], precision)
     gains[tried] = np.eye(len(tried))
     loadings = np.column_stack([gains, np.ones(len(gains))])
