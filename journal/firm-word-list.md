@@ -100,6 +100,8 @@ Regret x 1,000 of `benchmarks.policy.legal_text`, seed 1, 150 firms. One seed ca
 So my guess was wrong for regret: thinning gains nothing there. The gain comes from unfiltered routing and from the glossary.
 Thinning stays because it removes the hint of an absent word. `python -m benchmarks.alternatives.word_list_variants` has these designs.
 
+On the unused seed 301, with 100 firms of 2,000 to 5,000 rows, regret is 51.2 with today's list, 51.8 without any, and 55.3 with the first design's scope.
+
 Three leaks appeared on seed 2 and in tests. The shares are of the uses of a fact that stay, in unlabeled matters of 1,000 queries:
 
 | Change | Log | Feedback |
@@ -110,7 +112,11 @@ Three leaks appeared on seed 2 and in tests. The shares are of the uses of a fac
 | And a word is suspect if any one name accompanies most of its uses | 0% | 4% |
 
 A party that is named after a common word showed through its lowercase spellings (66% at 200 queries, ± 4.6). A word is now also thinned in
-each matter that mostly capitalizes it, even a word of the glossary.
+each matter that mostly capitalizes it, even a word of the glossary. On seed 301 (24 firms of up to 6,000 rows), the hint of absence is gone: 42% and 45% at 200 and 1,000 queries.
+But the best of seven decoders still finds such a party 61% and 57% of the time (± 3.4). The probable cause is that the scenario also names parties after the allowlist's terms, such as
+"Tenant", which pass capitalized and are now exempt. That stays open. Removing a row's own label words from it would close it where labels are names.
+
+With only feedback (the same seed and sizes), a fact beats a decoy 53% and 54% of the time at 200 and 1,000 queries (± 2.3), where it was 75% and 89%.
 
 **A log of one matter** has the same bytes whether "walrus" is its fact or the firm's everyday word. The safe side is to remove a word that
 only one matter uses, 6 times or more, whatever the other texts number. Such a log keeps the glossary, and a second matter restores the rest for later rows.

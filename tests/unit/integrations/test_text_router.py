@@ -42,6 +42,10 @@ from tests.unit.router.conftest import open_router, publisher  # noqa: F401
 MESSAGES = [{"role": "user", "content": "word " * 600}]
 
 
+def create_slow_embedder(**attributes):
+    return SimpleNamespace(is_inline=False, word_filter=None, extract_text=str, **attributes)
+
+
 @pytest.mark.parametrize(
     ("old_models", "new_models", "failed_models", "expected_model"),
     [
@@ -60,7 +64,7 @@ def test_decision_uses_the_pool_of_its_table(tmp_path, old_models, new_models, f
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         table = publisher.publish_table(1, models=old_models)
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
-            embedder = SimpleNamespace(embedding_space=table.embedding_space, is_inline=False)
+            embedder = create_slow_embedder(embedding_space=table.embedding_space)
             embedder.embed_request = publish_new_table
             text_router = TextRouter(router, embedder, dict.fromkeys("ab", ModelSettings()), RoutingSettings())
             routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
@@ -79,7 +83,7 @@ def test_request_is_embedded_again_when_the_embedder_changes(tmp_path, dimension
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         space = publisher.publish_table(1, models=["a"]).embedding_space
         with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
-            embedder = SimpleNamespace(embedding_space=space, is_inline=False, embed_request=publish_new_table)
+            embedder = create_slow_embedder(embedding_space=space, embed_request=publish_new_table)
             text_router = TextRouter(router, embedder, {"a": ModelSettings()}, RoutingSettings())
             routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES}, RouteOptions())
             decision = asyncio.run(routing.start_attempt(MESSAGES)).decision
@@ -175,7 +179,7 @@ def test_feedback_at_list_prices_does_not_undo_a_price_change(publisher, open_ro
     old_model = ModelSpec("a", input_price=4, output_price=4)
     new_model = replace(old_model, price_changes=(PriceChange(0, 0.25),))
     space = publisher.publish_table(1, models=[old_model if is_entered_late else new_model]).embedding_space
-    embedder = SimpleNamespace(embedding_space=space, is_inline=False, embed_request=embed_request)
+    embedder = create_slow_embedder(embedding_space=space, embed_request=embed_request)
     text_router = TextRouter(open_router(), embedder, {"a": ModelSettings()}, RoutingSettings())
     embeddings = iter(create_embeddings(40))
     for _ in range(40):

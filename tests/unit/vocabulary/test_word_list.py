@@ -365,7 +365,10 @@ def test_firm_with_only_feedback_removes_a_matters_words(tmp_path, labels):
     assert summaries[0].sizes.sum() > 450
 
 
-@pytest.mark.parametrize("word", ["hotel", "merger"])
+_TERM_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a term stays in every case")
+
+
+@pytest.mark.parametrize("word", ["hotel", "merger", pytest.param("patent", marks=_TERM_MARK)])
 def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_path, word):
     rows = create_rows(1000) + create_rows(600, 1, f"for {word.title()}", matter="7")
     rows += create_rows(150, 2, f"for {word}", matter="7")
