@@ -45,3 +45,9 @@ limit once on each worker. The excess stays in every bucket, so the average hold
 The restriction is on endpoints, not models, because one model can be at an approved host and at another. Listing every
 place where text leaves found two that the first plan had missed: a hosted embedder, and calibration. A misspelled provider
 is refused when the config loads, since it would otherwise only show as refused requests.
+
+## Cost
+
+CPU µs per 1 KB request, from `benchmarks.gateway.features` on a heavily loaded machine: 1,401 with the token, 1,471 with 4,000
+keys, 1,542 with two rate limits each, and 1,653 with a budget each. The server caches 1,024 request heads, and each key has
+its own, so the gateway now caches 8,192. Before that the keys added 7%, against 5% after, which is within the noise.

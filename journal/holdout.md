@@ -63,3 +63,7 @@ as by model, because a bad table moves traffic to a poor model and lowers no sin
 
 Charts are HTML elements with heights, so the page needs no script, and a label is never anything but escaped text. The
 database does the sums, because a year of 4,000 lawyers has over a million monthly rows.
+
+With 1.2 million, on a heavily loaded machine, the first version took 30 CPU seconds and 643 MiB, and the page had 6 MB. It
+scanned the year once for each table, and kept each recipient's months apart. Sharing the scans and listing recipients for one
+client at a time above 500 clients gave 8 seconds, 189 MiB and 240 KB. Caching past months was rejected, because an erasure changes them.

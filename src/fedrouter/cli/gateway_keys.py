@@ -95,7 +95,9 @@ def list_keys(
         keys = [
             key
             for key in store.run(load_keys)[1] or ()
-            if (with_revoked or not key.is_revoked) and team in (None, key.team) and (not users or key.user in users)
+            if (with_revoked or not key.is_revoked)
+            and (team is None or team.casefold() == (key.team or "").casefold())
+            and (not users or key.has_user(users))
         ]
         _print_keys(keys, as_json, store.run(get_spend, get_month(time.time())))
 

@@ -57,6 +57,10 @@ class GatewayKey(KeySettings, frozen=True, kw_only=True):
     revision: int = 0
     is_revoked: bool = False
 
+    def has_user(self, users: Iterable[str]) -> bool:
+        """Letter case is ignored, so that a revocation misses none of a user's keys."""
+        return self.user is not None and self.user.casefold() in map(str.casefold, users)
+
     def supersedes(self, other: "GatewayKey | None") -> bool:
         return other is None or (self.is_revoked, self.revision) > (other.is_revoked, other.revision)
 
@@ -100,13 +104,13 @@ def change_keys(
     # An ID can be a mistyped secret, so it is not quoted.
     if not {key.key_id for key in stored_keys}.issuperset(key_ids):
         raise NotFoundError("a key ID is unknown; `fedrouter gateway key list` shows the IDs")
-    if unknown_users := sorted(set(users) - {key.user for key in stored_keys}):
+    if unknown_users := sorted(user for user in users if not any(key.has_user([user]) for key in stored_keys)):
         raise NotFoundError(f"users={unknown_users} have no key")
     keys = [
         # The time keeps a change on a restored store above the lost ones.
         _convert_key({**asdict(key), **changes, "revision": max(key.revision + 1, get_time_ms())})
         for key in stored_keys
-        if key.key_id in key_ids or key.user in users
+        if key.key_id in key_ids or key.has_user(users)
     ]
     _write_keys(connection, keys)
     return keys

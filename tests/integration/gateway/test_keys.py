@@ -2,6 +2,8 @@
 
 import contextlib
 import json
+import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import anthropic
 import openai
@@ -11,7 +13,7 @@ from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import stop_database
 from tests.support.gateway import clear_shared_memory, create_completion, format_toml, read_feedback_rows, run_gateway
-from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_json
+from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_events, reply_with_json
 
 BODY = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
 
@@ -128,7 +130,7 @@ def test_labels_come_from_the_body_a_header_or_the_key(gateway, upstream):
 
 
 def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):
-    keys = [add_key(gateway, f"--user={user}", "--team=tax") for user in ("di", "ed")]
+    keys = [add_key(gateway, "--user=di", "--team=tax"), add_key(gateway, "--user=ed", "--team=Tax")]
     responses = [send_request(gateway, key) for key in keys * 2]
     assert [response.status_code for response in responses] == [200, 200, 200, 429] and len(upstream.requests) == 3
     assert 0 < int(responses[3].headers["retry-after"]) <= 20 and "of team:tax is 3" in responses[3].text
@@ -162,6 +164,18 @@ def test_clients_providers_bind_every_fallback(services, gateway, upstream, clie
     with pytest.raises(openai.UnprocessableEntityError, match="allowed_providers"):
         create_completion(gateway, routing={"client": client}, model=services.models[0])
     assert set(upstream.requested_models) == {"second-local", *services.models[2:]}
+
+
+def test_clients_providers_bind_a_hedge(services, gateway, upstream):
+    def read_stream(_):
+        first_chunk, *_ = create_completion(gateway, routing={"client": "Acme Ltd"}, stream=True)
+        return first_chunk.fedrouter["provider"]
+
+    read_stream(0)  # The gateway learns the endpoint's latency.
+    upstream.handlers["second-local"] = reply_with_events(threading.Event())
+    with ThreadPoolExecutor() as executor:
+        assert list(executor.map(read_stream, range(3))) == ["local"] * 3
+    assert set(upstream.requested_models) == {"second-local", services.models[2]}
 
 
 def test_hosted_embedder_gets_no_text_of_a_client_that_does_not_allow_it(gateway, upstream):
@@ -235,7 +249,7 @@ def test_keys_and_rate_limits_hold_on_every_gateway(start_shared_gateway):
         for user in ("cy", "di"):
             add_key(second, f"--user={user}")
         assert send_request(second, key).status_code == 429
-        run_key_command(first, "revoke", "--user=bo")
+        run_key_command(first, "revoke", "--user=Bo")
         wait_until(lambda: get_key_status(first, other_key) == get_key_status(second, other_key) == 401)
         arguments = "gateway", "key", "add", "--user=ed", f"--data-directory={first.data_directory}"
         assert "give --store-url" in run_command(*arguments, expected_status=1).stderr
@@ -248,11 +262,14 @@ def test_keys_work_while_the_store_is_down_even_after_a_restart(
     with contextlib.ExitStack() as outage:
         with start_shared_gateway("a") as gateway:
             key, revoked_key = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
+            limited_key = add_key(gateway, "--user=di", "--monthly-budget=100", "--requests-per-minute=2")
             run_key_command(gateway, "revoke", "--user=bo")
             wait_until(lambda: '"is_revoked":true' in (gateway.data_directory / "keys.json").read_text())
             outage.enter_context(stop_database(postgres_server, postgres_database_url))
             wait_until(lambda: "cannot read the keys" in gateway.log_path.read_text())
             assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
+            # This key has made no request yet, but the worker holds a lease on its budget.
+            assert [send_request(gateway, limited_key).status_code for _ in range(3)] == [200, 200, 429]
         with start_shared_gateway("a") as gateway:
             assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
             outage.close()

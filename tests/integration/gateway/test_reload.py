@@ -67,12 +67,13 @@ def test_invalid_file_keeps_the_last_config_even_for_a_new_worker(services, star
         for upstreams, settings, cause in (
             ({models[2]: entry | {"timeout": 5}}, {}, "unknown field `timeout`"),
             ({models[2]: entry | {"api_key_variable": "UNSET_KEY"}}, {}, "UNSET_KEY"),
+            ({models[2]: entry | {"api_key_file": "~no-such-user/key"}}, {}, "home directory"),
             ({models[2]: entry}, {"node": {"exploration_rate": 0.01}}, "node has changed, which needs a restart"),
             ({models[2]: entry}, {"clients": {"Acme": {"allowed_providers": ["azure"]}}}, "['azure']"),
         ):
             write_config(upstreams, **settings)
             wait_until(lambda cause=cause: cause in gateway.log_path.read_text())
-        assert gateway.log_path.read_text().count("previous one stays in force") == 4
+        assert gateway.log_path.read_text().count("previous one stays in force") == 5
         (worker,) = psutil.Process(gateway.process.pid).children()
         worker.kill()
         wait_until(lambda: not worker.is_running())

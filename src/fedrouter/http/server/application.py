@@ -11,8 +11,6 @@ from fedrouter.errors import FedRouterError, NotFoundError
 from fedrouter.http.server.connection import HttpConnection, ManagedConnection
 from fedrouter.http.server.messages import HttpError, RequestHead, encode_error_reply
 
-# Requests with text have one head for each length. Those share their parsed headers, which take most of the memory.
-_MAX_TEMPLATE_COUNT = 1024
 _MAX_CACHED_HEAD_COUNT = 16384
 _MAX_CACHED_HEAD_SIZE = 2048
 _search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
@@ -66,6 +64,8 @@ class HttpLimits:
     max_head_size: int = 16 << 10
     max_buffered_size: int = 512 << 20
     max_connection_count: int = 16384
+    # Requests with text have one head for each length. Those share their parsed headers, which take most of the memory.
+    max_template_count: int = 1024
     head_timeout_seconds: int = 10
     request_timeout_seconds: int = 60
     idle_timeout_seconds: int = 120
@@ -102,7 +102,10 @@ class ServerState:
         """Cache an accepted head, unless it needs special treatment."""
         is_plain = head.is_keep_alive and head.content_length >= 0 and not head.expects_continue
         if is_plain and len(content) <= _MAX_CACHED_HEAD_SIZE and not self.is_stopping:
-            if len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT or len(self._heads_by_template) >= _MAX_TEMPLATE_COUNT:
+            if (
+                len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT
+                or len(self._heads_by_template) >= self.limits.max_template_count
+            ):
                 self.cached_heads.clear()
                 self._heads_by_template.clear()
             self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint

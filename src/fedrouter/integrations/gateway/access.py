@@ -8,11 +8,11 @@ from collections.abc import Awaitable, Callable, Mapping
 from pathlib import Path
 from typing import Literal, NamedTuple
 
-from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, RetryLaterError
+from fedrouter.errors import AuthenticationError, AuthorizationError, RetryLaterError
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.keys import GatewayKey, Limits, Role, compute_key_digest
 from fedrouter.formats.usage import Caller
-from fedrouter.http.server.messages import RequestHead
+from fedrouter.http.server.messages import RequestHead, convert_exception
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter, list_rate_limits
 
@@ -53,6 +53,7 @@ class AccessControl:
         self._copy, self.rate_limiter = KeyCopy(store, data_directory), RateLimiter(store)
         self._token_digest, self._set_budgets = compute_key_digest(token), set_budgets
         self._teams: Mapping[str, Limits] = {}
+        self._team_names: dict[str, str] = {}
         self._grants: dict[str, Grant] = {}
         self._failing_steps: set[str] = set()
 
@@ -70,7 +71,7 @@ class AccessControl:
         return grant
 
     def set_teams(self, teams: Mapping[str, Limits]) -> None:
-        self._teams = teams
+        self._teams, self._team_names = teams, {name.casefold(): name for name in teams}
         self._create_grants()
 
     async def fetch_keys(self) -> None:
@@ -94,9 +95,10 @@ class AccessControl:
         try:
             await step()
             self._failing_steps.discard(name)
-        except (FedRouterError, OSError) as error:
+        except Exception as error:  # If this task ended, the worker would miss every later revocation.
             if name not in self._failing_steps:
-                _logger.warning(f"cannot {name}", extra={"cause": str(error)})
+                cause = error if isinstance(error, OSError) else convert_exception(error)
+                _logger.warning(f"cannot {name}", extra={"cause": str(cause)})
             self._failing_steps.add(name)
 
     async def _apply_new_keys(self) -> None:
@@ -113,9 +115,11 @@ class AccessControl:
 
     def _create_grant(self, key: GatewayKey) -> Grant:
         models, rate_limits = key.allowed_models, list_rate_limits(f"key:{key.key_id}", key)
-        if (team := self._teams.get(key.team or "")) is not None:
-            rate_limits += list_rate_limits(f"team:{key.team}", team)
+        # Another letter case must not lift the team's limits.
+        team_name = self._team_names.get((key.team or "").casefold(), key.team or "")
+        if (team := self._teams.get(team_name)) is not None:
+            rate_limits += list_rate_limits(f"team:{team_name}", team)
             if team.allowed_models is not None:
                 models = tuple(name for name in team.allowed_models if models is None or name in models)
-        caller = Caller(key.user or "", key.team or "", key.key_id)
+        caller = Caller(key.user or "", team_name, key.key_id)
         return Grant(key.role, caller, models, tuple(rate_limits), key.client, key.matter)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedrouter.embedders.service import parse_http_url
-from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.endpoints import Upstream, create_upstreams
 from fedrouter.integrations.gateway.settings import GatewayConfig, load_gateway_config
 from fedrouter.integrations.rules.providers import ClientRules
@@ -109,7 +109,7 @@ class ConfigReloader:
         self._tried_contents = self._seen_contents
         try:
             self._publish_config(self._seen_contents[0] or self._read_config())
-        except FedRouterError as error:
+        except Exception as error:  # No content of the file may end the supervisor.
             self._memory[0] = 1
             _logger.error("config is refused, and the previous one stays in force", extra={"cause": str(error)})
         else:
@@ -128,7 +128,7 @@ class ConfigReloader:
                 self.active = await asyncio.to_thread(
                     self._load_config, *msgspec.msgpack.decode(message, type=_Message)
                 )
-            except FedRouterError as error:  # A file that the config names has changed again.
+            except Exception as error:  # A file that the config names has changed again.
                 _logger.error("worker cannot apply the config yet", extra={"cause": str(error)})
                 await asyncio.sleep(_CHECK_INTERVAL_SECONDS)
             else:
@@ -167,6 +167,6 @@ class ConfigReloader:
 
 
 def _read_optional_file(path: Path) -> bytes | None:
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(OSError, ValueError):
         return path.read_bytes()
     return None

@@ -45,7 +45,8 @@ from fedrouter.router.state.table_store import save_changed_file
 STOP_TIMEOUT_SECONDS = 60.0
 # A new worker leaves connections in the backlog for this long while the node loads its table.
 _TABLE_TIMEOUT_SECONDS = 5.0
-_HTTP_LIMITS = HttpLimits(request_timeout_seconds=120)
+# Each key has heads of its own.
+_HTTP_LIMITS = HttpLimits(request_timeout_seconds=120, max_template_count=8192)
 # Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
 # With the default of 700, thousands of waiting requests cause collections that take a sixth of the core.
