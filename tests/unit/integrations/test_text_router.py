@@ -141,8 +141,8 @@ def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_
     assert (record.cost, record.is_estimate) == (1, False)
 
 
-def grade_answer(text_router, model, **fields):
-    routing, attempt = start_turn(text_router, MESSAGES, allowed_models=(model,))
+def grade_answer(text_router, model, messages=MESSAGES, **fields):
+    routing, attempt = start_turn(text_router, messages, allowed_models=(model,))
     (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 0})
     routing.record_usage(attempt, answer)
     asyncio.run(text_router.flush_records())
@@ -182,8 +182,8 @@ def test_feedback_at_list_prices_does_not_undo_a_price_change(publisher, open_ro
     embedder = create_slow_embedder(embedding_space=space, embed_request=embed_request)
     text_router = TextRouter(open_router(), embedder, {"a": ModelSettings()}, RoutingSettings())
     embeddings = iter(create_embeddings(40))
-    for _ in range(40):
-        grade_answer(text_router, "a")
+    for index in range(40):
+        grade_answer(text_router, "a", [{"role": "user", "content": f"Question {index}"}])
     summary = summarize_log(
         tmp_path / "data/feedback", firm_id="firm", models=[new_model], state_directory=tmp_path / "state"
     )
