@@ -9,6 +9,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy import sparse
 
+from fedrouter.numerics.clustering import compute_squared_norms
 from fedrouter.policy.builder.model.design import Design
 from fedrouter.policy.builder.model.effects import Cells
 from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver
@@ -20,8 +21,8 @@ _BAND_STARTS = (16, 32, 64, 128)
 _INITIAL_VARIANCE = 0.15
 # Pseudo-observations that pull the covariance across models toward equal correlations.
 _COVARIANCE_PRIOR_COUNT = 5.0
-# A model's Hessian comes from at most this many cells, and is then damped, because a sample understates it in some
-# directions. The gradient uses all cells, so neither changes the solution.
+# A model's Hessian comes from about this many cells, drawn by their share of its trace: without a distant cell, the
+# steps would diverge. A sample still understates some directions, so it is damped. The gradient uses all cells.
 _MAX_HESSIAN_CELL_COUNT, _DAMPING = 2048, 0.4
 # It is computed again once this share of the model's weight has moved between its cells.
 _MAX_WEIGHT_CHANGE = 0.1
@@ -77,6 +78,7 @@ class LinearEffects:
         starts = np.searchsorted(design.models[order], np.arange(design.model_count + 1))
         self._model_cells = [order[start:end] for start, end in pairwise(starts)]
         self.coefficients: Floats = np.zeros((len(self._bands), design.model_count))
+        self._squared_norms = compute_squared_norms(design.centroid_coordinates)
         self._centroid_order = np.argsort(design.centroids, kind="stable")
         # The `gram_weights` and `grams` of the last iteration's system.
         self._hessians = (
@@ -96,15 +98,17 @@ class LinearEffects:
         ratios = np.minimum(totals / old_totals, 1e6).astype(np.float32)
         changes = np.bincount(design.models, np.abs(old_weights * ratios[design.models] - weights), len(grams)) / totals
         for model, cells in enumerate(self._model_cells):
-            if changes[model] < _MAX_WEIGHT_CHANGE:
+            if changes[model] < _MAX_WEIGHT_CHANGE or not len(cells):
                 grams[model] = ratios[model] * old_grams[model]
                 continue
-            stride = 1 + len(cells) // _MAX_HESSIAN_CELL_COUNT
-            sample_weights = weights[cells[::stride]]
-            sample_weights = sample_weights * (totals[model] / (sample_weights.sum() + 1e-20))
-            sample = coordinates[design.centroids[cells[::stride]]] * np.sqrt(sample_weights, dtype=np.float32)[:, None]
+            sizes = weights[cells] * self._squared_norms[design.centroids[cells]].astype(np.float64)
+            shares = np.minimum(_MAX_HESSIAN_CELL_COUNT * sizes / (sizes.sum() + 1e-30), 1)
+            shares = shares if len(cells) > _MAX_HESSIAN_CELL_COUNT else np.ones_like(shares)
+            is_sampled = np.diff(np.floor(shares.cumsum()), prepend=0) > 0
+            scales = np.sqrt(weights[cells[is_sampled]] / shares[is_sampled], dtype=np.float32)
+            sample = coordinates[design.centroids[cells[is_sampled]]] * scales[:, None]
             grams[model] = sample.T @ sample
-            np.fill_diagonal(grams[model], grams[model].diagonal() * (1 + _DAMPING * (1 - 1 / stride)))
+            np.fill_diagonal(grams[model], grams[model].diagonal() * (1 + _DAMPING * (1 - is_sampled.mean())))
         is_reused = (changes < _MAX_WEIGHT_CHANGE)[design.models]
         hessians = np.where(is_reused, old_weights * ratios[design.models], weights), grams
         # In the order of the centroids, the product reads `coordinates` once.
