@@ -40,6 +40,12 @@ logged text, so the word list, the floors and a change of the embedder treat bot
 It has two additions. One symbol, chosen by the greatest count of the remainder's fingerprint, keeps "Summarize this" about
 different documents from being one query. A last word holds hashes of the names, of 6 to 8 bits each, which stand in for a missing label.
 
+## Cost
+
+The filter and both records take 11.4 of a node's 52 µs per legal query (22%), and 24 of 77 µs on RouterBench (32%), on a machine with two runnable processes per core. The
+filter alone took 1% and 5%, so the target of 10% is missed. The excerpt already shares the embedder's filter pass. The rest is Python for each row (formatting, slicing, writing
+the context), and a second search for the question above 1,024 bytes. One kernel from the filtered bytes and the embedder's ranges to the contexts is the next step.
+
 ## What went wrong
 
 - The first excerpt had one name hash, as the log did. The process test then decoded a word at a score of 21 (threshold 7): its

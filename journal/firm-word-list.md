@@ -117,6 +117,7 @@ But the best of seven decoders still finds such a party 61% and 57% of the time 
 "Tenant", which pass capitalized and are now exempt. That stays open. Removing a row's own label words from it would close it where labels are names.
 
 With only feedback (the same seed and sizes), a fact beats a decoy 53% and 54% of the time at 200 and 1,000 queries (± 2.3), where it was 75% and 89%.
+Without labels too, it is 53% for both. Parties of 1,000 queries reach 57% and 58% (± 3.4), as do case numbers, which no vector holds, so these runs cannot decide a target of 55%.
 
 **A log of one matter** has the same bytes whether "walrus" is its fact or the firm's everyday word. The safe side is to remove a word that
 only one matter uses, 6 times or more, whatever the other texts number. Such a log keeps the glossary, and a second matter restores the rest for later rows.
