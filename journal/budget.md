@@ -120,3 +120,5 @@ Feedback needs a request's cost 30 days later from any worker, and the budget ne
 - **A spool file per process, moved into SQLite each second.** The request path has one `write` call. Inserting is idempotent, so any
   reader first moves all spool files, also those of dead workers, and then sees everything. The rows go in as one JSON
   parameter, because `executemany` gives up the interpreter's lock for each row and must win it back from the event loop.
+
+The firm store has since replaced that database and its spool files: see `usage-in-the-store.md` and `budget-leases.md`.

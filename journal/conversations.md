@@ -33,3 +33,20 @@ harmless for the cache, but not in a tool exchange, so the IDs of tool calls and
 
 The hashes live in a fixed-size table in shared memory, without locks. Each entry has a check word, so a torn write reads as
 a missing entry. A database would put a lock and a disk on the event loop, and hashes of prompts into backups.
+
+## Across gateways: a lookup or a token
+
+Behind a load balancer, 29 tool results went to another model, because each machine had its own table. `python -m benchmarks.alternatives.conversation_tokens` runs both remedies
+over two gateways in turn, with 200 conversations at once. The time is the median of three runs on a busy machine, less that of the same requests without either.
+
+| Design | Chats that keep their model | Agent loops | CPU µs per turn: chat, agent |
+|---|---|---|---|
+| A tag in each tool call's ID | 0% | 100% | 20, 116 |
+| **A lookup in the firm store** (chosen) | 100% | 100% | 214, 496 |
+| The lookup while the store is down | 0% | 0% | 52, 231 |
+
+The tag is cheaper and needs no store. But a chat sends no ID back, so it loses its prompt cache on every turn, and the gateway must rewrite each body in both directions, in three APIs and their streams.
+The lookup's time includes the commit, which a turn shares with its usage record. Its weakness is an outage, in which only the machine of the previous turn knows a conversation.
+
+With a shared store, every later turn asks it, also after a hit in memory: the same prompt may have been answered again elsewhere. Comparing the two ages was wrong at first, because the local one was taken before the query.
+One machine keeps the table in memory, so that no prompt's hash reaches its disk and no reply waits for SQLite. The file of IDs is gone.

@@ -22,7 +22,6 @@ import psutil
 from benchmarks.gateway.load import Call, encode_request, measure_throughput
 from benchmarks.gateway.overhead import format_samples, sample_texts, start_federation
 from benchmarks.gateway.upstream import LAST_WORD
-from benchmarks.pinning import pin_cpus
 from tests.support.cluster import wait_until
 from tests.support.gateway import format_toml, run_gateway
 from tests.support.postgres import run_postgres_server
@@ -84,11 +83,13 @@ def main():
             settings = config | budget | ({"store_url": postgres.create_database()} if label == "PostgreSQL" else {})
             (path := directory / f"gateway-{len(gateways)}").mkdir()
             environment = source and {"PYTHONPATH": str(source)}
-            with pin_cpus(cpus[-1:]):
-                context = run_gateway(path, federation, format_toml(settings), environment=environment)
-                gateways[label + ", budget" * bool(budget)] = stack.enter_context(context)
+            context = run_gateway(path, federation, format_toml(settings), environment=environment)
+            gateways[label + ", budget" * bool(budget)] = stack.enter_context(context)
         for gateway in gateways.values():
             wait_until(functools.partial(is_idle, gateway), timeout_seconds=300)
+            for process in psutil.Process(gateway.process.pid).children():
+                for thread in process.threads():
+                    os.sched_setaffinity(thread.id, cpus[-1:])
         print("CPU µs per request: median (range)")
         for workload in arguments.workloads:
             message_count, connection_count = WORKLOADS[workload]

@@ -17,7 +17,7 @@ from fedrouter.formats.files import PathLike
 
 def open_filtered_log(
     paths: PathLike | Sequence[PathLike],
-    log_config: PathLike | None,
+    log_config: PathLike | LogConfig | None,
     store: LedgerStore,
     header: LedgerHeader,
     embedding_space_name: str | None = None,
@@ -29,7 +29,8 @@ def open_filtered_log(
             "set log_config in [judge]), with a config that has no [exclude] if the exclusions have ended",
             "missing_log_config",
         )
-    config = load_log_config(log_config) if log_config else LogConfig()
+    config = log_config or LogConfig()
+    config = config if isinstance(config, LogConfig) else load_log_config(config)
     grade_directory = get_copy_directory(store.directory) / "feedback"
     source = open_log(
         paths,

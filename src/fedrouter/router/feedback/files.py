@@ -129,9 +129,12 @@ class FeedbackFiles:
     def append_rows(self, day: str, rows: list[FeedbackRow]) -> dict[int, FedRouterError]:
         """Return the errors of refused rows by index, once the other rows are durable. A repeat changes nothing."""
         path, index_path = f"{self._directory}/{day}.jsonl", f"{self._index_directory}/{day}.v1.sqlite"
-        if not os.path.exists(path):
+        try:
+            file = open_private_file(path)
+        except FileNotFoundError:
             create_private_directory(self._directory)
-        with open_private_file(path) as file, _index_mutex, hold_lock(file):
+            file = open_private_file(path)
+        with file, _index_mutex, hold_lock(file):
             try:
                 return self._append_new_rows(file, path, _open_index(index_path), rows)
             except sqlite3.DatabaseError:
@@ -161,7 +164,7 @@ class FeedbackFiles:
             content += b"\n"
         record_clock_offset(self._data_directory, os.path.basename(path))
         append_content(file, size, memoryview(content))
-        index.add_offsets(file, offsets, size + len(content))
+        index.add_offsets(file, offsets, size + len(content), content)
         return errors
 
     def _is_expired(self, path: Path, status: os.stat_result) -> bool:

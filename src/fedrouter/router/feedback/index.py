@@ -98,10 +98,11 @@ class FeedbackIndex:
         rows = (parse_row(os.pread(file.fileno(), _MAX_ROW_SIZE, offset).partition(b"\n")[0]) for offset in offsets)
         return {row.get_key(): row for row in rows if row}
 
-    def add_offsets(self, file: FileIO, offsets: dict[str, int], size: int) -> None:
-        """Add the rows between the previous `size` and this one."""
+    def add_offsets(self, file: FileIO, offsets: dict[str, int], size: int, content: bytes | bytearray = b"") -> None:
+        """Add the rows between the previous `size` and this one. Their `content` saves a read."""
         self._recent_offsets |= offsets
-        self.size, self._tail_digest = size, _hash_tail(file, size)
+        self.size, tail = size, content[-_TAIL_SIZE:]
+        self._tail_digest = xxh3_64_digest(tail) if len(tail) == _TAIL_SIZE else _hash_tail(file, size)
         if len(self._recent_offsets) >= _MAX_RECENT_COUNT:
             # Another process may have stored most of them.
             statement = "REPLACE INTO offsets SELECT key, value FROM json_each(?) WHERE value >= ? ORDER BY key"

@@ -1,0 +1,47 @@
+# One budget over many gateways
+
+**Problem.** Each data directory had its own spend. Two gateways behind a load balancer spent 4.02 of a budget of 2, and a gateway on an empty disk spent its budget again.
+Admission also parsed all spool files for each group of requests, which halved a prototype's rate. The aim: one budget within 1%, any number of scopes, no store call for a request, and completions during an outage.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Reserve each call in the store | Exact, but a locked transaction before every call, and nothing during an outage. It remains as the path near the end of a budget |
+| Leases that expire | Returning an expired lease needs a bound on what its holder spent meanwhile, and it may have spent all of it. Expiry adds clocks to the safety argument and gains nothing |
+| **Leases that only their holder, or its log, returns** | Chosen. Time decides only whether a request waits or is refused, and what the report calls a gap |
+
+A lease is a *cap* on its writer's cumulative spend, not a balance. Committing records then never touches it, so commits of different workers take no common lock. Only a renewal does.
+A lower cap applies in the process before the transaction, and a higher one after its commit. So after an unknown outcome, the store's cap is at least the local one.
+`test_claims_never_exceed_the_budget_in_a_generated_history` checks this with renewals that fail before and after their commit.
+
+## How large
+
+A large lease outlasts an outage, and a small one loses little with its machine. All workers together hold 1% of what remains, which at the start of a month is 7 hours of average spend.
+That share is less than one reservation of a $50 key, and less than a second of a test that spends a month in a minute. So a worker also holds what it spent in the last minute, up to its share of 10%.
+
+Every worker leases every scope in advance, because a key's first call can come during an outage. An idle lease is never renewed. A waiting request marks its scope, and the other holders then return their headroom within a second.
+
+## The last call
+
+Release 0.3.4 admitted a call while anything was left: with answers of 0.8, a budget of 3 ended at 3.2, and each further worker could add an answer.
+
+| Rule for a call whose reservation exceeds what remains | Budget 3, answers of 0.8 | Budget 0.30, answers of 0.0075, no output limit |
+|---|---|---|
+| Admit it, alone in the firm | 3.2 | 0.30 |
+| Refuse it | 2.4 | Stops a whole reservation of 8,192 tokens early, which can be before the first call |
+| **Admit it alone, unless the month's dearest call would end over 1% above** | 2.4 | 0.30 |
+
+The dearest call is in the store, so a restart gives the same answer. The price: where one call exceeds 1% of a budget, that budget can refuse before it is fully spent.
+
+## Admission comes before the decision
+
+A reservation depends on the model. Deciding first would leave an audit record for each refusal, and a decision that waits 60 s can name a model that has been blocked since.
+So a request reserves for the dearest capable model, and shrinks that after the decision. Fallbacks and hedges are admitted too; before, they were not.
+
+## What stays
+
+A lost machine's lease counts as spent. Take a worker whose last heartbeat is at time t. In one history it died at t. In another it was cut off at t, spent its lease on completions, and then lost its disk.
+The store holds the same bytes in both, and returning the lease breaks the budget in the second.
+
+Release 0.3.4 kept a snapshot of the spend in a file, so that a lone gateway could start with a budget on a full disk, and run to its end. Now it runs to the end of its lease, and then answers 503.
