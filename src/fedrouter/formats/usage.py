@@ -1,6 +1,8 @@
 """What is recorded of a call to a provider."""
 
 import functools
+import secrets
+import time
 from datetime import UTC, datetime
 from typing import Literal, NamedTuple
 
@@ -13,7 +15,7 @@ from fedrouter.formats.pricing import CostSource
 
 # Only an `answer` counts as a request. An `unanswered` call may have been billed, and a `refused` one was not, although
 # its provider received the text. An `unsent` call reached no provider.
-Outcome = Literal["answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding"]
+Outcome = Literal["answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding", "calibration"]
 
 FIRM_SCOPE = "firm"
 TRIAL_GROUP_COUNT = 64
@@ -105,6 +107,14 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     tag: int
     time: float
     expiry_time: int
+
+
+def create_free_record(outcome: Outcome, model: str, provider: str, client: str, matter: str) -> UsageRecord:
+    """Return the record of a call that sends text without a decision, under a random ID."""
+    record = UsageRecord(
+        f"{secrets.token_hex(10)}-0-{outcome}", int(time.time()), model, client, matter, 0, 0, 0, 0.0, False
+    )
+    return replace(record, outcome=outcome, provider=provider)
 
 
 def compute_decision_digest(record_id: str) -> int:

@@ -1,6 +1,5 @@
 """One request through its attempts."""
 
-import secrets
 import time
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any
@@ -19,7 +18,7 @@ from fedrouter.errors import (
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
-from fedrouter.formats.usage import Caller, UsageRecord
+from fedrouter.formats.usage import Caller, UsageRecord, create_free_record
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
@@ -287,12 +286,9 @@ class RoutedRequest:
         return record
 
     async def _record_embedding(self, provider: str) -> None:
-        """A hosted embedder receives the text before there is a decision, so the record has an ID of its own."""
-        labels = self._options.client or "", self._options.matter or ""
-        record = UsageRecord(f"{secrets.token_hex(10)}-0-embedding", int(time.time()), "", *labels, 0, 0, 0, 0.0, False)
-        self._owner.usage.append_record(
-            replace(record, outcome="embedding", provider=provider, **self.caller._asdict())
-        )
+        """A hosted embedder receives the text before there is a decision."""
+        record = create_free_record("embedding", "", provider, self._options.client or "", self._options.matter or "")
+        self._owner.usage.append_record(replace(record, **self.caller._asdict()))
         await self._owner.usage.wait_until_logged()
 
     def _compute_highest_reservation(self) -> float:

@@ -13,8 +13,10 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.config import Exclusions, LogConfig
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import format_hash
+from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.block_list import change_blocked_models
 from tests.support.cluster import run_command
@@ -91,11 +93,18 @@ def test_ungraded_log_leads_to_a_table_within_the_limit(calibrate, servers, tmp_
     assert len(read_feedback_rows(tmp_path / "data")) == kept_count
 
 
-def test_client_with_allowed_providers_is_left_out(calibrate):
+def test_client_with_allowed_providers_is_left_out_and_other_calls_are_listed(calibrate, tmp_path):
     with run_mock_upstream() as upstream:
         upstream.handlers["judge"] = reply_with_json({"choices": [{"message": {"content": '{"score": 1}'}}]})
         calibrate("--queries=20", "--max-spend=50", base_url=upstream.url, clients={"ACME": {"allowed_providers": []}})
     assert {client for client in CLIENTS for _, body in upstream.requests if client.encode() in body} == {"Beta"}
+    with FirmStore(None, tmp_path / "data") as store:
+        reader = UsageReader(store, None, "2027-01")
+        (recipient,) = reader.read_recipients("beta")
+        assert (recipient.client, recipient.provider) == ("beta", "127.0.0.1") and not reader.read_recipients("Acme")
+        assert recipient.call_counts == {"calibration": len(upstream.requests)}
+        run_command("client", "erase", "--client=Beta", f"--data-directory={tmp_path / 'data'}")
+        assert not reader.read_recipients("beta")
 
 
 def test_only_untried_models_and_permitted_queries_are_graded_on_the_firms_scale(calibrate, tmp_path):

@@ -24,12 +24,14 @@ from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.embedders.excerpts import create_excerpts
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
+from fedrouter.firm_store.usage import Batch, add_batch
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.usage import create_free_record
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.gateway.upstream import UpstreamError
@@ -109,7 +111,7 @@ class Calibration:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
         if source.embedder is None:
             raise InvalidInputError("the federation names no embedder, so the log config needs [embedder]")
-        self._embedder = source.embedder
+        self._embedder, self._store = source.embedder, node.store
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
         self._erasure_log, self._block_list = open_erasure_log(node.data_directory), BlockList(node)
@@ -278,15 +280,23 @@ class Calibration:
         caller, judge = self._callers[model], self._judge_caller
         if self._has_failed(caller):
             raise _JobError
+        await self._record_recipient(query, caller.upstream)
         answer, usage = await self._call_model(caller, [{"role": "user", "content": query.text}])
         if usage.output_tokens >= caller.max_output_tokens:
             raise self._record_failure(caller, f"the answer reached max_output_tokens={caller.max_output_tokens}")
         self._consecutive_failures[caller] = 0
+        await self._record_recipient(query, judge.upstream)
         reply, _ = await self._call_model(judge, grades.create_grade_messages(self._status.rubric, query.text, answer))
         if (grade := grades.parse_grade(reply)) is None:
             raise self._record_failure(judge, "the judge's reply has no score")
         self._consecutive_failures[judge] = 0
         return grade, usage
+
+    async def _record_recipient(self, query: LoggedQuery, upstream: Upstream) -> None:
+        """The record has no cost, because a calibration has its own limit."""
+        client = _format_labels(query.client_hashes) or ""
+        record = create_free_record("calibration", upstream.model, upstream.provider, client, "")
+        await self._store.run_async(add_batch, Batch("calibration", [record], ()))
 
     async def _call_model(self, caller: ModelCaller, messages: Sequence[Mapping[str, Any]]) -> tuple[str, Usage]:
         """The call's highest possible cost counts as spent, until the provider reports less."""

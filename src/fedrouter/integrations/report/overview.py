@@ -114,7 +114,7 @@ class UsageReader:
         if client:
             all_labels = {*self._store.run(list_clients), *(record.client for record in self._local_records)}
             labels = recipients.select_labels(all_labels, client)
-        return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records))
+        return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records), client)
 
     def read_overview(
         self, baseline_model: str | None, client: str | None, max_client_count: float = math.inf

@@ -20,7 +20,7 @@ _OUTCOME_NAMES = {
     "judge": "judged",
     "token_count": "counted tokens",
     "embedding": "embedded",
-    "calibration": "calibration",
+    "calibration": "in calibration",
 }
 
 

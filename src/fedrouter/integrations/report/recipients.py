@@ -1,12 +1,21 @@
 """Which providers have received each client's text."""
 
+import re
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
 from fedrouter.firm_store.usage_sums import Delivery
-from fedrouter.formats.identifiers import hash_identifier, list_possible_labels, parse_identifier
+from fedrouter.formats.identifiers import (
+    HASH_PREFIX,
+    format_hash,
+    hash_identifier,
+    list_possible_labels,
+    parse_identifier,
+)
+
+_HASH_PATTERN = re.compile(f"{HASH_PREFIX}[0-9a-f]{{16}}")
 
 
 class Recipient(msgspec.Struct):
@@ -30,13 +39,20 @@ def select_labels(labels: Iterable[str], client: str) -> list[str]:
     ]
 
 
-def list_recipients(deliveries: Iterable[Delivery]) -> list[Recipient]:
-    """Requests without a client come last."""
+def list_recipients(deliveries: Sequence[Delivery], client: str | None = None) -> list[Recipient]:
+    """Requests without a client come last. A calibration records a hash, which `client` or another call may name."""
+    labels = [
+        label
+        for label in (client, *sorted({entry.client for entry in deliveries}))
+        if label and HASH_PREFIX not in label
+    ]
+    labels_by_hash = {format_hash(hash_identifier("client", label)): label for label in labels}
     groups: dict[tuple[str, str], list[Delivery]] = {}
     for delivery in deliveries:
-        groups.setdefault((delivery.client, delivery.provider), []).append(delivery)
+        label = _HASH_PATTERN.sub(lambda match: labels_by_hash.get(match[0], match[0]), delivery.client)
+        groups.setdefault((label, delivery.provider), []).append(delivery)
     recipients = []
-    for labels, group in groups.items():
+    for key, group in groups.items():
         months, counts = (
             (min(entry.first_month for entry in group), max(entry.last_month for entry in group)),
             Counter[str](),
@@ -44,7 +60,7 @@ def list_recipients(deliveries: Iterable[Delivery]) -> list[Recipient]:
         for entry in group:
             counts[entry.outcome] += entry.call_count
         models = sorted({entry.model for entry in group} - {""})
-        recipients.append(Recipient(*labels, *months, models, dict(sorted(counts.items()))))
+        recipients.append(Recipient(*key, *months, models, dict(sorted(counts.items()))))
     return sorted(
         recipients, key=lambda entry: (not entry.client, entry.client.casefold(), entry.client, entry.provider)
     )
