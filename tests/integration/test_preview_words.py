@@ -4,9 +4,12 @@ from dataclasses import replace
 
 import pyarrow.parquet
 
+from fedrouter.client.logs import open_log
 from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import prepare_upload, upload_log
+from fedrouter.client.vocabulary.word_list import create_lexicon
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.embedders import resolve_embedder
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.simulation.legal import LegalWorld
@@ -29,7 +32,11 @@ def test_preview_decodes_what_the_second_upload_adds(tmp_path):
         # The next upload still removes what the firm's list removes now, so the facts are words that it keeps.
         shown_words = set(first_preview.words.decoded_words).union(*first_preview.words.removed_words.values())
         known_facts = {fact for matter in firm.list_matters() if matter.query_count > 5 for fact in matter.facts}
-        facts = tuple(sorted(known_facts - shown_words)[:4])
+        (log := open_log(log_directory)).set_default_embedder(resolve_embedder("default"))
+        indices, word_rows = create_lexicon(log.embedder.word_filter).indices, log.word_list.word_rows
+        # It also thins some words in unlabeled rows.
+        kept_facts = {fact for fact in known_facts & indices.keys() if word_rows[indices[fact]] == 0}
+        facts = tuple(sorted(kept_facts - shown_words)[:4])
         assert len(facts) == 4
         matter = replace(remove_names(firm.create_probes([1000])[0]), facts=facts)
         upload_log(*arguments, approved_digest=first_preview.content_digest)
