@@ -1,0 +1,239 @@
+"""An open-loop load of chats, conversations, tool exchanges, grades and routing requests, sent round robin.
+
+Usage: python -m tests.faults.firm.callers SETTINGS_FILE PROCESS_INDEX. It ends its open sessions after SIGTERM.
+"""
+
+import asyncio
+import itertools
+import random
+import signal
+import sys
+import time
+from pathlib import Path
+
+import aiohttp
+import msgspec
+import uvloop
+
+from fedrouter.cluster.info import RouterInfo
+from fedrouter.formats.identifiers import get_short_decision_id
+from tests.faults.firm.history import Call, Grade
+from tests.faults.firm.provider import OUTPUT_TOKENS, create_answer_message, format_directive
+from tests.faults.history import HistoryWriter
+
+MATTERS = tuple(f"matter-{index:03}-label" for index in range(60))
+# These are never erased, and get half of the requests.
+KEPT_MATTERS = MATTERS[-10:]
+MIN_PROMPT_SIZE = 6000
+_TIMEOUT_SECONDS = 120
+_CALLS_PER_SESSION = 1.8
+_TOOLS = [{"type": "function", "function": {"name": "search", "parameters": {"type": "object"}}}]
+_TRANSPORT_ERRORS = (aiohttp.ClientError, TimeoutError)
+
+
+class Key(msgspec.Struct):
+    user: str
+    team: str
+    key: str
+
+
+class LoadSettings(msgspec.Struct, kw_only=True):
+    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent."""
+
+    history_directory: str
+    seed: int
+    gateways: list[RouterInfo]
+    routers: list[RouterInfo]
+    dimension: int
+    stable_models: list[str]
+    blockable_models: list[str]
+    keys: list[Key]
+    limited_keys: list[Key]
+    revocable_keys: list[Key]
+    requests_per_second: float
+    stream_seconds: float
+    max_prompt_size: int
+
+
+class Callers:
+    def __init__(self, settings, process_index, http):
+        self._settings, self._http = settings, http
+        self._writer = HistoryWriter(Path(settings.history_directory, f"callers-{process_index}"))
+        self._rng = random.Random(f"{settings.seed} {process_index}")
+        self._gateways, self._limited_index = itertools.cycle(settings.gateways), 0
+        self._request_ids = (f"{self._rng.getrandbits(80):020x}" for _ in itertools.count())
+
+    async def run_sessions(self, stop_event):
+        due_time = time.monotonic()
+        sessions = self._run_chat, self._run_conversation, self._run_tool_exchange, self._spend_budget
+        sessions += self._probe_block, self._probe_key
+        async with asyncio.TaskGroup() as tasks:
+            while not stop_event.is_set():
+                due_time += self._rng.expovariate(self._settings.requests_per_second / _CALLS_PER_SESSION)
+                await asyncio.sleep(due_time - time.monotonic())
+                tasks.create_task(self._rng.choices(sessions, (25, 15, 20, 16, 12, 12))[0]())
+                tasks.create_task(self._route_query())
+
+    def _draw_labels(self):
+        matter = self._rng.choice(self._rng.choice((KEPT_MATTERS, MATTERS[:5], MATTERS[:15], MATTERS)))
+        return {"client": f"client-{MATTERS.index(matter) % 7}", "matter": matter}
+
+    def _draw_prompt(self, size=None):
+        size = size or min(int(MIN_PROMPT_SIZE * self._rng.paretovariate(1.3)), self._settings.max_prompt_size)
+        return f"Review contract {self._rng.getrandbits(60)}. ".ljust(40) + "The lessee pays. " * (size // 17 - 8)
+
+    async def _run_chat(self, key=None, model="", size=None):
+        key, message = (
+            key or self._rng.choice(self._settings.keys),
+            {"role": "user", "content": self._draw_prompt(size)},
+        )
+        return (await self._send_turn(key, self._draw_labels(), [message], required_model=model))[0]
+
+    async def _spend_budget(self):
+        """One in five requests returns to a key whose budget is spent."""
+        index = self._rng.randint(0, self._limited_index) if self._rng.random() < 0.2 else self._limited_index
+        call = await self._run_chat(self._settings.limited_keys[index], size=MIN_PROMPT_SIZE)
+        if call.status == 402 and index == self._limited_index:
+            self._limited_index = min(index + 1, len(self._settings.limited_keys) - 1)
+
+    async def _probe_block(self):
+        await self._run_chat(model=self._rng.choice(self._settings.blockable_models))
+
+    async def _probe_key(self):
+        keys = self._settings.revocable_keys
+        await self._run_chat(self._rng.choice(self._rng.choice((keys[:5], keys[:15], keys))))
+
+    async def _run_conversation(self):
+        await self._run_turns("follow_up", 2)
+
+    async def _run_tool_exchange(self):
+        await self._run_turns("tool_result", self._rng.randint(2, 6))
+
+    async def _run_turns(self, kind, turn_count):
+        """Only the first turn is restricted to a model, so the later ones stay on it only if it is remembered."""
+        key, labels = self._rng.choice(self._settings.keys), self._draw_labels()
+        messages = [{"role": "user", "content": self._draw_prompt()}]
+        fields = {"required_model": self._rng.choice(self._settings.stable_models)}
+        for index in range(turn_count):
+            calls_tool = kind == "tool_result" and index < turn_count - 1
+            call, messages = await self._send_turn(key, labels, messages, calls_tool, **fields)
+            if not call.is_complete:
+                return
+            role = {"role": "tool", "tool_call_id": f"call_{call.request_id}"} if calls_tool else {"role": "user"}
+            messages += [create_answer_message(call.request_id, calls_tool), role | {"content": "Go on."}]
+            fields = {"kind": kind, "previous_id": call.request_id}
+
+    async def _send_turn(self, key, labels, messages, calls_tool=False, kind="chat", **fields):
+        """Return the last call and its messages. Like a load balancer, try the next gateway after no reply."""
+        first_index = self._settings.gateways.index(next(self._gateways))
+        for gateway in self._settings.gateways[first_index:] + self._settings.gateways[:first_index]:
+            request_id, seconds = next(self._request_ids), self._rng.uniform(0, 2 * self._settings.stream_seconds)
+            content = f"{messages[-1]['content']} {format_directive(request_id, seconds, calls_tool)}"
+            sent_messages, is_stream = [*messages[:-1], messages[-1] | {"content": content}], self._rng.random() < 0.8
+            body = {"model": "auto", "messages": sent_messages, "max_tokens": OUTPUT_TOKENS, "stream": is_stream}
+            body |= {"tools": _TOOLS} if calls_tool or kind == "tool_result" else {}
+            # A stated weight lifts the quality limit of long prompts, which would end a poor model's conversation.
+            body["fedrouter"] = {"cost_weight": 10}
+            body["fedrouter"] |= {"allowed_models": [model]} if (model := fields.get("required_model")) else {}
+            headers = {"authorization": f"Bearer {key.key}"}
+            if self._rng.random() < 0.5:
+                body["fedrouter"] |= labels
+            else:
+                headers |= {f"x-fedrouter-{name}": value for name, value in labels.items()}
+            call, decision = await self._send_call(
+                gateway, "/v1/chat/completions", headers, body, request_id=request_id, kind=kind, user=key.user,
+                team=key.team, is_stream=is_stream, prompt_size=len(sent_messages[0]["content"]), **labels, **fields,
+            )  # fmt: skip
+            if call.status:
+                break
+        if call.is_complete and decision["is_embedded"] and key in self._settings.keys and self._rng.random() < 0.25:
+            await self._send_grade(key, decision["decision_id"])
+        return call, sent_messages
+
+    async def _route_query(self):
+        router, labels = self._rng.choice(self._settings.routers), self._draw_labels()
+        body = {"embedding": [self._rng.gauss() for _ in range(self._settings.dimension)], **labels}
+        if model := self._rng.choice(["", "", *self._settings.blockable_models]):
+            body["allowed_models"] = [model]
+        fields = {"request_id": next(self._request_ids), "kind": "route", "required_model": model, **labels}
+        await self._send_call(router, "/v1/route", {"authorization": f"Bearer {router.token}"}, body, **fields)
+
+    async def _send_call(self, node, path, headers, body, **fields):
+        """Record the call, and return it with its decision."""
+        fields, decision = fields | {"start_time": time.monotonic(), "node": node.name}, None
+        try:
+            async with self._http.post(node.url + path, data=msgspec.json.encode(body), headers=headers) as response:
+                fields["status"] = response.status
+                async for reply in _read_replies(response):
+                    if reply is None:
+                        fields["is_complete"] = response.status == 200 and "error" not in fields
+                    elif "error" in reply or response.status != 200:
+                        fields["error"] = _describe_error(reply)
+                    elif decision is None and (decision := reply if "region" in reply else reply.get("fedrouter")):
+                        fields |= _get_decision_fields(decision)
+        except _TRANSPORT_ERRORS as error:
+            fields["error"] = type(error).__name__
+        self._writer.record_event(call := Call(**fields, end_time=time.monotonic()))
+        return call, decision
+
+    async def _send_grade(self, key, decision_id):
+        """One in four grades is sent again after its acknowledgement."""
+        body = {"decision_id": decision_id, "quality": self._rng.randrange(1025) / 1024}
+        remaining_count, deadline = self._rng.choice((1, 1, 1, 2)), time.monotonic() + _TIMEOUT_SECONDS
+        while remaining_count and time.monotonic() < deadline:
+            gateway, start_time, status = self._rng.choice(self._settings.gateways), time.monotonic(), 0
+            try:
+                headers = {"authorization": f"Bearer {key.key}"}
+                async with self._http.post(f"{gateway.url}/v1/feedback", json=body, headers=headers) as response:
+                    error = "" if response.ok else _describe_error(await response.json())
+                    status = response.status
+            except _TRANSPORT_ERRORS as exception:
+                error = type(exception).__name__
+            fields = {"node": gateway.name, "quality": body["quality"], "status": status, "error": error}
+            times = {"start_time": start_time, "end_time": time.monotonic()}
+            self._writer.record_event(Grade(decision_id=get_short_decision_id(decision_id), **fields, **times))
+            if 0 < status < 500:
+                remaining_count -= 1
+            else:
+                await asyncio.sleep(1)
+
+
+async def _read_replies(response):
+    """Yield the JSON body or each event, and then None if the reply is whole."""
+    if response.content_type != "text/event-stream":
+        yield msgspec.json.decode(await response.read())
+        yield None
+        return
+    async for line in response.content:
+        if line.startswith(b"data: ") and line.endswith(b"\n"):
+            yield None if line.startswith(b"data: [DONE]") else msgspec.json.decode(line[6:])
+
+
+def _describe_error(reply):
+    error = reply.get("error", reply)
+    return f"{error.get('code')}: {error.get('message')}"
+
+
+def _get_decision_fields(decision):
+    return {
+        "decision_id": get_short_decision_id(decision["decision_id"]),
+        "decision_time": time.monotonic(),
+        "model": decision["model"],
+        "table_version": decision["table_version"],
+        "avoided_models": (*decision.get("failed_models", ()), *decision.get("skipped_models", ())),
+    }
+
+
+async def main():
+    settings, stop_event = msgspec.json.decode(Path(sys.argv[1]).read_bytes(), type=LoadSettings), asyncio.Event()
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, stop_event.set)
+    # A new connection for each request, so that none fails on one that an earlier process of its node has left.
+    connector, timeout = aiohttp.TCPConnector(limit=0, force_close=True), aiohttp.ClientTimeout(_TIMEOUT_SECONDS)
+    headers = {"content-type": "application/json"}
+    async with aiohttp.ClientSession(connector=connector, timeout=timeout, headers=headers) as http:
+        print("{}", flush=True)
+        await Callers(settings, int(sys.argv[2]), http).run_sessions(stop_event)
+
+
+if __name__ == "__main__":
+    uvloop.run(main())

@@ -1,0 +1,197 @@
+"""Runs a firm with two gateways, a routing node and a store under load and seeded faults, and checks the history.
+
+Usage: python -m tests.faults.firm.campaign --directory NEW_DIRECTORY [--replicated] [--full-load]
+"""
+
+import argparse
+import contextlib
+import itertools
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from fedrouter.cluster.info import ClusterSettings
+from fedrouter.cluster.launcher import start_cluster, stop_cluster
+from fedrouter.cluster.layout import FEDROUTER_COMMAND, create_layout
+from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.files import create_private_directory
+from fedrouter.simulation.model_server import create_embedder_settings
+from fedrouter.simulation.world import create_world
+from tests.faults.firm.callers import MIN_PROMPT_SIZE, Key, LoadSettings
+from tests.faults.firm.checker import print_report
+from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_floor_directory
+from tests.faults.firm.final_state import read_final_state
+from tests.faults.firm.history import JUDGE_MODEL, FirmSetup
+from tests.faults.firm.operations import Operations
+from tests.faults.firm.provider import PRICES
+from tests.faults.firm.store_proxy import StoreProxy
+from tests.faults.history import HistoryWriter
+from tests.support.gateway import format_toml
+
+FULL_LOAD = {"requests_per_second": 300.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
+_MODEL_COUNT, _STABLE_MODEL_COUNT, _LOG_ROW_COUNT, _WORLD_FIRM_COUNT = 5, 3, 1000, 2
+_LIMITED_USERS = [f"limited-{index}" for index in range(150)]
+# Its budget is spent during the third key's.
+_LIMITED_TEAM, _LIMITED_TEAM_SIZE = "limited-team", 3
+
+
+@contextlib.contextmanager
+def run_process(*command):
+    """Yield the JSON object that the process prints at its start. It must exit 0 after SIGTERM."""
+    with subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, cwd=Path(__file__).parents[3]) as process:
+        try:
+            yield json.loads(process.stdout.readline())
+        finally:
+            process.terminate()
+    assert process.returncode == 0, f"{command} exited {process.returncode}"
+
+
+def write_log(directory, world, embedding_space):
+    queries, rows = world.sample_queries(0, _LOG_ROW_COUNT), np.arange(_LOG_ROW_COUNT)
+    model_indices = rows % _MODEL_COUNT
+    columns = {"embedding": list(queries.embeddings), "model": [world.models[index] for index in model_indices]}
+    columns |= {"quality": queries.quality[rows, model_indices], "cost": queries.cost[rows, model_indices]}
+    columns |= {"query_id": [f"query-{row}" for row in rows]}
+    columns |= {name: [f"logged-{name}"] * _LOG_ROW_COUNT for name in ("client", "matter")}
+    pq.write_table(pa.table(columns), directory / "log.parquet")
+    (directory / "log.toml").write_text(format_toml({"embedding_space": embedding_space}))
+
+
+def write_gateway_config(path, models, embedder, provider_url, budgets, arguments):
+    settings = {
+        "monthly_budget": budgets["firm"],
+        "teams": {_LIMITED_TEAM: {"monthly_budget": budgets[f"team:{_LIMITED_TEAM}"]}},
+        "embedder": {name: getattr(embedder, name) for name in ("model", "dimension", "base_url", "filter_words")},
+        "upstreams": {model: {"base_url": provider_url, **PRICES} for model in (*models, JUDGE_MODEL)},
+        "judge": {
+            "model": JUDGE_MODEL,
+            "has_exclusions": False,
+            "sample_rate": min(1, 30 / arguments.requests_per_second),
+        },
+    }
+    path.write_text(format_toml(settings))
+
+
+def create_cluster(directory, settings, seed):
+    """Write the layout of `cluster up`, with a proxy between each node and the store. Return the proxies by name."""
+    cluster, proxies = create_layout(create_private_directory(directory), settings), {}
+    for process in cluster.get_processes("router", "gateway"):
+        proxies[process.name] = StoreProxy(cluster.store_url, f"{seed} {process.name}")
+        process.argv[process.argv.index(cluster.store_url)] = proxies[process.name].url
+        process.argv += ["--floor-directory", str(get_floor_directory(directory, process.name))]
+    cluster.save()
+    return proxies
+
+
+def add_keys(operations, users, team, *options):
+    rows = operations.run_command(
+        "gateway", "key", "add", *(f"--user={user}" for user in users), "--team", team, *options
+    )
+    return msgspec.convert(rows, list[Key])
+
+
+def create_load_settings(cluster, operations, budgets, arguments):
+    budget_option, models = f"--monthly-budget={budgets[f'user:{_LIMITED_USERS[0]}']}", list(cluster.settings.models)
+    limited_keys = add_keys(operations, _LIMITED_USERS[:_LIMITED_TEAM_SIZE], _LIMITED_TEAM, budget_option)
+    return LoadSettings(
+        history_directory=str(operations.directory / "history"), seed=arguments.seed, gateways=cluster.gateways,
+        routers=cluster.routers, dimension=cluster.settings.dimension, stable_models=models[:_STABLE_MODEL_COUNT],
+        blockable_models=models[_STABLE_MODEL_COUNT:],
+        keys=add_keys(operations, [f"user-{index}" for index in range(20)], "litigation"),
+        limited_keys=limited_keys + add_keys(operations, _LIMITED_USERS[_LIMITED_TEAM_SIZE:], "tax", budget_option),
+        revocable_keys=add_keys(operations, [f"revocable-{index}" for index in range(50)], "litigation"),
+        requests_per_second=arguments.requests_per_second / arguments.caller_processes,
+        stream_seconds=arguments.stream_seconds, max_prompt_size=arguments.max_prompt_size,
+    )  # fmt: skip
+
+
+def run_workload(cluster, operations, proxies, budgets, arguments):
+    injector = FirmFaultInjector(cluster, operations, arguments.seed, proxies)
+    operations.run_round()
+    settings = create_load_settings(cluster, operations, budgets, arguments)
+    (settings_path := operations.directory / "load.json").write_bytes(msgspec.json.encode(settings))
+    injector.wait_until_recovered(list(proxies))
+    faults = [fault.split(":") for fault in arguments.only]
+    with contextlib.ExitStack() as stack:
+        for index in range(arguments.caller_processes):
+            stack.enter_context(run_process(sys.executable, "-m", "tests.faults.firm.callers", settings_path, index))
+        revocable_users = [key.user for key in settings.revocable_keys]
+        with operations.run_loops(settings.blockable_models, revocable_users, arguments.max_erasures):
+            for role, kind in faults or itertools.islice(injector.generate_schedule(), arguments.faults):
+                time.sleep(arguments.gap_seconds)
+                injector.inject_fault(role, kind)
+            time.sleep(arguments.gap_seconds)
+    operations.run_round()
+    operations.writer.record_event(read_final_state(cluster, operations))
+
+
+def run_campaign(arguments):
+    directory = create_private_directory(arguments.directory.resolve())
+    writer, world = HistoryWriter(directory / "history" / "campaign"), create_world(firm_count=_WORLD_FIRM_COUNT)
+    # A limited key lasts about 5 s, so that budgets run out during every kind of fault.
+    key_budget = 0.4 * arguments.requests_per_second * MIN_PROMPT_SIZE / 4 * PRICES["input_price"] / 1e6
+    budgets = {f"user:{user}": key_budget for user in _LIMITED_USERS}
+    budgets |= {"firm": arguments.firm_budget, f"team:{_LIMITED_TEAM}": (_LIMITED_TEAM_SIZE - 0.5) * key_budget}
+    writer.record_event(FirmSetup(budgets=budgets))
+    models, config_path = tuple(world.models[:_MODEL_COUNT]), directory / "gateway.toml"
+    simulation_command = "gateway", "simulate-models", f"--firms={_WORLD_FIRM_COUNT}", "--port=0", "--json"
+    with (
+        run_process(*FEDROUTER_COMMAND, *simulation_command) as simulation,
+        run_process(sys.executable, "-m", "tests.faults.firm.provider", directory / "history" / "provider") as provider,
+    ):
+        embedder = create_embedder_settings(world, simulation["base_url"])
+        write_gateway_config(config_path, models, embedder, provider["base_url"], budgets, arguments)
+        write_log(directory, world, simulation["embedding_space"])
+        settings = ClusterSettings(
+            models=models, worker_count=arguments.workers, replicated=arguments.replicated, gateway_count=2,
+            embedding_space=simulation["embedding_space"], dimension=embedder.dimension,
+            gateway_config=str(config_path),
+        )  # fmt: skip
+        proxies = create_cluster(directory / "cluster", settings, arguments.seed)
+        try:
+            cluster = start_cluster(directory / "cluster")
+            with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
+                admin.add_firm("firm", _LOG_ROW_COUNT).save(directory / "firm.json")
+                run_workload(
+                    cluster, Operations(directory, cluster.store_url, admin, writer), proxies, budgets, arguments
+                )
+        finally:
+            stop_cluster(directory / "cluster")
+            for name in proxies:
+                FirmProcessControl(directory / "cluster").clear_memory(name)
+    return print_report(directory / "history")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--directory", type=Path, required=True, help="new directory for the cluster and the history")
+    parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--faults", type=int, default=20)
+    parser.add_argument(
+        "--only", nargs="+", default=[], metavar="ROLE:KIND[+outage]", help="in place of a random choice"
+    )
+    parser.add_argument("--gap-seconds", type=float, default=4, help="from a recovery to the next fault")
+    parser.add_argument("--max-erasures", type=int, default=50, help="matters that are erased one after another")
+    parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--firm-budget", type=float, default=1e9, help="in USD; a call costs about 4")
+    parser.add_argument("--requests-per-second", type=float, default=30, help="to both gateways together")
+    parser.add_argument("--stream-seconds", type=float, default=1, help="the mean duration of a stream")
+    parser.add_argument("--max-prompt-size", type=int, default=400_000, help="in bytes")
+    parser.add_argument("--workers", type=int, default=2, help="of each node")
+    parser.add_argument("--caller-processes", type=int, default=1)
+    parser.add_argument("--full-load", action="store_true", help=f"changes the defaults to {FULL_LOAD}")
+    if parser.parse_args().full_load:
+        parser.set_defaults(**FULL_LOAD)
+    sys.exit(not run_campaign(parser.parse_args()))
+
+
+if __name__ == "__main__":
+    main()

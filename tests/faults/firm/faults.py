@@ -1,0 +1,155 @@
+"""Faults on a firm's gateways, routing node and store, each also during an outage of the coordinator."""
+
+import contextlib
+import shutil
+import time
+from pathlib import Path
+
+from fedrouter.cluster.info import load_cluster_info
+from fedrouter.cluster.launcher import start_store
+from fedrouter.cluster.layout import FIRM_PREFIX, get_store_directory
+from fedrouter.cluster.processes import is_alive
+from fedrouter.cluster.store.configuration import load_node_configuration
+from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.cluster.store.status import open_status_reader
+from fedrouter.firm_store import controls
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.integrations.shared_memory import find_volatile_path
+from tests.faults.firm.history import STORE_ROLE, Restart
+from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
+from tests.faults.injector import FaultInjector
+from tests.faults.processes import ProcessControl, erase_third_floors, is_ready
+from tests.faults.recording_proxy import LinkFault
+from tests.support.cluster import wait_until
+
+NODE_FAULT_KINDS = ("kill", "kill_child", "pause", "partition", "lost_replies", "reboot", "old_disk", "empty_disk")
+NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss")
+# Appended to a fault's kind.
+OUTAGE_SUFFIX = "+outage"
+_COORDINATOR_NAME = "coordinator-0"
+
+
+def get_floor_directory(cluster_directory, name):
+    """It stands for the node's memory-backed storage."""
+    return Path(cluster_directory, "floors", name)
+
+
+class FirmProcessControl(ProcessControl):
+    def find_processes(self, name):
+        processes, info = set(super().find_processes(name)), self.get_info(name)
+        if info.role == "firm-postgres":
+            processes.update(filter(is_alive, find_server_processes(Path(info.data_directory, "pgdata"))))
+        return sorted(processes, key=lambda process: process.pid)
+
+    def open_store_status(self):
+        return open_status_reader(load_node_configuration(get_store_directory(self.directory, FIRM_PREFIX) / "store-0"))
+
+    def clear_memory(self, name):
+        """Delete what a node keeps only until a reboot."""
+        floor_directory = get_floor_directory(self.directory, name)
+        erase_third_floors(*floor_directory.glob("*.floor"))
+        shutil.rmtree(floor_directory, ignore_errors=True)
+        for map_name in ("circuits", "conversations", "usage"):
+            if (path := find_volatile_path(Path(self.get_info(name).data_directory), map_name)) and path.exists():
+                shutil.rmtree(path) if path.is_dir() else path.unlink()
+
+
+class FirmFaultInjector(FaultInjector):
+    """`proxies` maps a node's name to its StoreProxy. A fault on the store hits its primary's whole machine."""
+
+    def __init__(self, cluster, operations, seed, proxies):
+        super().__init__(cluster, operations, seed, contextlib.nullcontext(), has_packet_filter=False)
+        self.control, self._proxies = FirmProcessControl(cluster.directory), proxies
+        self._has_outage, self._outage_stack = False, contextlib.ExitStack()
+
+    def list_faults(self):
+        faults = [(role, kind) for role in ("gateway", "gateway", "router") for kind in NODE_FAULT_KINDS]
+        store_kinds = ("kill", "pause", *(("old_disk", "empty_disk") if self.cluster.settings.replicated else ()))
+        faults += [(STORE_ROLE, kind) for kind in store_kinds * 2]
+        return [(role, kind + self.rng.choice(("", "", OUTAGE_SUFFIX))) for role, kind in faults]
+
+    def choose_names(self, role):
+        if role != STORE_ROLE:
+            return [self.rng.choice(self.cluster.get_processes(role)).name]
+        if not self.cluster.settings.replicated:
+            return ["firm-postgres-0"]
+        index = self.control.find_primary_index()
+        return [f"firm-postgres-{index}", f"firm-etcd-{index}"]
+
+    def choose_duration(self, role):
+        """The longer ones exceed the 6 s after which a worker counts as lost."""
+        return self.rng.choice((0.5, 3, 8))
+
+    def inject_fault(self, role, kind):
+        """With an outage, the target must recover before the coordinator does."""
+        self._has_outage, kind = kind.endswith(OUTAGE_SUFFIX), kind.removesuffix(OUTAGE_SUFFIX)
+        with self._outage_stack:
+            if kind != "old_disk":  # That fault first needs a round.
+                self._begin_outage()
+            super().inject_fault(role, kind)
+
+    def _begin_outage(self):
+        if self._has_outage:
+            self._has_outage = False
+            self._outage_stack.enter_context(self.record_fault("coordinator", "kill", [_COORDINATOR_NAME]))
+            self.control.kill(_COORDINATOR_NAME)
+            self._outage_stack.callback(self.control.start, _COORDINATOR_NAME)
+
+    def wait_until_recovered(self, names):
+        """Afterwards, every node is ready and has polled the store."""
+        if names == [_COORDINATOR_NAME]:
+            wait_until(lambda: is_ready(self.cluster.coordinator_urls[0]), RECOVERY_TIMEOUT_SECONDS)
+            return
+        if self.cluster.settings.replicated and names[0] not in self._proxies:
+            start_store(load_cluster_info(self.cluster.directory), FIRM_PREFIX)
+        start_time_ms, nodes = 1000 * time.time(), (*self.cluster.routers, *self.cluster.gateways)
+
+        def have_nodes_recovered():
+            with contextlib.suppress(StoreUnavailableError):
+                polls = store.run(controls.list_nodes)
+                polled_names = {report.name for report, time_ms, _ in polls if time_ms > start_time_ms}
+                return all(node.name in polled_names and is_ready(node.url) for node in nodes)
+
+        with FirmStore(self.cluster.store_url) as store:
+            wait_until(have_nodes_recovered, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.3)
+
+    def inject_kill(self, names, seconds, change_disks=None, is_reboot=False):
+        self._begin_outage()
+        kill_time, is_node = time.monotonic(), names[0] in self._proxies
+        self.control.kill(*names)
+        if is_node and (is_reboot or change_disks):
+            self.control.clear_memory(names[0])
+        if change_disks:
+            change_disks()
+        time.sleep(seconds)
+        times = {"start_time": kill_time, "end_time": time.monotonic()}
+        self.workload.writer.record_event(Restart(node=names[0], is_disk_lost=bool(change_disks), **times))
+        for name in names:
+            self.control.start(name)
+
+    def inject_reboot(self, names, seconds):
+        self.inject_kill(names, seconds, is_reboot=True)
+
+    def inject_partition(self, names, seconds):
+        with self._fail_link(names, LinkFault.PARTITIONED):
+            time.sleep(seconds + 2)
+
+    def inject_lost_replies(self, names, seconds):
+        with self._fail_link(names, LinkFault.LOSING_REPLIES):
+            time.sleep(seconds + 2)
+
+    def inject_partitioned_kill(self, names, seconds):
+        """The node restarts while it is cut off, with records that only its disk has."""
+        with self._fail_link(names, LinkFault.PARTITIONED):
+            time.sleep(seconds + 2)
+            self.inject_kill(names, 0)
+            time.sleep(8)
+
+    def inject_partitioned_disk_loss(self, names, seconds):
+        with self._fail_link(names, LinkFault.PARTITIONED):
+            time.sleep(seconds + 2)
+            self.inject_empty_disk(names, 0)
+            time.sleep(5)
+
+    def _fail_link(self, names, fault):
+        return self.fail_links([self._proxies[names[0]]], fault)

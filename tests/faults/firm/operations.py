@@ -1,0 +1,138 @@
+"""What a firm's administrator and its client do during the faults, through the commands of the manual."""
+
+import contextlib
+import itertools
+import json
+import shutil
+import subprocess
+import threading
+import time
+import traceback
+
+from fedrouter.client.ledger.checkpoint import get_checkpoint_path
+from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.errors import RetryLaterError
+from fedrouter.formats.credentials import load_credentials
+from tests.faults.firm.callers import KEPT_MATTERS, MATTERS
+from tests.faults.firm.history import ControlChange, LedgerUpload
+from tests.faults.history import Anomaly
+from tests.support.cluster import wait_until
+
+RECOVERY_TIMEOUT_SECONDS = 180
+_RETRY_EXIT_STATUS = 75
+
+
+class Operations:
+    """`directory` holds firm.json, log.parquet and log.toml."""
+
+    def __init__(self, directory, store_url, admin, writer):
+        self.directory, self.store_url, self.writer, self._admin = directory, store_url, writer, admin
+        self.state_directory, self._stop_event = directory / "state", threading.Event()
+        self._completed_start_times = {}
+
+    def run_command(self, *arguments, accepted_statuses=(0,)):
+        """Repeat the command while it exits 75, and return its JSON output."""
+        command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--store-url={self.store_url}", "--json"]
+
+        def try_command():
+            result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
+            return result.returncode != _RETRY_EXIT_STATUS and result
+
+        result = wait_until(try_command, RECOVERY_TIMEOUT_SECONDS, interval_seconds=1)
+        assert result.returncode in accepted_statuses, (
+            f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
+        )
+        return json.loads(result.stdout)
+
+    def lose_client_disk(self):
+        shutil.rmtree(self.state_directory, ignore_errors=True)
+        get_checkpoint_path(load_credentials(self.directory / "firm.json")).unlink(missing_ok=True)
+
+    def run_round(self):
+        """The client starts from an empty disk, so only the store's ledger lets it upload."""
+
+        def get_open_round():
+            rounds = self._admin.list_rounds(1)
+            return rounds[0] if rounds and rounds[0].state == "open" else self._admin.open_round(3600)
+
+        start_time, round_id = time.monotonic(), _repeat_call(get_open_round).round_id
+        self.lose_client_disk()
+        options = "--log-config=log.toml", "--credentials=firm.json", f"--state-directory={self.state_directory}"
+        self.run_command("client", "upload", "log.parquet", *options)
+        self.writer.record_event(LedgerUpload(round_id=round_id, start_time=start_time, end_time=time.monotonic()))
+        report = _repeat_call(lambda: self._publish_round(round_id))
+        assert report.state == "published", report
+
+    @contextlib.contextmanager
+    def run_loops(self, blockable_models, revocable_users, max_erasure_count):
+        """Each step of the blocks adds one that the disks from before it lack."""
+
+        def move_block(models):
+            blocked_models = self._change_control("block", models[0], "router", "block", models[0])["blocked_models"]
+            if models[1] in blocked_models:
+                self._change_control("unblock", models[1], "router", "unblock", models[1])
+
+        def erase_matter(matter):
+            self._change_control("erase", matter, "client", "erase", f"--matter={matter}", "--unattributed=keep")
+
+        def revoke_key(user):
+            self._change_control("revoke", user, "gateway", "key", "revoke", f"--user={user}")
+
+        loops = {
+            move_block: itertools.cycle([blockable_models, blockable_models[::-1]]),
+            erase_matter: [matter for matter in MATTERS if matter not in KEPT_MATTERS][:max_erasure_count],
+            revoke_key: revocable_users,
+            lambda _: self.run_round(): itertools.count(),
+        }
+        self._completed_start_times = dict.fromkeys(loops, 0.0)
+        threads = [threading.Thread(target=self._repeat_step, args=entry, daemon=True) for entry in loops.items()]
+        for thread in threads:
+            thread.start()
+        try:
+            yield
+        finally:
+            self._stop_event.set()
+        for thread in threads:
+            thread.join()
+
+    def wait_for_progress(self):
+        """Return once a block, an erasure, a revocation and a round have all begun and ended during this call."""
+        start_time = time.monotonic()
+        wait_until(lambda: min(self._completed_start_times.values()) > start_time, RECOVERY_TIMEOUT_SECONDS)
+
+    def record_anomaly(self, description):
+        self.writer.record_event(Anomaly(description=description, end_time=time.monotonic()))
+
+    def _publish_round(self, round_id):
+        """The callers' random grades can make the coordinator hold a round."""
+        if self._admin.wait_for_round(round_id).state == "held":
+            self._admin.approve_round(round_id)
+        return self._admin.wait_for_round(round_id)
+
+    def _repeat_step(self, run_step, values):
+        for value in values:
+            if self._stop_event.wait(4):
+                break
+            start_time = time.monotonic()
+            try:
+                run_step(value)
+            except Exception:
+                self.record_anomaly(traceback.format_exc(limit=-1))
+                break
+            self._completed_start_times[run_step] = start_time
+        self._completed_start_times[run_step] = float("inf")
+
+    def _change_control(self, kind, subject, *arguments):
+        start_time, result = time.monotonic(), self.run_command(*arguments)
+        silent_nodes = () if kind == "revoke" else tuple(result["silent_nodes"])
+        times = {"start_time": start_time, "end_time": time.monotonic()}
+        self.writer.record_event(ControlChange(kind=kind, subject=subject, silent_nodes=silent_nodes, **times))
+        return result
+
+
+def _repeat_call(function):
+    def try_call():
+        with contextlib.suppress(RetryLaterError):
+            return function()
+
+    return wait_until(try_call, RECOVERY_TIMEOUT_SECONDS, interval_seconds=1)

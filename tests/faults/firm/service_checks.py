@@ -1,0 +1,180 @@
+"""The promises about availability, conversations, versions, blocks, keys, erasures, the audit log and the ledger."""
+
+import math
+
+import numpy as np
+
+from tests.faults.firm.history import JUDGE_MODEL, Grade, LedgerUpload
+from tests.faults.firm.timeline import overlaps
+from tests.faults.firm.usage_checks import may_lack_lease
+from tests.faults.history import Event
+from tests.faults.timeline import find_decreases, group_by
+
+MAX_LOST_AUDIT_SECONDS = 5
+# From a gateway's last look at its erasures until the provider has recorded the judge's call.
+_JUDGE_TRANSIT_SECONDS = 2
+
+
+def is_overloaded(call):
+    """This refusal depends on the machine's other load, so the report only counts it."""
+    return call.status == 503 and call.error.startswith("overloaded:")
+
+
+def check_only_calls_on_a_failed_machine_fail(timeline):
+    blocks, revocations = _list_blocks(timeline), {c.subject: c for c in timeline.list_changes("revoke")}
+
+    def may_be_blocked(call):
+        return any(
+            block.subject == call.required_model and call.end_time > block.start_time
+            and (lift is None or call.start_time < lift.end_time or _may_lack_block_change(timeline, call, lift))
+            for block, lift in blocks
+        )  # fmt: skip
+
+    for call in timeline.calls.values():
+        if call.is_complete or call.status == 402 or is_overloaded(call):
+            continue
+        if call.status == 401:
+            is_expected = call.user in revocations and call.end_time > revocations[call.user].start_time
+        elif call.status == 422:
+            is_expected = may_be_blocked(call)
+        elif call.status == 503 and call.error.startswith(("usage_failed:", "budget_reserved:")):
+            is_expected = may_lack_lease(timeline, call) or overlaps(call, timeline.list_interruptions(call.node))
+        else:
+            is_expected = call.status in (0, 200, 503) and overlaps(call, timeline.list_interruptions(call.node))
+        if not is_expected:
+            yield f"{call} failed"
+
+
+def check_cut_streams_do_not_look_complete(timeline):
+    for call in timeline.gateway_calls:
+        if call.status == 200 and not call.is_complete and not call.error:
+            yield f"the HTTP reply of {call} ended normally, without the stream's last event or an error"
+
+
+def check_conversations_and_tool_exchanges_keep_their_model(timeline):
+    """While a gateway cannot reach the store, only the machine of the previous turn must remember it."""
+    for call in (call for call in timeline.decided_calls if call.previous_id):
+        previous = timeline.calls[call.previous_id]
+        if call.model == previous.model or previous.model in call.avoided_models:
+            continue
+        span = Event(start_time=previous.start_time, end_time=call.end_time)
+        is_same_machine = call.node == previous.node and not overlaps(span, timeline.list_disk_losses(call.node))
+        isolations = timeline.list_isolations(call.node) + timeline.list_isolations(previous.node)
+        if is_same_machine or not overlaps(span, isolations):
+            yield f"{call} left the model of {previous}"
+
+
+def check_versions_never_fall(timeline):
+    for node, calls in group_by(timeline.decided_calls, "node").items():
+        names = "start_time", "decision_time", "table_version"
+        for index, version in find_decreases(*(np.array([getattr(c, name) for c in calls]) for name in names)):
+            yield f"node={node} had served table_version={version} before {calls[index]}"
+
+
+def check_rebooted_nodes_serve_the_firms_version(timeline):
+    for node, calls in group_by(timeline.decided_calls, "node").items():
+        for loss in timeline.list_disk_losses(node):
+            floor = max((c.table_version for c in timeline.decided_calls if c.decision_time < loss.end_time), default=0)
+            for call in calls:
+                if call.start_time > loss.end_time and call.table_version < floor:
+                    yield f"the firm had served table_version={floor} before the restart that preceded {call}"
+
+
+def check_blocks_hold(timeline):
+    for block, unblock in _list_blocks(timeline):
+        end_time = unblock.start_time if unblock else math.inf
+        for call in (call for call in timeline.calls.values() if call.start_time > block.end_time):
+            uses = [(entry.model, entry.end_time) for entry in timeline.deliveries.get(call.request_id, ())]
+            uses.append((call.model, call.decision_time))
+            is_used = any(model == block.subject and use_time < end_time for model, use_time in uses)
+            if is_used and not _may_lack_block_change(timeline, call, block):
+                yield f"{call} used the model of {block}"
+
+
+def check_revoked_keys_are_refused(timeline):
+    calls_by_user = group_by(timeline.gateway_calls, "user")
+    for revocation in timeline.list_changes("revoke"):
+        for call in calls_by_user.get(revocation.subject, ()):
+            is_served = call.status == 200 or call.request_id in timeline.deliveries
+            if is_served and not timeline.may_lack_change(call, revocation):
+                yield f"{call} was served after {revocation}"
+
+
+def check_erased_text_is_not_sent_to_the_judge(timeline):
+    for call in (call for call in timeline.gateway_calls if call.matter in timeline.erasures):
+        erasure = timeline.erasures[call.matter]
+        deadline = erasure.end_time + (0 if call.start_time > erasure.end_time else _JUDGE_TRANSIT_SECONDS)
+        for delivery in timeline.deliveries.get(call.request_id, ()):
+            if delivery.model == JUDGE_MODEL and delivery.end_time > deadline:
+                yield f"{delivery} followed {erasure}, from node={call.node}"
+
+
+def check_erased_matters_are_not_stored(timeline):
+    """A later request with an erased label leaves no label or grade. The erasure does not cover its audit record."""
+    state = timeline.final_state
+    for matter in timeline.erasures.keys() & state.label_locations.keys():
+        yield f"the erased matter={matter} is in {state.label_locations[matter]}"
+    graded_ids, grades = {row[0] for row in state.grades}, group_by(timeline.get_events(Grade), "decision_id")
+    for call in timeline.decided_calls:
+        erasure, is_record_erased = timeline.erasures.get(call.matter), state.audit_records.get(call.decision_id)
+        is_later_request = erasure is not None and call.decision_time > erasure.start_time
+        if is_record_erased is not None and is_record_erased != bool(erasure) and not is_later_request:
+            yield f"the audit record has is_erased={is_record_erased} for {call}"
+        if erasure and call.decision_id in graded_ids:
+            yield f"the store has a grade of the erased {call}"
+        for grade in grades.get(call.decision_id, ()) if erasure else ():
+            if grade.status == 200 and grade.start_time > erasure.end_time:
+                yield f"{grade} was acknowledged after {erasure}"
+
+
+def check_audit_log_loses_only_its_last_seconds(timeline):
+    state = timeline.final_state
+    yield from state.replay_errors
+    gaps = group_by([gap for gap in state.audit_gaps if gap.cause != "erased"], "stream_id")
+    for call in (call for call in timeline.decided_calls if call.decision_id not in state.audit_records):
+        is_recent = any(
+            call.start_time <= loss.end_time and loss.start_time <= call.decision_time + MAX_LOST_AUDIT_SECONDS
+            for loss in timeline.list_disk_losses(call.node)
+        )
+        if not is_recent and not timeline.is_lost_in_isolation(call, MAX_LOST_AUDIT_SECONDS):
+            yield f"no audit record for {call}"
+        stream_id, sequence = call.decision_id.split("-")
+        if not any(
+            0 <= int(sequence) - gap.first_sequence < (gap.count or math.inf) for gap in gaps.get(stream_id, ())
+        ):
+            yield f"the replay lists no gap for {call}"
+
+
+def check_ledger_has_every_upload(timeline):
+    stored_ids = timeline.final_state.ledger_round_ids
+    for upload in timeline.get_events(LedgerUpload):
+        if upload.round_id not in stored_ids:
+            yield f"the store's ledger has round_ids={stored_ids}, and lacks {upload}"
+
+
+def _list_blocks(timeline):
+    """Return each block with the change that lifted it, or None."""
+    unblocks = sorted(timeline.list_changes("unblock"), key=lambda change: change.start_time)
+    return [
+        (block, next((u for u in unblocks if u.subject == block.subject and u.start_time > block.start_time), None))
+        for block in timeline.list_changes("block")
+    ]
+
+
+def _may_lack_block_change(timeline, call, change):
+    return call.node in change.silent_nodes and timeline.may_lack_change(call, change)
+
+
+CHECKS = (
+    check_only_calls_on_a_failed_machine_fail,
+    check_cut_streams_do_not_look_complete,
+    check_conversations_and_tool_exchanges_keep_their_model,
+    check_versions_never_fall,
+    check_rebooted_nodes_serve_the_firms_version,
+    check_blocks_hold,
+    check_revoked_keys_are_refused,
+    check_erased_text_is_not_sent_to_the_judge,
+    check_erased_matters_are_not_stored,
+    check_audit_log_loses_only_its_last_seconds,
+    check_ledger_has_every_upload,
+)

@@ -1,0 +1,88 @@
+"""Relates a firm's calls to the faults that were in force."""
+
+from collections import Counter
+from functools import cached_property
+
+from tests.faults.firm.history import STORE_ROLE, Call, ControlChange, Delivery, FinalState, FirmSetup, Restart
+from tests.faults.history import Fault
+from tests.faults.timeline import group_by
+
+# A running worker polls the store twice a second. This allows for a busy machine, and for a reconnection.
+POLL_ALLOWANCE_SECONDS = 10
+_ISOLATING_KINDS = ("partition", "lost_replies", "partitioned_kill", "partitioned_disk_loss")
+_INTERRUPTING_KINDS = ("kill", "kill_child", "pause", "reboot", "old_disk", "empty_disk", *_ISOLATING_KINDS[2:])
+
+
+def overlaps(event, intervals, seconds_after=0):
+    return any(event.end_time >= i.start_time and event.start_time <= i.end_time + seconds_after for i in intervals)
+
+
+class Timeline:
+    """The indexes that the checks share. It takes the place of the History in `check_history`."""
+
+    def __init__(self, history):
+        self.get_events, (self.final_state,) = history.get_events, history.get_events(FinalState)
+        self.budgets = history.get_events(FirmSetup)[0].budgets
+        self.calls = {call.request_id: call for call in history.get_events(Call)}
+        self.gateway_calls = [call for call in self.calls.values() if call.kind != "route"]
+        self.decided_calls = [call for call in self.calls.values() if call.decision_id]
+        self.deliveries = group_by(history.get_events(Delivery), "request_id")
+        self.usage_records = {record.decision_id: record for record in self.final_state.usage_records}
+        self.erasures = {change.subject: change for change in self.list_changes("erase")}
+        self._faults, self._restarts = history.get_events(Fault), group_by(history.get_events(Restart), "node")
+
+    @cached_property
+    def billed_costs(self):
+        """What the provider bills, by the scope of a budget."""
+        costs = Counter()
+        for call in self.gateway_calls:
+            cost = sum(delivery.cost for delivery in self.deliveries.get(call.request_id, ()))
+            costs.update(dict.fromkeys(list_scopes(call), cost))
+        return costs
+
+    def list_changes(self, kind):
+        return [change for change in self.get_events(ControlChange) if change.kind == kind]
+
+    def list_restarts(self, node):
+        return self._restarts.get(node, [])
+
+    def list_disk_losses(self, node):
+        return [restart for restart in self.list_restarts(node) if restart.is_disk_lost]
+
+    def list_interruptions(self, node):
+        """Return the faults that stop or pause a process of `node`."""
+        return [fault for fault in self._faults if fault.target == node and fault.kind in _INTERRUPTING_KINDS]
+
+    def list_isolations(self, node):
+        """Return the faults during which `node` may not reach the store."""
+        return [f for f in self._faults if f.role == STORE_ROLE or (f.target == node and f.kind in _ISOLATING_KINDS)]
+
+    def is_lost_in_isolation(self, call, seconds_before=0):
+        """Whether the node could not reach the store from the end of `call` until it lost its disk."""
+        return any(
+            fault.start_time - seconds_before <= call.end_time and call.start_time <= loss.end_time
+            for fault in self.list_isolations(call.node)
+            for loss in self.list_disk_losses(call.node)
+            if fault.start_time <= loss.start_time <= fault.end_time
+        )
+
+    def may_lack_change(self, call, change):
+        """Whether the node of `call` may not yet have read `change` from the store.
+
+        A node that started after the change must have it, unless it could not reach the store.
+        """
+        isolations = self.list_isolations(call.node)
+        for restart in self.list_restarts(call.node):
+            is_new_process = change.end_time < restart.end_time < call.start_time
+            if is_new_process and not overlaps(restart, isolations):
+                return False
+        deadline = change.end_time + POLL_ALLOWANCE_SECONDS
+        pauses = [fault for fault in self.list_interruptions(call.node) if fault.kind == "pause"]
+        for fault in sorted(isolations + pauses, key=lambda fault: fault.start_time):
+            if fault.start_time <= deadline and fault.end_time > change.start_time:
+                deadline = max(deadline, fault.end_time + POLL_ALLOWANCE_SECONDS)
+        return call.start_time <= deadline
+
+
+def list_scopes(call):
+    return "firm", f"team:{call.team}", f"user:{call.user}"

@@ -1,0 +1,137 @@
+"""The promises about spend, budgets and grades."""
+
+import math
+from collections import Counter
+
+from tests.faults.firm.history import JUDGE_MODEL, Grade
+from tests.faults.firm.timeline import POLL_ALLOWANCE_SECONDS, list_scopes, overlaps
+from tests.faults.history import Fault
+from tests.faults.timeline import group_by
+
+MAX_BUDGET_FACTOR = 1.01
+
+
+def check_completed_calls_are_billed_to_their_user_and_matter(timeline):
+    for call in (call for call in timeline.gateway_calls if call.is_complete):
+        if (record := timeline.usage_records.get(call.decision_id)) is None:
+            if not timeline.is_lost_in_isolation(call):
+                yield f"no usage record for {call}"
+            elif call.node not in timeline.final_state.gap_nodes:
+                yield f"the report lists no gap for the lost {call}"
+            continue
+        costs = [entry.cost for entry in timeline.deliveries.get(call.request_id, ()) if entry.model == call.model]
+        labels = ("", "") if call.matter in timeline.erasures else (call.client, call.matter)
+        expected = "answer", call.model, call.user, call.team, *labels
+        if (record.outcome, record.model, record.user, record.team, record.client, record.matter) != expected:
+            yield f"{record} differs from {call}"
+        elif not any(math.isclose(record.cost, cost) for cost in costs):
+            yield f"{record} has another cost than the provider's costs={costs}"
+
+
+def check_each_delivery_has_one_usage_record(timeline):
+    """A call that was not completed may have a record, and must if its provider got it and the disk survived."""
+    records = group_by([r for r in timeline.usage_records.values() if r.outcome in ("answer", "unanswered")], "user")
+    calls_by_user = group_by(timeline.gateway_calls, "user")
+    for user in records.keys() | calls_by_user.keys():
+        min_count = max_count = 0
+        for call in calls_by_user.get(user, ()):
+            count = sum(entry.model != JUDGE_MODEL for entry in timeline.deliveries.get(call.request_id, ()))
+            is_open_at_loss = not call.is_complete and overlaps(call, timeline.list_disk_losses(call.node))
+            min_count += 0 if is_open_at_loss or timeline.is_lost_in_isolation(call) else count
+            max_count += max(count, not call.is_complete and call.status in (0, 200))
+        if not min_count <= (count := len(records.get(user, ()))) <= max_count:
+            yield f"user={user} has {count} billed records, expected {min_count} to {max_count}"
+
+
+def check_report_counts_each_record_once(timeline):
+    differences = Counter()
+    for row in timeline.final_state.report_rows:
+        key = row.model, row.user, row.team, row.client, row.matter
+        differences.update({(*key, "cost"): row.cost, (*key, "request_count"): row.request_count})
+    for record in timeline.final_state.usage_records:
+        key = record.model, record.user, record.team, record.client, record.matter
+        differences.subtract({(*key, "cost"): record.cost, (*key, "request_count"): record.outcome == "answer"})
+    for key, difference in differences.items():
+        if abs(difference) > 1e-6:
+            yield f"the report exceeds the sum of the records by {difference} in {key}"
+
+
+def check_budgets_hold(timeline):
+    for scope, budget in timeline.budgets.items():
+        if timeline.billed_costs[scope] > MAX_BUDGET_FACTOR * budget:
+            yield f"the provider bills {timeline.billed_costs[scope]:.2f} for scope={scope} with budget={budget:.2f}"
+
+
+def check_budgets_refuse_only_when_spent(timeline):
+    """The lease of a silent worker counts as spent, so this skips each budget that was in use around a fault."""
+    budgets, faults = timeline.budgets, timeline.get_events(Fault)
+    faults = [fault for fault in faults if fault.role in ("gateway", "store")]
+    highest_costs, disturbed_scopes = Counter(), set()
+    for call in timeline.gateway_calls:
+        for delivery in timeline.deliveries.get(call.request_id, ()):
+            highest_costs |= dict.fromkeys(list_scopes(call), delivery.cost)
+            disturbed_scopes.update(list_scopes(call) if overlaps(call, faults) else ())
+    if not _is_firm_budget_small(timeline):
+        disturbed_scopes.discard("firm")
+    for call in (call for call in timeline.gateway_calls if call.status == 402):
+        if not any(
+            scope in disturbed_scopes or timeline.billed_costs[scope] + 2 * highest_costs[scope] >= budgets[scope]
+            for scope in budgets.keys() & list_scopes(call)
+        ):
+            yield f"no budget is spent for {call}"
+
+
+def check_acknowledged_grades_are_kept_once(timeline):
+    stored_qualities = {}
+    for decision_id, quality, _ in timeline.final_state.grades:
+        stored_qualities.setdefault(decision_id, []).append(quality)
+    matters = {call.decision_id: call.matter for call in timeline.decided_calls}
+    attempts_by_id = group_by(timeline.get_events(Grade), "decision_id")
+    for decision_id in stored_qualities.keys() - attempts_by_id.keys():
+        yield f"nobody sent the stored grade of decision_id={decision_id}"
+    for decision_id, attempts in attempts_by_id.items():
+        expected = [attempts[0].quality]
+        is_required = any(grade.status == 200 for grade in attempts) and matters[decision_id] not in timeline.erasures
+        if (qualities := stored_qualities.get(decision_id, [])) != expected and (is_required or qualities):
+            yield f"decision_id={decision_id} has the stored qualities={qualities}, expected {expected}"
+
+
+def check_every_grade_is_accepted(timeline):
+    """On any gateway, once the store is reachable. The cost of a call whose record is lost is unknown."""
+    calls = {call.decision_id: call for call in timeline.decided_calls}
+    for decision_id, attempts in group_by(timeline.get_events(Grade), "decision_id").items():
+        call = calls[decision_id]
+        erasure = timeline.erasures.get(call.matter)
+        if timeline.is_lost_in_isolation(call):
+            continue
+        for grade in attempts:
+            is_erased = grade.status == 404 and erasure is not None and grade.end_time > erasure.start_time
+            is_repeated = grade.status in (0, 503) and grade is not attempts[-1]
+            if grade.status != 200 and not is_erased and not is_repeated:
+                yield f"{grade} was refused"
+
+
+def may_lack_lease(timeline, call):
+    """A worker spends only its lease while it cannot reach the store, which is small only under a small budget."""
+    if f"user:{call.user}" in timeline.budgets or _is_firm_budget_small(timeline):
+        return True
+    isolations = timeline.list_isolations(call.node)
+    # A worker that starts meanwhile has none.
+    isolations = [fault for fault in isolations if overlaps(fault, timeline.list_restarts(call.node))]
+    return overlaps(call, isolations, POLL_ALLOWANCE_SECONDS)
+
+
+def _is_firm_budget_small(timeline):
+    """Otherwise one worker's share of the leases covers the whole run."""
+    return timeline.billed_costs["firm"] > 1e-3 * timeline.budgets["firm"]
+
+
+CHECKS = (
+    check_completed_calls_are_billed_to_their_user_and_matter,
+    check_each_delivery_has_one_usage_record,
+    check_report_counts_each_record_once,
+    check_budgets_hold,
+    check_budgets_refuse_only_when_spent,
+    check_acknowledged_grades_are_kept_once,
+    check_every_grade_is_accepted,
+)
