@@ -221,3 +221,16 @@ def test_first_token_sums_replace_a_cut_that_a_sequential_table_has_learned_from
     for _ in range(2):
         loop.run_rounds(1)
         assert get_loop_cost(loop.table) == pytest.approx(0.2, rel=0.05)
+
+
+def test_cells_that_span_a_cut_do_not_hold_it_back(initial_loop):
+    """Three firms have one row in four at the old price, as in the cells of a firm with few grades."""
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[0] = 0.25
+    loop.route_period()
+    for firm in (9, 10, 11):
+        log = loop.logs[firm]
+        is_late = (log.table_version > 0) & (log.model == "first") & (np.arange(len(log)) % 4 == 0)
+        loop.logs[firm] = log.replace_columns(cost=log.cost * np.where(is_late, 4, 1))
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(0.25, rel=0.04)

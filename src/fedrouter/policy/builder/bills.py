@@ -88,12 +88,17 @@ def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float 
     if np.quantile(levels, 0.5, method="lower") >= _MIN_STEP:
         # Firms with a discount pay less than the new price.
         return float(np.quantile(levels, 0.75, method="lower"))
-    level = min(float(np.sort(levels)[rank]), 0.0)
+    if np.sort(levels)[rank] > -_MIN_STEP:
+        return 0.0
+    # A small firm's latest cells can hold rows from before a cut, so the highest bills are above the new price.
+    level = float(np.quantile(levels, 0.5, method="higher"))
     if 2 * np.count_nonzero(np.abs(levels - level) < _MIN_STEP / 2) > firm_count:
         return level
     # A discount draws its firm's traffic to the model, so a low bill is a cut only if that firm paid more before.
-    steps = levels - np.log(bills.ratios[bills.firms.searchsorted(bills.firms[latest])])
-    return max(level, min(float(np.sort(steps)[rank]), known_level))
+    first = bills.firms.searchsorted(bills.firms[latest])
+    steps = (levels - np.log(bills.ratios[first]))[first < latest]
+    step = float(np.quantile(steps, 0.5, method="higher")) if len(steps) >= -rank else 0.0
+    return max(level, min(step, known_level))
 
 
 def _find_first_period(bills: Bills, old_level: float, level: float) -> int:
