@@ -30,7 +30,14 @@ These were chosen by argument, unless a number is given.
 | What replay needs of a blend | The blended table | The blend is larger, and holds rows, so each erasure would have to rewrite a month of them. Neither is signed |
 | Reading stored segments | They become memory files, and the existing reader, replay and redaction run on those | A second implementation over rows; or an export to a temporary directory, which puts queries on the auditor's disk |
 | An upload that races an erasure | It carries the count of erasures that it has applied, and redacts its bytes in memory until the file is redacted | Waiting for the file's redaction would stop uploads for the length of a scan, and break the 5 s bound |
+| Who applies an erasure to the store | The holder of a lease: the command, or one node after the command was killed | At first every node joined in after 5 s. That was safe, but a large store made each gateway scan all of it inside a serving worker |
 | The follower's priority | Normal with a shared store | In idle time it cannot promise 5 s on saturated cores. A reply can now wait for a scheduler tick while a table is prepared ([routing-latency.md](routing-latency.md)) |
+
+## Entries that multiplied
+
+An independent tester (a model) erased three matters on three nodes under traffic, and found 254 entries. The commands took 16, 28 and 85 s. A node answered each incomplete entry with a copy that
+added its own decisions. The other nodes searched that copy's identifiers again, found newer records, and added theirs. My tests had no traffic during an erasure. An entry now records that it
+`is_link`: it holds only the new decisions, and its identifiers are never searched. So an erasure adds at most one entry for each node and one for the store, and a node applies all incomplete entries in one pass.
 
 ## Measurements
 

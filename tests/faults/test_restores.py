@@ -150,7 +150,7 @@ def test_restored_node_keeps_only_a_new_block_against_an_unblock_with_a_later_ti
     change_blocks(added_models=["large"])
     federation.control.copy_disk("router-0")
     with monkeypatch.context() as patch:
-        patch.setattr("fedrouter.router.state.block_list.get_time_ms", lambda: int(1000 * (time.time() + 3600)))
+        patch.setattr("fedrouter.formats.messages.get_time_ms", lambda: int(1000 * (time.time() + 3600)))
         change_blocks(removed_models=["large"])
     stop_node_and_restore_its_disk(federation, tmp_path)
     if is_blocked_again:

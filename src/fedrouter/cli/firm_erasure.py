@@ -23,6 +23,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
 from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
+from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, load_erasures
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
@@ -108,13 +109,16 @@ class FirmErasure:
             with contextlib.suppress(NodeTimeoutError):
                 wait_for_nodes(store, "audit_revision", _UPLOAD_TIMEOUT_SECONDS)
         # `client run` delivers the erasure as soon as the ledger has it, and a node would redact what is read here.
-        with lock_erasures(() if self.dry_run else self.data_directories):
-            report, copies = self._erase_locked_stores(identifiers)
-        if copies and not self.dry_run and (store := self._shared_store):
-            confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS)
-            finish_store_erasures(store)  # A node may have linked further decisions.
-            report_silent_nodes(confirmation)
-            copies.silent_nodes = confirmation.silent_nodes
+        with contextlib.ExitStack() as stack:
+            if not self.dry_run and (store := self._shared_store):
+                stack.enter_context(hold_erasure_lease(store, may_share=True))
+            with lock_erasures(() if self.dry_run else self.data_directories):
+                report, copies = self._erase_locked_stores(identifiers)
+            if copies and not self.dry_run and store:
+                confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS)
+                finish_store_erasures(store)  # A node may have linked further decisions.
+                report_silent_nodes(confirmation)
+                copies.silent_nodes = confirmation.silent_nodes
         return report, copies
 
     def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
@@ -129,7 +133,7 @@ class FirmErasure:
         entry = replace(entry, decision_digests=_find_recorded_decisions(entry, entries))
         usage_stores = [UsageFiles(self._open_store(path), path) for path in self.data_directories]
         entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
-        # No lock keeps the nodes of a shared store from redacting these, once the ledger has the erasure.
+        # A node that already holds the store's lease may redact these, once the ledger has the erasure.
         embeddings = [rows for store in self._list_record_stores() for rows in store.read_embeddings(entry)]
         report, copies = self._erase_ledger_rows(identifiers, entry), None
         own_paths = self.state_directory.glob(BLEND_FILE_NAME) if self.state_directory else ()

@@ -82,7 +82,7 @@ class Confirmation(NamedTuple):
 
 @TOPIC.procedure("shared")
 def poll_store(connection: Connection, report: NodeReport, is_first: bool) -> FirmState:
-    now_ms = _get_store_time_ms(connection)
+    now_ms = get_store_time_ms(connection)
     if is_first:
         # An earlier follower of this node. One that still runs, such as a twin with the same key, adds its row again.
         is_replaced = (_nodes.c.node_key == report.node_key) | (_nodes.c.poll_time_ms < now_ms - _FORGOTTEN_MS)
@@ -130,7 +130,7 @@ def adopt_node_blocks(connection: Connection, node_blocks: Blocks) -> Blocks:
 @TOPIC.procedure("read")
 def list_nodes(connection: Connection) -> list[tuple[NodeReport, int, bool]]:
     """Return each node's last report, the time of that, and whether it is recent."""
-    now_ms = _get_store_time_ms(connection)
+    now_ms = get_store_time_ms(connection)
     rows = connection.execute(select(_nodes).where(_nodes.c.poll_time_ms >= now_ms - _FORGOTTEN_MS))
     return [
         (msgspec.json.decode(row.report, type=NodeReport), row.poll_time_ms, row.poll_time_ms > now_ms - _STOPPED_MS)
@@ -141,7 +141,7 @@ def list_nodes(connection: Connection) -> list[tuple[NodeReport, int, bool]]:
 @TOPIC.procedure("exclusive")
 def _raise_revision(connection: Connection) -> int:
     """It is at least the time, so that a store from a backup does not repeat a revision that nodes have reported."""
-    revision = max((connection.scalar(select(_revision)) or 0) + 1, _get_store_time_ms(connection))
+    revision = max((connection.scalar(select(_revision)) or 0) + 1, get_store_time_ms(connection))
     connection.execute(delete(_revision))
     connection.execute(insert(_revision).values(revision=revision))
     return revision
@@ -180,7 +180,7 @@ def _write_blocks(connection: Connection, blocks: Blocks) -> None:
         connection.execute(insert(_blocks), rows)
 
 
-def _get_store_time_ms(connection: Connection) -> int:
+def get_store_time_ms(connection: Connection) -> int:
     """The machines' clocks may differ, so all use the server's."""
     if connection.dialect.name == "sqlite":
         return get_time_ms()

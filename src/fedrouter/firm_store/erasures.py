@@ -7,7 +7,7 @@ from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, selec
 
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
-from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, merge_entries, resolve_links
+from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, list_link_entries, merge_entries
 
 TOPIC = Topic("erasures")
 
@@ -66,13 +66,9 @@ def apply_stored_erasures(
     store: FirmStore, entries: Sequence[ErasureEntry], erasable_stores: Sequence[ErasableStore]
 ) -> None:
     """Apply `entries`, which the log has, to `erasable_stores`, which are all that `store` holds."""
-    linked_entry = resolve_links(merged_entry := merge_entries(entries), erasable_stores)
-    # Redaction destroys the links to further decisions, so they become an entry first.
-    if new_digests := linked_entry.decision_digests - merged_entry.decision_digests:
-        # A later erasure of the same identifiers looks its decisions up, which must not be those of other entries.
-        identifiers = merged_entry.identifiers if len(entries) == 1 else frozenset()
-        entries = [*entries, ErasureEntry(identifiers=identifiers, decision_digests=new_digests)]
-        store.run(add_erasures, entries[-1:])
+    # Redaction destroys the links to further decisions, so they become entries first.
+    store.run(add_erasures, link_entries := list_link_entries(entries, erasable_stores))
+    entries = [*entries, *link_entries]
     for erasable_store in erasable_stores:
-        erasable_store.redact_records(linked_entry)
+        erasable_store.redact_records(merge_entries(entries))
     store.run(complete_erasures, entries)

@@ -28,16 +28,20 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
 
     `decision_digests` are the IDs of the decisions that some store links to them, and `text_digests` their cached
     texts. They are recorded because redaction destroys those links.
+
+    An entry that `is_link` adds decisions to an earlier one. Its identifiers only say whose they are, and no record is
+    searched for them. Otherwise, nodes with new records of a client would extend each other's entries without end.
     """
 
     identifiers: frozenset[Identifier] = frozenset()
     decision_digests: frozenset[int] = frozenset()
     text_digests: frozenset[int] = frozenset()
+    is_link: bool = False
 
     @property
     def erasure_id(self) -> str:
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
-        return compute_digest(msgspec.json.encode(content))[:32]
+        return compute_digest(msgspec.json.encode([*content, *[True] * self.is_link]))[:32]
 
 
 def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> ErasureEntry:
@@ -49,7 +53,7 @@ def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> Eras
 def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
     """Return one entry that erases what any of `entries` does."""
     return ErasureEntry(
-        identifiers=frozenset[Identifier]().union(*(entry.identifiers for entry in entries)),
+        identifiers=frozenset[Identifier]().union(*(entry.identifiers for entry in entries if not entry.is_link)),
         decision_digests=frozenset[int]().union(*(entry.decision_digests for entry in entries)),
         text_digests=frozenset[int]().union(*(entry.text_digests for entry in entries)),
     )
@@ -166,19 +170,20 @@ class ErasureLog:
     def apply_entry(self, entry: ErasureEntry, stores: Sequence[ErasableStore]) -> dict[str, int]:
         """Append `entry`, then redact `stores` in order, also those marked complete. Return each one's record count."""
         self.append_entries([entry])
-        return {store.name: self._redact_store(store, entry) for store in stores}
+        return {store.name: self._redact_store(store, [entry]) for store in stores}
 
     def finish_entries(self, stores: Sequence[ErasableStore]) -> None:
         """Redact what a killed erasure has left in `stores`, and apply the entries that came from another log."""
         for store in stores:
-            for entry in self.list_incomplete_entries(store.name):
-                self._redact_store(store, entry)
+            if entries := self.list_incomplete_entries(store.name):
+                self._redact_store(store, entries)
 
-    def _redact_store(self, store: ErasableStore, entry: ErasureEntry) -> int:
-        record_count = store.redact_records(entry)
+    def _redact_store(self, store: ErasableStore, entries: Sequence[ErasureEntry]) -> int:
+        record_count = store.redact_records(merge_entries(entries))
         with lock_directory(self.path.parent):
             erasures = self._read_erasures()
-            erasures.setdefault(entry.erasure_id, _StoredEntry(entry)).completed_stores.add(store.name)
+            for entry in entries:
+                erasures.setdefault(entry.erasure_id, _StoredEntry(entry)).completed_stores.add(store.name)
             self._write_erasures(erasures)
         return record_count
 
@@ -194,6 +199,23 @@ class ErasureLog:
     def _write_erasures(self, erasures: dict[str, _StoredEntry]) -> None:
         template = next((path for path in (self.path, self._template) if path and path.exists()), None)
         write_file_atomically(self.path, msgspec.json.encode(_LogFile(1, erasures)), template=template)
+
+
+def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[ErasableStore]) -> list[ErasureEntry]:
+    """Return entries for the decisions that `stores` link to `entries`, and that none of those has."""
+    merged_entry, link_entries = merge_entries(entries), []
+    if not merged_entry.identifiers:
+        return []
+    # One search is enough unless it finds something, and the entries name different identifiers.
+    new_digests = resolve_links(merged_entry, stores).decision_digests - merged_entry.decision_digests
+    identifier_sets = {entry.identifiers for entry in entries if entry.identifiers and not entry.is_link}
+    for identifiers in identifier_sets if new_digests else ():
+        digests = new_digests
+        if len(identifier_sets) > 1:
+            digests &= resolve_links(ErasureEntry(identifiers=identifiers), stores).decision_digests
+        if digests:
+            link_entries.append(ErasureEntry(identifiers=identifiers, decision_digests=digests, is_link=True))
+    return link_entries
 
 
 def resolve_links(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> ErasureEntry:

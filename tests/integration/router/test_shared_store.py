@@ -4,18 +4,24 @@ import contextlib
 import json
 import shutil
 import signal
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+import fedrouter
 from fedrouter.embedders import resolve_embedder
 from fedrouter.firm_store import erasures, files
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
+from fedrouter.firm_store.erasure_lease import hold_erasure_lease
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.blend import publish_blend
 from fedrouter.router.state.table_loader import TableLoader
+from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
 from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings
@@ -272,9 +278,45 @@ def test_one_erasure_reaches_the_store_every_node_and_a_disk_that_returns(firm, 
         assert first_node.send_request("POST", "/v1/feedback", json=body).status_code == 404
 
 
+def test_erasure_under_that_clients_traffic_adds_at_most_one_entry_for_each_node_and_the_store(firm):
+    def route_until_stopped(node):
+        while not stop_event.is_set():
+            route_queries(node, client="Roe")
+
+    nodes, stop_event = firm.start_nodes("first", "second", "third"), threading.Event()
+    decision_ids = [route_queries(node, client="Roe")[0]["decision_id"] for node in nodes]
+    with ThreadPoolExecutor() as executor:
+        futures = [executor.submit(route_until_stopped, node) for node in nodes]
+        try:
+            firm.run_command("client", "erase", "--client=Roe")
+            firm.run_command("audit", "replay")
+        finally:
+            stop_event.set()
+    assert [future.exception() for future in futures] == [None] * 3
+    with FirmStore(firm.store_url) as store:
+        assert 1 < store.run(erasures.count_erasures) <= 1 + len(nodes) + 1
+    assert firm.run_command("audit", "explain", decision_ids[-1], expected_status=1)["error"]["code"] == "erased"
+
+
+def test_node_finishes_the_erasure_of_a_killed_command(firm):
+    lost_node, _ = firm.start_nodes("lost", "other")
+    route_queries(lost_node, client="Roe")
+    route_queries(lost_node, client="Acme")
+    firm.run_command("audit", "replay")
+    lost_node.kill()
+    with FirmStore(firm.store_url) as store:
+        # What the command leaves if it is killed after its first write, once its lease has expired.
+        with hold_erasure_lease(store, may_share=True):
+            store.run(erasures.add_erasures, [create_erasure_entry({"client": ["Roe"]})])
+        run_statement(firm.store_url, "INSERT INTO erasure_leases VALUES ('killed', 0)")
+        wait_until(lambda: not store.run(erasures.count_incomplete_erasures))
+    assert firm.run_command("audit", "replay")["replayed_count"] == 10
+
+
 def test_lone_node_brings_its_state_into_the_store(firm):
     node = firm.create_node("lone", is_shared=False).start().wait_for_version(1)
-    blend, directory_option = create_blend(firm.table), f"--data-directory={node.data_directory}"
+    create_rows(200, models=firm.table.models).write_parquet(log_path := firm.directory / "log.parquet")
+    blend, directory_option = fedrouter.create_blend(log_path, firm.table), f"--data-directory={node.data_directory}"
     erased_decision = route_queries(node, client="Roe")[0]
     route_queries(node, client="Acme")
     run_command("client", "erase", "--client=Roe", directory_option)
@@ -286,8 +328,8 @@ def test_lone_node_brings_its_state_into_the_store(firm):
     node.start().wait_for_version(1)
 
     new_node = firm.create_node("new").start().wait_for_version(1)
-    assert blocked_model not in new_node.send_request("GET", "/v1/table").json()["allowed_models"]
-    wait_until(lambda: new_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest)
+    table = new_node.send_request("GET", "/v1/table").json()
+    assert (table["blend_digest"], blocked_model in table["allowed_models"]) == (blend.digest, False)
     body = {"decision_id": erased_decision["decision_id"], "quality": 1, "cost": 0.01}
     assert new_node.send_request("POST", "/v1/feedback", json=body).status_code == 404
     assert firm.run_command("audit", "replay")["replayed_count"] == 10

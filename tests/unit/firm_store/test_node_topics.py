@@ -6,6 +6,7 @@ import pytest
 
 from fedrouter.firm_store import audit, blend, controls, files
 from fedrouter.firm_store.audit import SegmentStatus
+from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.messages import Block, get_blocked_models, merge_blocks
@@ -64,6 +65,17 @@ def test_version_floor_does_not_fall_when_a_lagging_node_records_its_table(firm_
     for version in (5, 7, 6):
         firm_store.run(files.record_version, version, 0)
     assert firm_store.run(files.get_latest_version) == 7
+
+
+def test_node_gets_the_erasure_lease_only_while_nobody_has_one(firm_store):
+    with (
+        hold_erasure_lease(firm_store, may_share=False) as first,
+        hold_erasure_lease(firm_store, may_share=False) as second,
+        hold_erasure_lease(firm_store, may_share=True) as command,
+    ):
+        assert (first, second, command) == (True, False, True)
+    with hold_erasure_lease(firm_store, may_share=False) as later:
+        assert later
 
 
 def test_wait_fails_for_a_node_that_polls_without_applying(firm_store):

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.erasures import add_erasures
-from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, resolve_links
+from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, list_link_entries, resolve_links
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore
@@ -52,7 +52,7 @@ def finish_erasures(data_directory: Path) -> None:
     with lock_erasures([data_directory]):
         entries = {entry for store in stores for entry in log.list_incomplete_entries(store.name)}
         # This node's records can link further decisions to an entry, and redaction destroys those links.
-        append_erasures(data_directory, [resolve_links(entry, stores) for entry in entries])
+        append_erasures(data_directory, list_link_entries(list(entries), stores))
         log.finish_entries(stores)
 
 

@@ -13,6 +13,7 @@ from msgspec.structs import replace
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import controls, files
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, StoreUnavailableError
+from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Block, Blocks
 from fedrouter.formats.signatures import compute_digest
@@ -32,8 +33,7 @@ from fedrouter.router.state.shared_state import STORE_UPLOAD_MS, SYNC_FAILURE_CO
 _POLL_INTERVAL_SECONDS = 0.5
 _UPLOAD_INTERVAL_SECONDS = 1.0
 _KEY_INTERVAL_SECONDS = 0.25
-# `client erase` applies its own entry to the store. Nodes do so if it is still incomplete after this long.
-_ERASURE_INTERVAL_SECONDS = 5.0
+_ERASURE_INTERVAL_SECONDS = 1.0
 _EXPIRY_INTERVAL_SECONDS = 10.0
 
 _logger = logging.getLogger(__name__)
@@ -51,7 +51,7 @@ class StoreFollower:
         self._failed_steps: set[str] = set()
         self._exchanged_erasures: tuple[int, int, str | None] | None = None
         self._state: controls.FirmState | None = None
-        self._was_erasure_incomplete = self._is_reachable = self._has_controls = False
+        self._is_reachable = self._has_controls = False
         self._first_poll_event = threading.Event()
         node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
@@ -170,11 +170,12 @@ class StoreFollower:
                 self._words.set_word(STORE_UPLOAD_MS, time_ms)
 
     def _finish_erasures(self) -> None:
+        """This reads the whole store, so one node does it, and only if no `client erase` is running."""
         assert self._state is not None
-        is_incomplete = self._state.incomplete_erasure_count > 0
-        if is_incomplete and self._was_erasure_incomplete:
-            finish_store_erasures(self._store)
-        self._was_erasure_incomplete = is_incomplete
+        if self._state.incomplete_erasure_count:
+            with hold_erasure_lease(self._store, may_share=False) as is_held:
+                if is_held:
+                    finish_store_erasures(self._store)
 
     def _try_step(self, step: Callable[[], None]) -> bool:
         """Log the first failure of a series, and its end."""

@@ -1,0 +1,86 @@
+"""In-process nodes with a shared firm store, and the data directories of earlier releases in it."""
+
+import functools
+import multiprocessing
+import shutil
+import signal
+import time
+
+import pytest
+
+from fedrouter.cluster.processes import send_signal
+from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.firm_store.controls import wait_for_nodes
+from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.erasure.records import AuditStore
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
+from fedrouter.router.shared_store.tables import load_stored_table
+from fedrouter.router.state.table_loader import load_served_table
+from tests.support.cluster import wait_until
+from tests.support.routing import create_embeddings
+from tests.unit.router.test_stored_formats import CREDENTIALS, DATA_DIRECTORY, FIXTURE_DIRECTORY
+
+pytestmark = pytest.mark.replicated
+
+
+def replay_store(store, credentials, follower_ids=()):
+    return replay_log(StoredSegments(store, follower_ids), functools.partial(load_stored_table, store, credentials))
+
+
+@pytest.mark.parametrize("name", ["data", "data-v2", "data-v3", "data-v4"])
+def test_audit_log_of_an_earlier_release_replays_and_is_erased_in_the_store(name, tmp_path, postgres_database_url):
+    for path in (FIXTURE_DIRECTORY / name / "audit", DATA_DIRECTORY / "tables"):
+        shutil.copytree(path, tmp_path / path.name, copy_function=shutil.copyfile)
+    settings = NodeSettings(credentials=CREDENTIALS, data_directory=tmp_path, store_url=postgres_database_url)
+    with settings.store as store:
+        AuditUploader(settings).upload_segments()
+        report = replay_store(store, CREDENTIALS)
+        assert report == replay_log(tmp_path, functools.partial(load_served_table, tmp_path, CREDENTIALS))
+        assert (report.is_verified, report.replayed_count) == (True, 3)
+        decision_ids = [f"{segment.stream_id}-0" for segment in StoredSegments(store).list_segments()]
+        assert (
+            AuditStore(StoredSegments(store)).redact_records(create_erasure_entry({"query_id": decision_ids[:1]})) == 1
+        )
+        report = replay_store(store, CREDENTIALS)
+    assert (report.is_verified, report.replayed_count, {gap.cause for gap in report.gaps}) == (True, 2, {"erased"})
+
+
+def test_forked_children_route_and_their_records_reach_the_store(publisher, open_router, postgres_database_url):
+    def route_and_close():
+        router.route_batch(create_embeddings(5))
+        router.close()
+
+    publisher.publish_table(1)
+    router = open_router(store_url=postgres_database_url)
+    router.route_batch(create_embeddings(5))
+    children = [multiprocessing.get_context("fork").Process(target=route_and_close) for _ in range(3)]
+    for child in children:
+        child.start()
+    for child in children:
+        child.join()
+    assert [child.exitcode for child in children] == [0] * 3
+    confirmation = wait_for_nodes(router.store, "audit_revision", 60)
+    report = replay_store(router.store, publisher.credentials, confirmation.follower_ids)
+    assert (report.replayed_count, report.gaps, confirmation.silent_nodes) == (20, [], [])
+
+
+def test_paused_store_stops_neither_decisions_nor_a_restart(publisher, open_router, postgres_server):
+    publisher.publish_table(1)
+    router = open_router(store_url=(store_url := postgres_server.create_database()))
+    send_signal(processes := find_server_processes(postgres_server.data_path), signal.SIGSTOP)
+    try:
+        publisher.publish_table(2)
+        deadline, versions = time.monotonic() + 4, []  # Longer than a transaction's timeout.
+        while time.monotonic() < deadline:
+            versions.append(router.route(create_embeddings(1)[0]).table_version)
+        router.close()
+        router = open_router(store_url=store_url)
+        versions.append(router.route(create_embeddings(1)[0]).table_version)
+    finally:
+        send_signal(processes, signal.SIGCONT)
+    assert set(versions) == {1}
+    wait_until(lambda: router.table.version == 2)
+    wait_for_nodes(router.store, "audit_revision", 60)
+    assert replay_store(router.store, publisher.credentials).replayed_count == len(versions)
