@@ -11,7 +11,8 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.formats.pricing import compute_call_cost
 from fedrouter.formats.usage import TRIAL_GROUP_COUNT, UsageRecord
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.routed_request import Attempt, Preference, RoutedRequest
+from fedrouter.integrations.model_choice import Preference
+from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.rules.conversations import TYPICAL_ANSWER_INPUT_TOKENS

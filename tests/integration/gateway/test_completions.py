@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import httpx
 import jsonschema
 import openai
+import psutil
 import pytest
 from aiohttp import web
 
@@ -313,6 +314,32 @@ def test_stream_to_an_http_1_0_caller_has_no_chunks(gateway, upstream):
         connection.sendall(f"{head}\r\n\r\n{body}".encode())
         reply_head, _, events = file.read().partition(b"\r\n\r\n")
     assert b"chunked" not in reply_head and events.startswith(b"data: {") and events.endswith(b"}\n\n" + DONE_EVENT)
+
+
+@pytest.mark.parametrize(
+    ("version", "expected_error"), [("1.0", ConnectionResetError), ("1.1", http.client.IncompleteRead)]
+)
+def test_killed_worker_leaves_a_stream_without_keep_alive_incomplete(
+    start_gateway, services, upstream, version, expected_error
+):
+    """The official client needs no `[DONE]`, so it would take an orderly close for the end of the answer."""
+    model = services.models[0]
+    upstream.handlers[model] = reply_with_events(encode_chunk(model, "one"), threading.Event())
+    with start_gateway({model: {"base_url": upstream.url}}) as gateway:
+        body, url = json.dumps({"model": "auto", "messages": MESSAGES, "stream": True}), httpx.URL(gateway.url)
+        head = (
+            f"POST /v1/chat/completions HTTP/{version}\r\nhost: a\r\nconnection: close\r\ncontent-length: {len(body)}"
+        )
+        with (
+            socket.create_connection((url.host, url.port), 30) as connection,
+            http.client.HTTPResponse(connection) as reply,
+        ):
+            connection.sendall(f"{head}\r\nauthorization: Bearer {gateway.token}\r\n\r\n{body}".encode())
+            reply.begin()
+            assert reply.readline().startswith(b"data: {")
+            psutil.Process(gateway.process.pid).children()[0].kill()
+            with pytest.raises(expected_error):
+                reply.read()
 
 
 def test_slow_caller_slows_the_upstream_and_gets_every_event(gateway, upstream, services):

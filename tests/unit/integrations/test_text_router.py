@@ -19,6 +19,8 @@ from fedrouter import summarize_log
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.integrations.gateway.endpoints import create_upstreams
+from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
@@ -128,6 +130,17 @@ def start_turn(text_router, messages, identifiers=(), **options):
     routing = RoutedRequest(text_router, CHAT_API, {"messages": messages}, RouteOptions(**options))
     routing.record_turn(attempt := asyncio.run(routing.start_attempt(messages)), identifiers)
     return routing, attempt
+
+
+def test_budget_reserves_an_endpoints_fixed_limit_and_tier(open_text_router):
+    parameters = {"chat_api": {"max_tokens": 250, "service_tier": "priority"}}
+    settings = UpstreamSettings(base_url="https://a.test", parameters=parameters, input_price=1000, output_price=1000)
+    text_router, budget = open_text_router(None), RoutingSettings(monthly_budget=100)
+    text_router.apply_settings({"a": settings}, budget, {"a": create_upstreams("a", settings)})
+    routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES, "max_tokens": 1}, RouteOptions())
+    with mock.patch.object(text_router.usage, "start_call", wraps=text_router.usage.start_call) as start_call:
+        asyncio.run(routing.start_attempt(MESSAGES))
+    assert start_call.call_args.args[2] == pytest.approx(2 * (750 + 250) / 1000)
 
 
 def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_router):

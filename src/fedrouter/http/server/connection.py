@@ -44,6 +44,9 @@ class HttpConnection(Protocol):
     async def drain(self) -> None:
         """Wait while the write buffer is full. A client that reads nothing for the idle timeout is disconnected."""
 
+    def set_reset_on_close(self, is_enabled: bool) -> None:
+        """While enabled, the client gets a reset instead of an orderly close, even if this process is killed."""
+
     def abort(self) -> None: ...
 
 

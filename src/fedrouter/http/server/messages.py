@@ -45,6 +45,7 @@ class RequestHead(msgspec.Struct, frozen=True):
     content_length: int
     is_keep_alive: bool
     expects_continue: bool
+    accepts_chunks: bool = True
 
 
 class RequestParser:
@@ -90,6 +91,7 @@ class RequestParser:
             -1 if encoding else int(headers.get(b"content-length", b"0").lstrip(b"0") or 0),
             self._is_keep_alive and is_current_version and method != b"HEAD",
             expectation is not None and is_current_version,
+            is_current_version,
         )
 
     def feed_data(self, content: bytes) -> None:

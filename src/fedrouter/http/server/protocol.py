@@ -6,6 +6,8 @@ cached by their exact bytes, so the repeated head of a keep-alive client is pars
 
 import asyncio
 import re
+import socket
+import struct
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any
@@ -185,6 +187,11 @@ class HttpProtocol(asyncio.Protocol):
         if self._is_idle and not self._held_output:
             self._stop_input()
             self._transport.close()
+
+    def set_reset_on_close(self, is_enabled: bool) -> None:
+        if not self._transport.is_closing():
+            linger = struct.pack("ii", is_enabled, 0)
+            self._transport.get_extra_info("socket").setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
 
     def abort(self) -> None:
         self._is_closing, self.write = True, _discard_output

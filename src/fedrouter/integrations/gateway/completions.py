@@ -129,7 +129,7 @@ class CompletionService:
                 routing.is_retry = fields.is_retry
                 if grant.rate_limits:
                     self._rate_limiter.admit_request(grant.rate_limits, routing.profile.input_tokens)
-                stream = StreamWriter(connection, head.is_keep_alive, ticket.arrival_time)
+                stream = StreamWriter(connection, head.accepts_chunks, ticket.arrival_time)
                 return await self._answer_request(_Exchange(request, grant, routing, stream, []), ticket)
             finally:
                 self._admission.end_request(ticket)

@@ -17,6 +17,7 @@ from fedrouter.integrations.gateway.requests import ModelRequest
 from fedrouter.integrations.gateway.settings import EndpointSettings, UpstreamSettings, merge_objects
 from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.providers import ModelEndpoint
+from fedrouter.integrations.rules.request_profile import create_profile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, UPSTREAM_FALLBACK_FIELDS
 
 _DEFAULT_TIMEOUT_SECONDS = 600.0
@@ -49,6 +50,9 @@ class Upstream(ModelEndpoint):
         except InvalidInputError as error:
             raise InvalidInputError(f"[upstreams.{name or model}]: {error}") from error
         self._header_lines = {api.name: encode_headers(self._headers[api.name]) for api in APIS}
+        profiles = [create_profile(api, self._parameters[api.name]) for api in APIS]
+        self.max_output_tokens = max(profile.max_output_tokens for profile in profiles)
+        self.service_tiers = tuple({tier for profile in profiles for tier in profile.service_tiers})
         super().__init__(name or model, settings.provider or str(URL(str(settings.base_url)).host))
 
     def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:

@@ -18,10 +18,11 @@ class StreamWriter:
 
     header_lines, has_started = b"", False
 
-    def __init__(self, connection: HttpConnection, is_keep_alive: bool, start_time: float) -> None:
+    def __init__(self, connection: HttpConnection, accepts_chunks: bool, start_time: float) -> None:
         self.connection, self._keep_alive_time = connection, start_time + MAX_HEAD_DELAY_SECONDS
-        # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes.
-        self._is_chunked = is_keep_alive
+        # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes,
+        # so only a reset can show that it is incomplete.
+        self._is_chunked = accepts_chunks
 
     def keep_alive(self) -> None:
         """Relay a provider's keep-alive as a comment, which leaves any model free to answer."""
@@ -33,6 +34,8 @@ class StreamWriter:
         """`content` must not be empty."""
         if self._is_chunked:
             content = b"%x\r\n%b\r\n%b" % (len(content), content, b"0\r\n\r\n" if is_last else b"")
+        elif is_last or not self.has_started:
+            self.connection.set_reset_on_close(not is_last)
         if not self.has_started:
             lines = self.header_lines + _HEADER_LINES + b"transfer-encoding: chunked\r\n" * self._is_chunked
             content = b"%b%b\r\n%b" % (encode_head(200, STREAM_TYPE, int(time.time())), lines, content)

@@ -14,7 +14,13 @@ AllowedProviders = frozenset[str] | None
 
 
 class ModelEndpoint:
-    """One address of a model. `name` identifies its circuit, and is the model's name if that has no other endpoint."""
+    """One address of a model. `name` identifies its circuit, and is the model's name if that has no other endpoint.
+
+    Its fixed parameters can replace a request's output limit and service tiers.
+    """
+
+    max_output_tokens = 0
+    service_tiers: tuple[str, ...] = ()
 
     def __init__(self, name: str, provider: str = "") -> None:
         self.name, self.provider = name, provider
