@@ -22,6 +22,9 @@ That share is less than one reservation of a $50 key, and less than a second of 
 
 Every worker leases every scope in advance, because a key's first call can come during an outage. An idle lease is never renewed. A waiting request marks its scope, and the other holders then return their headroom within a second.
 
+During an outage, the first version admitted a call on any rest of a lease. With calls of 1.49 and four workers, a fault campaign ended 3 of about 10 key budgets of 18 at 19.02 to 20.30.
+The lease must now cover the scope's dearest call, and is sized for two. An idle worker did not know that cost, so a new dearest call is a second signal that renews idle leases.
+
 ## The last call
 
 Release 0.3.4 admitted a call while anything was left: with answers of 0.8, a budget of 3 ended at 3.2, and each further worker could add an answer.
@@ -33,6 +36,7 @@ Release 0.3.4 admitted a call while anything was left: with answers of 0.8, a bu
 | **Admit it alone, unless the month's dearest call would end over 1% above** | 2.4 | 0.30 |
 
 The dearest call is in the store, so a restart gives the same answer. The price: where one call exceeds 1% of a budget, that budget can refuse before it is fully spent.
+In the closed-loop campaign, whose dearest call is 2% to 4% of a budget, refusals began at 97.3% to 99.9%. Its check had demanded 100% and set no upper limit, so it now checks both sides of the new rule.
 
 ## Admission comes before the decision
 

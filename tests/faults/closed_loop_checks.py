@@ -127,20 +127,34 @@ def _is_refused(call):
 
 
 def check_budget_is_kept(history):
-    """A budget only raises `cost_weight`, and says so. It counts as spent soon after it is, and never before."""
+    """A budget only raises `cost_weight`, and says so. It counts as spent soon after it is.
+
+    A ceiling refuses earlier only if the dearest call so far would end over 1% above it, and only a dearer call does.
+    """
     calls_by_node = group_by(history.get_events(ModelCall), "node_name")
     changes_by_node = group_by(history.get_events(BudgetChange), "node_name")
     for state in history.get_events(FirmNodeState):
         # A record's time is rounded down to a second.
         times, costs = np.array(sorted((record.time, record.cost) for record in state.usage_records)).reshape(-1, 2).T
         times, spends = np.append(times, np.inf), np.cumsum(costs)
+        highest_costs, changes = np.maximum.accumulate(costs), changes_by_node.get(state.node_name, [])
+        for change, end_time in zip(changes, [*(change.start_time for change in changes[1:]), math.inf], strict=False):
+            start, end = np.searchsorted(times, [change.start_time, end_time])
+            if change.when_budget_spent == "refuse" and start < end:
+                surprise = highest_costs[end - 1] - highest_costs[max(start - 1, 0)]
+                if spends[end - 1] > max(1.01 * change.monthly_budget + surprise, spends[0]):
+                    yield f"{change} ended at {spends[end - 1]} USD"
         for call in calls_by_node.get(state.node_name, ()):
             if not (call.decision or _is_refused(call)):
                 continue
             change = [change for change in changes_by_node[call.node_name] if change.start_time < call.end_time][-1]
             spent_time = times[np.searchsorted(spends, change.monthly_budget - 1e-9)]
             outcome = "refuse" if not call.decision else "cheapest" * (call.decision.cost_weight == SPENT_COST_WEIGHT)
-            outcomes = [change.when_budget_spent] if call.end_time >= spent_time else []
+            refusal_time = spent_time
+            if change.when_budget_spent == "refuse":
+                index = np.searchsorted(spends + highest_costs, 1.01 * change.monthly_budget - 1e-9)
+                refusal_time = min(spent_time, times[index])
+            outcomes = [change.when_budget_spent] if call.end_time >= refusal_time else []
             outcomes += [""] if call.start_time <= spent_time + 1 + _BUDGET_DELAY_SECONDS + _MARGIN_SECONDS else []
             if outcome not in outcomes:
                 yield f"{call} contradicts {change}, which was spent at time={spent_time}"

@@ -17,6 +17,8 @@ from tests.faults.history import BudgetChange, Fault, FirmNodeState, LabelErasur
 _COST = 884e-6
 _ERASED_CLIENT = "label-erased"
 _SPENT = {"cost_weight": SPENT_COST_WEIGHT, "reasons": ("budget",)}
+_REFUSED = {"status": 402, "decision": None}
+_TWO_RECORDS = tuple(UsageRecord(key, 70, "b", KEPT_CLIENT, "1", 60, 20, 100, _COST, False) for key in ("s-8", "s-9"))
 
 
 def add_call(
@@ -87,6 +89,7 @@ VALID_CHANGES = {
     "held turn": partial(add_call, call={"previous_model": "b"}, decision={"reasons": ("held_for_cache",)}),
     "answer just after the budget": partial(add_call, time=72, budget={"monthly_budget": _COST}),
     "refusal": partial(add_call, call={"status": 402, "decision": None}, budget={"monthly_budget": _COST}),
+    "refusal of a last call": partial(add_call, call=_REFUSED, budget={"monthly_budget": 1.9 * _COST}),
     "one more cell of feedback": partial(add_feedback_uploads, added_count=5),
     "erased client": add_erased_call,
     "upload before its erasure": partial(add_marked_upload, time=75),
@@ -112,6 +115,8 @@ VIOLATIONS = {
     "check_long_prompts_keep_their_model": [partial(add_call, call={"previous_model": "a"}, fault_kind="kill")],
     "check_budget_is_kept": [
         partial(add_call, call={"status": 402, "decision": None}),
+        partial(add_call, call=_REFUSED, budget={"monthly_budget": 1.99 * _COST}),
+        partial(add_call, state={"usage_records": _TWO_RECORDS}, budget={"monthly_budget": 1.9 * _COST}),
         partial(add_call, time=77, budget={"monthly_budget": _COST}),
         partial(add_call, time=77, budget={"monthly_budget": _COST}, decision=_SPENT),
         partial(add_call, budget={"when_budget_spent": "cheapest"}, decision=_SPENT),

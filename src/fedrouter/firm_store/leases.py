@@ -5,10 +5,11 @@ cap and its cost. Caps change under this topic's lock, for which the commits of 
 `open_count` and `waiting_count` are the writer's calls in progress, and its requests that wait for the scope.
 """
 
+import time
 from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import NamedTuple
 
-from sqlalchemy import ColumnElement, Connection, case, func, select
+from sqlalchemy import ColumnElement, Connection, bindparam, case, func, select
 
 from fedrouter.firm_store import bulk, usage
 from fedrouter.firm_store.topic import Topic
@@ -17,6 +18,7 @@ from fedrouter.formats.usage import FIRM_SCOPE
 
 TOPIC = Topic("leases", dependencies=(usage.TOPIC,))
 _CONTROLLER_TOPIC = Topic("budget", dependencies=(usage.TOPIC,))
+SIGNAL_SECONDS = 6
 
 AccountKey = tuple[str, str]  # The month and the scope.
 
@@ -35,6 +37,15 @@ class ScopeState(NamedTuple):
     other_waiting_count: int = 0
 
 
+class Signal(NamedTuple):
+    """Some writer's requests wait for this scope, or its dearest call there is recent."""
+
+    month: str
+    scope: str
+    waiting_count: int
+    highest_cost: float
+
+
 class LeaseRow(NamedTuple):
     month: str
     scope: str
@@ -45,18 +56,19 @@ class LeaseRow(NamedTuple):
 
 _SET_LEASES = bulk.format_upsert(spend, bulk.format_replacements(LeaseRow._fields[2:]))
 _SPEND_BY_WRITER = spend.outerjoin(writers, spend.c.writer_id == writers.c.writer_id)
-_CONTENDED_KEYS = select(spend.c.month, spend.c.scope).select_from(_SPEND_BY_WRITER)
-_CONTENDED_KEYS = _CONTENDED_KEYS.where((spend.c.waiting_count > 0) & IS_LIVE)
+_SIGNALS = select(*(spend.c[name] for name in Signal._fields)).select_from(_SPEND_BY_WRITER)
+_SIGNALS = _SIGNALS.where(((spend.c.waiting_count > 0) & IS_LIVE) | (spend.c.peak_time > bindparam("start_time")))
 _LIVE_WRITER_COUNT = select(func.count()).select_from(writers).where(IS_LIVE)
 
 
 @TOPIC.procedure("exclusive")
 def renew_leases(
-    connection: Connection, writer_id: str, list_due_keys: Callable[[Collection[AccountKey]], Collection[AccountKey]],
+    connection: Connection, writer_id: str, list_due_keys: Callable[[Collection[Signal]], Collection[AccountKey]],
     decide_leases: Callable[[Mapping[AccountKey, ScopeState], int], Sequence[LeaseRow]],
 ) -> None:  # fmt: skip
-    """`list_due_keys` gets the scopes for which a writer waits. `decide_leases` also gets the number of writers."""
-    keys = list_due_keys([(month, scope) for month, scope in connection.execute(_CONTENDED_KEYS)])
+    """`decide_leases` also gets the number of writers."""
+    signals = bulk.select_rows(connection, _SIGNALS.params(start_time=int(time.time()) - SIGNAL_SECONDS))
+    keys = list_due_keys([Signal(*row) for row in signals])
     states = _read_states(connection, writer_id, keys) if keys else {}
     if rows := decide_leases(states, connection.execute(_LIVE_WRITER_COUNT).scalar() or 1):
         names = (*LeaseRow._fields, "writer_id")

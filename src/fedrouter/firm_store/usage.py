@@ -5,6 +5,7 @@ insert of a decision ID adds to the sums. See journal/usage-in-the-store.md.
 """
 
 import collections
+import time
 import zlib
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
@@ -77,7 +78,9 @@ spend = Table(
     TOPIC.metadata,
     *(Column(name, Text, primary_key=True) for name in ("month", "scope", "writer_id")),
     Column("call_count", BigInteger, server_default="0"),
-    *(Column(name, Double, server_default="0") for name in ("cost", "highest_cost", "cap")),
+    *(Column(name, Double, server_default="0") for name in ("cost", "highest_cost")),
+    Column("peak_time", BigInteger, server_default="0", index=True),  # When `highest_cost` last rose.
+    Column("cap", Double, server_default="0"),
     *(Column(name, BigInteger, server_default="0") for name in ("open_count", "waiting_count")),
     Index("usage_spend_waiting", "waiting_count"),
 )
@@ -100,7 +103,13 @@ _NOW = cast(extract("epoch", func.now()), BigInteger)
 IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (writers.c.heartbeat_time >= _NOW - SILENCE_SECONDS)
 _ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
 _ADD_SPEND = bulk.format_upsert(
-    spend, [*bulk.format_additions(spend, ("call_count", "cost")), bulk.format_maximum(spend, "highest_cost")]
+    spend,
+    [
+        *bulk.format_additions(spend, ("call_count", "cost")),
+        bulk.format_maximum(spend, "highest_cost"),
+        "peak_time = CASE WHEN excluded.highest_cost > usage_spend.highest_cost THEN excluded.peak_time "
+        "ELSE usage_spend.peak_time END",
+    ],
 )
 _HEARTBEAT = (
     "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, {1} * {0}, false) "
@@ -196,8 +205,8 @@ def add_spend(
         for scope in caller.list_scopes():
             count, cost, highest_cost = sums.get((total.period, scope), (0, 0.0, 0.0))
             sums[total.period, scope] = count + new_count, cost + total.cost, max(highest_cost, highest_costs[caller])
-    if rows := sorted((*key, writer_id, *values) for key, values in sums.items()):
-        bulk.insert_rows(connection, spend, rows, _ADD_SPEND, spend.c.keys()[:6])
+    if rows := sorted((*key, writer_id, *values, int(time.time())) for key, values in sums.items()):
+        bulk.insert_rows(connection, spend, rows, _ADD_SPEND, spend.c.keys()[:7])
 
 
 def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list[UsageTotal]:

@@ -122,8 +122,20 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, monkeypatch):
         # A process that starts now has no lease.
         with pytest.raises(RetryLaterError, match="cannot renew"):
             asyncio.run(start_call(open_recorder(100), 0.125))
-    wait_until(lambda: firm_store.run(usage.get_spend, get_month(time.time())) == {"firm": 1, "key:a": 1})
+    wait_until(lambda: firm_store.run(usage.get_spend, get_month(time.time())) == {"firm": 0.875, "key:a": 0.875})
     asyncio.run(start_call(recorder, 5))
+
+
+def test_idle_writer_admits_no_call_beyond_its_lease_during_an_outage(open_recorder, firm_store, monkeypatch):
+    idle_recorder, recorder = open_recorder(18), open_recorder(18)
+    assert asyncio.run(spend_budget(recorder, 1.5, 1.49)) == 12
+    for writer in (recorder.start_syncing(), idle_recorder.start_syncing()):
+        writer.commit_now()
+    monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+    with stop_store(firm_store):
+        wait_until(lambda: idle_recorder.start_syncing().is_offline)
+        with pytest.raises(RetryLaterError, match="cannot renew"):
+            asyncio.run(start_call(idle_recorder, 1.5))
 
 
 def test_thousands_of_scopes_have_leases_before_an_outage(open_recorder, firm_store):
@@ -189,7 +201,7 @@ def test_claims_never_exceed_the_budget_in_a_generated_history(seed):
         elif index in renewals:
             writer.finish_renewal(*renewals.pop(index))
         else:
-            writer.list_due_keys(key[0], now, [key])
+            writer.list_due_keys(key[0], now, [])
             renewal, outcome = writer.start_renewal({key: get_state(index)}, 3, now), generator.random()
             rows[index] = renewal.rows[0] if outcome < 0.9 else rows[index]
             renewals[index] = renewal, outcome < 0.8

@@ -10,11 +10,11 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedrouter.firm_store.leases import AccountKey, LeaseRow, ScopeState
+from fedrouter.firm_store.leases import SIGNAL_SECONDS, AccountKey, LeaseRow, ScopeState, Signal
 
 # Beside their open calls, all writers together hold this share of what remains. They spend it while the store is down.
 _MIN_HEADROOM_SHARE = 0.01
-# A busy writer holds what it spent in about this time, up to its part of the larger share.
+# A writer also holds two of the dearest calls, or what it spent in about this time, up to its part of the larger share.
 _DEMAND_SECONDS, _MAX_HEADROOM_SHARE = 60.0, 0.1
 # A budget's last call is admitted if its likely cost exceeds the budget by at most this share.
 _TOLERANCE_SHARE = 0.01
@@ -69,7 +69,7 @@ class Leases:
         self.limits: Mapping[str, float] = {}
         self._accounts: dict[AccountKey, _Account] = {}
         self._waiting: dict[Reservation, None] = {}
-        self._month = ""
+        self._month, self._poll_time = "", -math.inf
         self.is_urgent = False  # Some request waits for the next renewal.
 
     def set_limits(self, limits: Mapping[str, float]) -> None:
@@ -89,15 +89,16 @@ class Leases:
     def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
         """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
 
-        Without the store, a call needs only some rest of each lease, because a lease can be below one reservation.
+        Without the store, a lease need only cover the scope's dearest call, because it can be below one reservation.
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        amount, verdict = 0.0 if is_offline else reservation.amount, Verdict.GRANTED
+        verdict = Verdict.GRANTED
         for (_, scope), account in reservation.accounts.items():
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
                 verdict, reservation.scope = Verdict.SPENT, scope
                 break
+            amount = min(reservation.amount, account.highest_cost) if is_offline else reservation.amount
             if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
                 verdict, reservation.scope = Verdict.WAITING, scope
         reservation.verdict = verdict
@@ -123,19 +124,28 @@ class Leases:
             account.spent, account.demand = account.spent + cost, account.demand + cost
             account.highest_cost, account.is_changed = max(account.highest_cost, cost), True
 
-    def list_due_keys(self, month: str, now: float, contended_keys: Collection[AccountKey]) -> list[AccountKey]:
-        """An idle lease stays as it is until another writer waits for its scope."""
+    def list_due_keys(self, month: str, now: float, signals: Collection[Signal]) -> list[AccountKey]:
+        """An idle lease stays as it is until another writer waits for its scope, or has had a dearer call there."""
         if month != self._month:
             self._accounts = {
                 key: entry for key, entry in self._accounts.items() if key[0] >= month or entry.open_count
             }
             self._month = month
             self.create_reservation(month, self.limits, 0.0)
-        waiting_keys = {key for reservation in self._waiting for key in reservation.accounts}.union(contended_keys)
+        for signal in signals:
+            if account := self._accounts.get((signal.month, signal.scope)):
+                account.is_changed |= bool(signal.waiting_count) or signal.highest_cost > account.highest_cost
+        # After a pause or an outage, some signals have passed.
+        is_all_due, self._poll_time = now > self._poll_time + SIGNAL_SECONDS - 1, now
+        waiting_keys = {key for reservation in self._waiting for key in reservation.accounts}
         return [
             key
             for key, account in self._accounts.items()
-            if account.is_changed or account.is_contended or now >= account.next_renewal_time or key in waiting_keys
+            if is_all_due
+            or account.is_changed
+            or account.is_contended
+            or now >= account.next_renewal_time
+            or key in waiting_keys
         ]
 
     def start_renewal(self, states: Mapping[AccountKey, ScopeState], writer_count: int, now: float) -> Renewal:
@@ -223,8 +233,9 @@ def _renew_account(account: _Account, state: ScopeState, is_waiting: bool, write
     share = max(room + state.other_held, 0.0) / writer_count
     account.demand *= math.exp((account.renewal_time - now) / _DEMAND_SECONDS) if account.renewal_time > 0 else 1.0
     account.is_contended = is_waiting or bool(state.other_waiting_count) or account.reserved > max(room, 0.0)
-    headroom = min(max(account.demand, _MIN_HEADROOM_SHARE * share), _MAX_HEADROOM_SHARE * share)
-    is_settled = account.demand <= _MIN_HEADROOM_SHARE * share or not share
+    idle_headroom = max(_MIN_HEADROOM_SHARE * share, 2 * account.highest_cost)
+    headroom = min(max(account.demand, idle_headroom), _MAX_HEADROOM_SHARE * share)
+    is_settled = account.demand <= idle_headroom or not share
     account.renewal_time, account.is_changed = now, False
     account.next_renewal_time = math.inf if is_settled else now + _IDLE_RENEWAL_SECONDS
     account.refusal_end_time = -math.inf if share else now + _REFUSAL_SECONDS

@@ -184,9 +184,9 @@ class Writer:
     def _renew_leases(self) -> None:
         renewal: Renewal | None = None
 
-        def list_due_keys(contended_keys: Collection[leases.AccountKey]) -> list[leases.AccountKey]:
+        def list_due_keys(signals: Collection[leases.Signal]) -> list[leases.AccountKey]:
             with self.mutex:
-                return self.leases.list_due_keys(get_month(time.time()), time.monotonic(), contended_keys)
+                return self.leases.list_due_keys(get_month(time.time()), time.monotonic(), signals)
 
         def decide_leases(states: Mapping[leases.AccountKey, leases.ScopeState], count: int) -> list[leases.LeaseRow]:
             nonlocal renewal
