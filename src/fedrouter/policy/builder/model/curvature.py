@@ -126,9 +126,10 @@ def _compute_moments(sample: _Sample) -> _Moments:
     feature_count = sample.features.shape[1]
     products = _center_values(sample, _multiply_pairs(sample.features))
     energies = compute_squared_norms(products) / (feature_count * (feature_count + 1) / 2)
-    selections = [np.flatnonzero(sample.folds == fold) for fold in range(_FOLD_COUNT)]
-    sums = np.array([sample.responses[rows].T @ products[rows] for rows in selections], np.float64)
-    precisions = np.array([energies[rows] @ sample.precisions[rows] for rows in selections], np.float64)
+    selections = [sample.folds == fold for fold in range(_FOLD_COUNT)]
+    responses, weights = sample.responses.toarray(), sample.precisions.toarray()
+    sums = np.array([responses[rows].T @ products[rows] for rows in selections], np.float64)
+    precisions = np.array([energies[rows] @ weights[rows] for rows in selections], np.float64)
     return _Moments(sums.reshape(*precisions.shape, feature_count, feature_count), precisions)
 
 

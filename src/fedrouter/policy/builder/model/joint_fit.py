@@ -15,7 +15,7 @@ from fedrouter.policy.builder.model.effects import ROOT_VARIANCE, RegionEffects
 from fedrouter.policy.builder.model.linear import LinearSystem, LinearUncertainty
 from fedrouter.policy.builder.model.shrinkage import Floats, TreePosterior, TreeSolver
 
-_MAX_ITERATION_COUNT, _RELATIVE_TOLERANCE = 15, 1e-5
+_RELATIVE_TOLERANCE = 1e-5
 
 
 class SourcePrior(NamedTuple):
@@ -46,7 +46,7 @@ class JointFit(NamedTuple):
 
 def fit_jointly(
     design: Design, regions: RegionEffects, prior: SourcePrior, contributions: Contributions,
-    initial_effects: Floats, linear: LinearSystem,
+    initial_effects: Floats, linear: LinearSystem, max_step_count: int,
 ) -> JointFit:  # fmt: skip
     """Eliminate the regions, and solve for the source effects and a linear step by preconditioned conjugate gradients.
 
@@ -113,7 +113,7 @@ def fit_jointly(
     residuals = project_sums(region_sums, source_sums) - multiply(start)
     residuals[len(residuals) - linear.gradient.size :] += linear.gradient.ravel()
     matrix, inverse = (LinearOperator((len(start),) * 2, entry, dtype=float) for entry in (multiply, precondition))
-    steps = cg(matrix, residuals, rtol=_RELATIVE_TOLERANCE, maxiter=_MAX_ITERATION_COUNT, M=inverse)[0]
+    steps = cg(matrix, residuals, rtol=_RELATIVE_TOLERANCE, maxiter=max_step_count, M=inverse)[0]
     effects, _, linear_step = split_unknowns(start + steps)
     trend_step = coordinates @ linear_step
     weighted_sums = region_sums - sum_by_region(effects) - precisions * trend_step

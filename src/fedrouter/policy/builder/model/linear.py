@@ -25,7 +25,7 @@ _COVARIANCE_PRIOR_COUNT = 5.0
 # steps would diverge. A sample still understates some directions, so it is damped. The gradient uses all cells.
 _MAX_HESSIAN_CELL_COUNT, _DAMPING = 2048, 0.4
 # It is computed again once this share of the model's weight has moved between its cells.
-_MAX_WEIGHT_CHANGE = 0.1
+_MAX_WEIGHT_CHANGE = 0.2
 
 
 class LinearUncertainty(NamedTuple):

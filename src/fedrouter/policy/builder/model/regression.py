@@ -32,6 +32,8 @@ _MIN_SCORE_VARIANCE = 0.01
 _MIN_NOISE_FREEDOM = 5
 # Families are sought once, after this iteration at the latest.
 _FAMILY_ITERATION = 4
+# Conjugate-gradient steps. An iteration needs fewer than a single solution, because the next one continues it.
+_MAX_STEP_COUNT, _ITERATION_STEP_COUNT = 15, 8
 # With their full precision, two included sources whose cells contradict all others could get those others excluded.
 _MAX_SCREENING_PRECISION_FACTOR = 10.0
 # Normal logits with mean s and variance v have a mean quality of about expit(s / sqrt(1 + _ATTENUATION * v)).
@@ -131,14 +133,15 @@ class Regression(ABC):
         indices, weights = self.design.contributions, self.capped_weights
         return Contributions(*(np.bincount(indices, weights * values).astype(np.float64) for values in (1, responses)))
 
-    def fit_shares(self, shares: Floats) -> JointFit:
+    def fit_shares(self, shares: Floats, max_step_count: int = _MAX_STEP_COUNT) -> JointFit:
         """Solve for the regions, the linear term and the sources, with `shares` of each contribution's weight."""
         design, firms = self.design, self.firms
         contributions = Contributions(*(values * shares for values in self.compute_contributions()))
         # Before the regions have a first fit, their differences would pass for variation within them.
         weights = self.capped_weights * shares[design.contributions] * (self.iteration_count > 1)
         system = self.linear.create_system(self.residuals, weights)
-        return fit_jointly(design, self.regions, firms.get_prior(), contributions, firms.source_effects, system)
+        prior = firms.get_prior()
+        return fit_jointly(design, self.regions, prior, contributions, firms.source_effects, system, max_step_count)
 
     @abstractmethod
     def _linearize(self, scores: Cells) -> tuple[Cells, Cells]:
@@ -177,7 +180,7 @@ class Regression(ABC):
         if self.iteration_count > 1:
             firms.update(self.residuals + self._source_values, self.capped_weights, self._compute_firm_bases())
         self.residuals -= firms.covariate_values
-        fit = self.fit_shares(np.ones(len(self.design.contribution_counts)))
+        fit = self.fit_shares(np.ones(len(self.design.contribution_counts)), _ITERATION_STEP_COUNT)
         self.residuals += self.linear.values - self._add_trend(fit.trend_step)
         self.linear.apply_step(fit.linear_step, fit.linear_uncertainty)
         self.residuals -= self.linear.values
@@ -311,10 +314,7 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         if not has_families and (quality.is_converged or iteration >= _FAMILY_ITERATION):
             has_families = True
             if quality.find_families():
-                quality.min_iteration_count, cost.min_iteration_count = (
-                    fit.iteration_count + 3 for fit in (quality, cost)
-                )
-                quality.is_converged = cost.is_converged = False
+                quality.min_iteration_count, quality.is_converged = quality.iteration_count + 3, False
         if quality.is_converged and cost.is_converged:
             break
     # Such a model's costs are converted from a smaller unit. Low costs may be discounts that do not apply to it.
