@@ -53,6 +53,8 @@ another client's label can never be one, so it is now skipped, and the command t
 queries. An index of labels per chunk was not built. A chunk holds a second of mixed traffic, so a client with 1% of 100 requests a second is in 63% of them, and one unlabeled request makes a chunk a
 candidate for every erasure. At 35,000 records a second, ten million decisions a day for 30 days take over two hours, so a firm of that size needs a shorter retention or a scan of the labels alone.
 
+Importing SQLAlchemy adds 0.27 s to the 1.3 s that a node's imports took under that load, also on a lone node.
+
 ## What the store did not make needless
 
 The plan was to delete the copies in `/dev/shm`. Each has a history that still needs it:
