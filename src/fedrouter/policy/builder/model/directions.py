@@ -11,10 +11,12 @@ from fedrouter.policy.builder.regions import Spectrum
 from fedrouter.policy.builder.settings import PolicySettings
 
 _MIN_FEATURE_GAIN = 0.3
-# Whitening adds this share of the mean variance to each direction's.
-_WHITENING_RIDGE = 0.3
+# These shares of the mean variance are added to each direction's, for whitening and for the final scale.
+_WHITENING_RIDGE, _SCALE_RIDGE = 0.05, 0.3
 # Firms with more queries than this weigh the same in the order of the linear directions.
 _MAX_FIRM_WEIGHT = 5000
+# Centroids of more queries than this weigh the same in the queries' covariance.
+_MAX_CENTROID_WEIGHT, _MAX_COVARIANCE_ROW_COUNT = 200, 32_768
 
 
 class Features(NamedTuple):
@@ -36,17 +38,35 @@ def select_features(spectrum: Spectrum, settings: PolicySettings) -> Features:
 
 
 def compute_linear_directions(evidence: Evidence, spectrum: Spectrum, settings: PolicySettings) -> NDArray[np.float32]:
-    """Return whitened directions [L, D], first those along which the firms' mean queries differ most.
+    """Return directions [L, D] that are uncorrelated over queries, first those along which firms differ most.
 
     Firms differ in their mix of subjects and tasks, while wording averages out over a log. The leading directions
     therefore tend to measure subjects and tasks, and the fit gives them a wider prior if the scores bear that out.
     """
-    kept = slice(settings.max_linear_dimension)
-    variances = spectrum.variances[kept] + _WHITENING_RIDGE * spectrum.variances.mean() + 1e-9
-    directions = spectrum.directions[kept] * np.sqrt(variances.sum() / max(len(variances), 1) / variances)[:, None]
-    means = compute_cluster_means(evidence.centroids, evidence.firms, evidence.sizes).centers @ directions.T
+    variances, rotation = np.linalg.eigh(_estimate_query_covariance(evidence, spectrum))
+    variances = np.maximum(variances, 0) + _WHITENING_RIDGE * variances.mean() + 1e-9
+    variances, rotation = (values[..., ::-1][..., : settings.max_linear_dimension] for values in (variances, rotation))
+    whitening = (rotation * np.sqrt(variances.sum() / max(len(variances), 1) / variances)).T
+    means = compute_cluster_means(evidence.centroids, evidence.firms, evidence.sizes).centers
+    means = means @ (whitening @ spectrum.directions).T
     weights = np.minimum(np.bincount(evidence.firms, evidence.sizes), _MAX_FIRM_WEIGHT)
     means = means - np.average(means, axis=0, weights=weights)
     # The ridge keeps the order of the spectrum in the directions that few firms leave undetermined.
     scatter = (means.T * weights) @ means / weights.sum() + np.diag(1e-6 * variances)
-    return np.asarray(np.linalg.eigh(scatter)[1].T[::-1] @ directions, np.float32)
+    directions = np.linalg.eigh(scatter)[1].T[::-1] @ whitening
+    # Equal variances within regions keep the prior wide along the directions that separate distinct topics.
+    shares = (spectrum.variances / (spectrum.variances.mean() + 1e-30) + _SCALE_RIDGE) / (1 + _SCALE_RIDGE)
+    return np.asarray((directions / np.sqrt(directions**2 @ shares)[:, None]) @ spectrum.directions, np.float32)
+
+
+def _estimate_query_covariance(evidence: Evidence, spectrum: Spectrum) -> NDArray[np.float64]:
+    """Return the covariance [B, B] of single queries along the spectrum's directions. See journal/query-covariance.md.
+
+    It is that of the centroids plus that of the queries around them. A centroid's norm gives the latter's trace, and
+    the centroids' scatter within regions gives its shape, because that scatter is mostly sampling noise.
+    """
+    rows = slice(None, None, 1 + len(evidence.sizes) // _MAX_COVARIANCE_ROW_COUNT)
+    weights = np.minimum(evidence.sizes[rows], _MAX_CENTROID_WEIGHT)
+    between = np.cov(evidence.centroids[rows] @ spectrum.directions.T, rowvar=False, ddof=0, aweights=weights)
+    shares = spectrum.variances / (spectrum.variances.sum(dtype=float) + 1e-30)
+    return np.asarray(between + np.diag(spectrum.query_variance * spectrum.directions.shape[1] * shares))
