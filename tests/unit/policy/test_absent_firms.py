@@ -73,10 +73,12 @@ def test_growth_in_other_topics_keeps_the_estimates_of_absent_firms(cooperative,
     grown = cooperative.create_summaries(37, counts=130, topics=range(1, 12))
     if added_count:
         grown[:3] = cooperative.create_summaries(3, counts=np.array([added_count, *[130] * 11])[:, None])
-    second = build_table(grown + summaries[37:], MODELS, first)
-    old, new = (table.estimate_models(cooperative.centers[0]) for table in (first, second))
-    for model in MODELS:
-        assert new[model].quality == pytest.approx(old[model].quality, abs=0.005)
+    second, fresh = (build_table(grown + summaries[37:], MODELS, previous) for previous in (first, None))
+    old, new, expected = (table.estimate_models(cooperative.centers[0]) for table in (first, second, fresh))
+    # The other topics' new rows change the fitted prior, and so the shrinkage of these 300 samples.
+    for model, quality in zip(MODELS, cooperative.quality[0], strict=True):
+        assert new[model] == expected[model]
+        assert new[model].quality == pytest.approx(old[model].quality, abs=np.sqrt(quality * (1 - quality) / 300) / 3)
         assert new[model].margin == pytest.approx(old[model].margin, abs=0.002)
     assert get_sample_counts(second, cooperative.centers[0]) == [300 + 3 * added_count] * 3
 
