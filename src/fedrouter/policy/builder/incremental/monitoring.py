@@ -8,7 +8,7 @@ import numpy as np
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.evidence import combine_keys
-from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_regions
+from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
 from fedrouter.policy.table.exploration import FOLLOW_UP_BONUS
 
 # With one period, a bonus and the count that it causes would oscillate.
@@ -41,7 +41,11 @@ def compute_monitoring_bonuses(arrays: TableArrays, residuals: TableResiduals, b
     bonuses = np.rint(_MAX_BONUS * values / (values + _HALF_BONUS_VALUE) / _BONUS_STEP) * _BONUS_STEP
     is_suspected = (bayes_factors * topics.scan.priors @ windows).T > _MIN_FOLLOW_UP_FACTOR
     bonuses[is_suspected & (bonuses > _MIN_FOLLOW_UP_BONUS)] = FOLLOW_UP_BONUS
-    bonuses = bonuses[topics.region_topics[find_regions(residuals.table.arrays, arrays.region_centers)]]
+    centers = arrays.region_centers.astype(np.float32)
+    bonuses = bonuses[topics.region_topics[regions := find_regions(residuals.table.arrays, centers)]]
+    # In a topic that the previous table lacks, only other topics vouch for a model with few evaluations.
+    is_new_topic = find_new_topics(residuals.table.arrays, centers, regions)
+    bonuses[is_new_topic[:, None] & (arrays.sample_counts[:-1] < _PRIOR_SAMPLE_COUNT)] = FOLLOW_UP_BONUS
 
     # In a random order of the regions, `positions` is the share of the traffic up to the middle of each.
     rng, positions = np.random.default_rng(residuals.periods[-1]), -arrays.region_weights / 2
