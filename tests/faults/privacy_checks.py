@@ -92,15 +92,16 @@ def check_upload_differences_meet_the_floors(history):
 
 def _list_periods(history, firm_id, uploads):
     """Yield for each upload a key that changes wherever groups and cells may have left."""
-    if firm_id != FIRM_NAME:
-        times = sorted(event.start_time for event in history.get_events(LedgerErasure) if event.firm_id == firm_id)
-        yield from (bisect.bisect(times, upload.send_time) for upload, _ in uploads)
-        return
-    # Feedback rows have no text, so they leave with their embedding space. This firm erases while it uploads.
+    times = sorted(event.start_time for event in history.get_events(LedgerErasure) if event.firm_id == firm_id)
     erasures = history.get_events(LabelErasure)
+    # Feedback rows leave with their embedding space, and so does a group that violates a floor in the new one.
     spaces = itertools.groupby(uploads, lambda pair: history.decode_summary(pair[0].digest).embedding_space)
     for space_index, (_, pairs) in enumerate(spaces):
         for upload, _ in pairs:
+            if firm_id != FIRM_NAME:
+                yield space_index, bisect.bisect(times, upload.send_time)
+                continue
+            # This firm erases while it uploads.
             started_count = sum(not event.is_complete and event.start_time < upload.send_time for event in erasures)
             ended_count = sum(event.is_complete and event.end_time < upload.send_time for event in erasures)
             yield space_index, ended_count, upload.digest if started_count > ended_count else None
