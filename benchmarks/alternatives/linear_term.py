@@ -21,7 +21,7 @@ from fedrouter.client.evaluation.shrinkage import sum_cells
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, EmbeddingSpace
 from fedrouter.numerics.clustering import assign_clusters, compute_cluster_means, fit_clusters
 from fedrouter.policy.builder.evidence import stack_summaries
-from fedrouter.policy.builder.model import design, linear
+from fedrouter.policy.builder.model import design, directions, linear
 from fedrouter.simulation.legal import LegalWorld, attach_embeddings
 from fedrouter.simulation.legal.baselines import score_best_estimates
 from fedrouter.simulation.models import MODEL_NAMES, POOL_SIZE
@@ -40,6 +40,17 @@ def measure_isotropic_prior(case: LegalCase) -> float:
         patch.object(design, "compute_linear_directions", lambda _evidence, spectrum, _settings: spectrum.directions),
         patch.object(linear, "_BAND_STARTS", ()),
     ):
+        return measure_builder(case)
+
+
+def measure_covariance(case: LegalCase, is_true: bool) -> float:
+    """Order the directions by the covariance of the test queries, or else by the centroids' scatter within regions."""
+
+    def estimate_covariance(_evidence, spectrum) -> np.ndarray:
+        queries = np.concatenate(case.load_embeddings("current")) @ spectrum.directions.T
+        return np.cov(queries.T) if is_true else np.diag(spectrum.variances)
+
+    with patch.object(directions, "_estimate_query_covariance", estimate_covariance):
         return measure_builder(case)
 
 
@@ -84,12 +95,12 @@ def cluster_points(points: np.ndarray, cluster_size: int) -> np.ndarray:
 def measure_clustering(case: LegalCase, cluster_size=40, whitening=0.0, is_per_model=False, score_weight=0.0) -> float:
     """`score_weight` adds an earlier table's linear scores to the coordinates that k-means sees."""
     arrays = build_table(case.load_summaries("current"), case.world.model_specs).data.arrays
-    directions, summaries = arrays.feature_vectors.T @ arrays.quality_slopes[:-1].mean(axis=0), []
+    slopes, summaries = arrays.feature_vectors.T @ arrays.quality_slopes[:-1].mean(axis=0), []
     for firm_index, firm_id in enumerate(case.world.firm_ids):
         rows = case.load_rows(firm_index)
         variances, axes = np.linalg.eigh(np.cov(rows.embeddings.T))
         points = rows.embeddings @ axes / (variances + 0.3 * variances.mean()) ** (whitening / 2)
-        scores = rows.embeddings @ directions
+        scores = rows.embeddings @ slopes
         points = np.hstack([points, score_weight * scores / np.sqrt(scores.var(axis=0).sum())]).astype(np.float32)
         parts, labels = rows.model_indices * is_per_model, np.full(len(points), -1)
         for part in np.unique(parts):
@@ -114,6 +125,8 @@ def measure_clustering(case: LegalCase, cluster_size=40, whitening=0.0, is_per_m
 DESIGNS = {
     "The builder": measure_builder,
     "One prior variance for all directions": measure_isotropic_prior,
+    "Whitening with the scatter within regions": partial(measure_covariance, is_true=False),
+    "Whitening with the queries' true covariance": partial(measure_covariance, is_true=True),
     "Equal correlations between models": measure_equal_correlations,
     "Ridge on the centroids": measure_centroid_ridge,
     "k-means, 40 queries per centroid": measure_clustering,
@@ -130,8 +143,10 @@ def main() -> None:
     parser.add_argument("--cache-directory", type=Path, required=True)
     parser.add_argument("--firms", type=int, default=150)
     parser.add_argument("--workers", type=int, help="process count; by default one per core")
+    parser.add_argument("--formulaic", action="store_true")
     arguments = parser.parse_args()
-    case = LegalCase(LegalWorld(2, arguments.firms, 1000, 7000), arguments.cache_directory)
+    options = {"is_formulaic": True, "interaction_std": 0.0} if arguments.formulaic else {}
+    case = LegalCase(LegalWorld(2, arguments.firms, 1000, 7000, **options), arguments.cache_directory)
     print("| Design | Regret x 1,000 |\n|---|---|")
     with create_worker_pool(arguments.workers) as executor:
         case.fill_cache(executor)
