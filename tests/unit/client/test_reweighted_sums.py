@@ -113,4 +113,4 @@ def test_logged_costs_that_follow_a_backdated_price_keep_every_cell_on_one_side_
     for _ in range(2):
         summary = summarize_rows(rows, ledger, create_pool((3000, 0.5)))
         assert summary.counts.sum() == 16
-        assert summary.cost_sums.sum() == pytest.approx(ROWS.cost[5:].sum(), rel=0.1)
+        assert summary.cost_sums.sum() == pytest.approx(ROWS.cost[5:].sum())

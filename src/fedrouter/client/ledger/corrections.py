@@ -57,6 +57,7 @@ def apply_corrections(
     if (is_unset := is_comparable & np.isnan(frozen_costs)).any():
         _recover_logged_costs(ledger, pool, np.flatnonzero(is_unset))
     is_edited = is_comparable & (np.abs(logged_costs - frozen_costs) > _compute_cost_tolerances(frozen_costs))
+    is_edited &= ~_follow_latest_prices(ledger, pool, is_edited)
     # An edited cost keeps its price factor. The operator knows the factors, so new ones would give a new equation.
     has_dollars = np.isnan(evaluations["output_tokens"])
     edited_costs = np.divide(
@@ -72,6 +73,26 @@ def apply_corrections(
     is_edited = is_comparable & (np.abs(values.quality - evaluations["quality"]) > _QUALITY_TOLERANCE)
     is_different |= is_edited & ~_correct_cells(ledger, "quality", values.quality, is_edited, min_size)
     return is_different
+
+
+def _follow_latest_prices(ledger: Ledger, pool: Sequence[ModelSpec], is_edited: Array) -> Array:
+    """Move each cell whose logged costs have all followed the latest price to that price, and return its members."""
+    evaluations, cells, members = ledger.evaluations.values, ledger.cells.values, np.flatnonzero(is_edited)
+    is_moved = np.zeros_like(is_edited)
+    for model, rows in select_by_model(ledger, pool, evaluations["model"][members]):
+        records, factor = evaluations[members[rows]], model.list_paid_factors()[-1]
+        ratios = factor / cells["price_factor"][records["cell"]]
+        follows = np.isclose(
+            records["logged_cost"], ratios * records["frozen_logged_cost"], _RELATIVE_COST_TOLERANCE, 0
+        )
+        follows &= np.bincount(records["cell"], follows)[records["cell"]] == cells["size"][records["cell"]]
+        if follows.any() and model.price_changes:
+            moved_cells, time_ms = records["cell"][follows], model.price_changes[-1].effective_time_ms
+            cells["price_factor"][moved_cells] = factor
+            cells["span_ms"][moved_cells] = np.maximum(cells["span_ms"][moved_cells], time_ms)
+            is_moved[members[rows[follows]]] = True
+    evaluations["frozen_logged_cost"][is_moved] = evaluations["logged_cost"][is_moved]
+    return is_moved
 
 
 def _recover_logged_costs(ledger: Ledger, pool: Sequence[ModelSpec], members: Array) -> None:
