@@ -54,8 +54,11 @@ Costs of this design: a query that is repeated across a change counts at its fir
 A model uses token sums alone if they come from most of its sources or from five, and hold most of its samples or 2,000. With a lower limit, two false firms could displace all dollar sums, and after an upgrade a few new rows would replace years of evidence.
 
 Bills show an unentered price. The table holds it as a factor in the header, apart from the arrays, and any entered price deletes it, so nothing can apply twice and nothing is restated.
-The level is the third highest of the latest ratios for a cut, and the upper quartile for a rise. Routing selects against the first: a discount draws its firm's traffic to the model,
-so all recent bills can be discounted ones. A cut therefore also needs a step in those firms' own bills, or half of all firms at one price. For dollar sums, three firms without a step now refute a cut too.
+The level of a rise is the upper quartile of the latest ratios. Three firms that pay in full refute a cut, now also in dollar sums. A discount draws its firm's traffic to the model,
+so all recent bills can be discounted ones. A cut is therefore the median step in the firms' own bills, unless half of all firms pay one price.
+
+We first took the third highest ratio as the new price. With 400 firms, some small firm's latest cell always holds rows from before the cut. After a cut to a third, traffic
+made 61% of the ideal move in one round and 77% in two (seed 301). With the median step it made 107% and 102%, on seed 302.
 
 We meant to delete the guessing of discounts. Logs without `output_tokens` still need it, and feedback that gives only a cost is such a log. Replacing the estimate of a prompt's paid share by a plain half left a cost 44% too high after a cut of
 the input price alone, so it came back. What went is the guess for models without a list price.
@@ -66,7 +69,10 @@ Per model, the ratio of bill to list price is linear in the prompt's share of th
 Where the log lacks `cached_tokens`, the median model's lower input price is read as cache use, so that it also applies to untried models and to stated prices.
 
 The first version took any row after the table's billed change as proof that the firm's bills already showed it. With one or two such rows, the step was not yet found, and the firm kept the old price.
-Those rows are now divided by the table's factor before the search.
+Those rows are now divided by the table's factor before the search. Two rounds after a threefold price, the expected cost had been 4.6% off (seed 1), and was then 1.4% off (seed 301).
+
+The closed-loop tests had only input tokens. Running them once with output tokens found three regressions: a wrong cost unit was no longer flagged, a retired model's
+rows were frozen as dollars, and its billed price was dropped. A fourth, in a sequential table, applied a cut twice in the round of its first token sums.
 
 ## Results
 
@@ -83,7 +89,8 @@ Regret times 1,000 of the first table with the blend, for 100 firms on vectors a
 | Both, and none logs tokens | 15.0, 14.9 | 13.6, 13.6 | 11.2%, 11.2% |
 | Discounts on untried models too | 17.7, 18.2 | 12.4, 12.4 | 12.7%, 12.8% |
 
-The gain is nearly all the blend's. We expected more of the builder, but screening had already kept these discounts out of the shared table: its regret at list prices was 15.4, and is now 15.3, as without discounts. On RouterBench, whose logs have only input tokens, no variant fell, and one rose by 0.0002.
+The gain is nearly all the blend's. We expected more of the builder, but screening had already kept these discounts out of the shared table: its regret at list prices was 15.4, and is now 15.3, as without discounts. On legal text with both (seed 301), regret went from 56.5 to 55.1, with stated prices from 59.0 to 55.1, and the error from 6.7% to 1.8%.
+On RouterBench, whose logs have only input tokens, no variant fell, and one rose by 0.0002.
 [Decisions](../docs/decisions.md#a-firms-own-prices) has the figures of the reported seeds.
 
 ## What no upload can show
@@ -91,6 +98,6 @@ The gain is nearly all the blend's. We expected more of the builder, but screeni
 | Limit | One history | Another, with the same logs |
 |---|---|---|
 | A discount on a model that the firm has never used | The firm would pay the list price | It has a contract for half. Only `prices` or a first bill says so |
-| Without tokens, a discount that all sources of a model have | They pay half, and the others must expect twice their cost | Its answers are half as long for everyone |
+| With list prices but without tokens, a discount that all sources of a model have, and on no other | They pay half, and the others must expect twice their cost | Its answers are half as long for everyone |
 | Without tokens, the prompt's share of a cost | The firm's prompts are long and its answers short | The reverse. A request that states its length then has another price |
 | Without tokens, all prices are backdated into one upload | Its rows paid the doubled prices, so the table's costs must stay | They paid the old ones for requests of twice the length, so the costs must double |
