@@ -51,3 +51,5 @@ is refused when the config loads, since it would otherwise only show as refused 
 CPU µs per 1 KB request, from `benchmarks.gateway.features` on a heavily loaded machine: 1,401 with the token, 1,471 with 4,000
 keys, 1,542 with two rate limits each, and 1,653 with a budget each. The server caches 1,024 request heads, and each key has
 its own, so the gateway now caches 8,192. Before that the keys added 7%, against 5% after, which is within the noise.
+A request with the token costs what it did before keys, reloads and endpoints' parameters: 1,487 (1,402 to 1,589) against 1,512
+(1,364 to 1,591), in nine alternating runs.
