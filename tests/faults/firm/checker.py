@@ -13,7 +13,7 @@ from tests.faults.checker import check_anomalies, check_history
 from tests.faults.firm import service_checks, usage_checks
 from tests.faults.firm.history import JUDGE_MODEL, Delivery, Grade, LedgerUpload, load_firm_history
 from tests.faults.firm.timeline import Timeline
-from tests.faults.history import Fault
+from tests.faults.history import Fault, StoreRestore
 
 
 def count_required_activity(timeline):
@@ -67,12 +67,27 @@ def check_activity(timeline):
 
 
 CHECKS = (*usage_checks.CHECKS, *service_checks.CHECKS, check_activity, check_anomalies)
+# What the nodes and the client give back to a store that has lost writes. Spend, grades and conversations are lost.
+RESTORE_CHECKS = (
+    usage_checks.check_report_counts_each_record_once,
+    service_checks.check_only_calls_on_a_failed_machine_fail,
+    service_checks.check_versions_never_fall,
+    service_checks.check_rebooted_nodes_serve_the_firms_version,
+    service_checks.check_blocks_hold,
+    service_checks.check_revoked_keys_are_refused,
+    service_checks.check_erased_text_is_not_sent_to_the_judge,
+    service_checks.check_erased_matters_are_not_stored,
+    service_checks.check_audit_log_loses_only_its_last_seconds,
+    service_checks.check_ledger_has_every_upload,
+    check_activity,
+    check_anomalies,
+)
 
 
 def print_report(history_directory):
     """Print the report as JSON, and return whether the history is valid."""
     timeline = Timeline(load_firm_history(history_directory))
-    violations = check_history(timeline, CHECKS)
+    violations = check_history(timeline, RESTORE_CHECKS if timeline.get_events(StoreRestore) else CHECKS)
     report = {
         "activity": count_required_activity(timeline),
         "load": describe_load(timeline),

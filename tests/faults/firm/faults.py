@@ -17,6 +17,7 @@ from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.integrations.shared_memory import find_volatile_path
 from tests.faults.firm.history import STORE_ROLE, Restart
 from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
+from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
 from tests.faults.processes import ProcessControl, erase_third_floors, is_ready
 from tests.faults.recording_proxy import LinkFault
@@ -84,7 +85,7 @@ class FirmFaultInjector(FaultInjector):
         """With an outage, the target must recover before the coordinator does."""
         self._has_outage, kind = kind.endswith(OUTAGE_SUFFIX), kind.removesuffix(OUTAGE_SUFFIX)
         with self._outage_stack:
-            if kind != "old_disk":  # That fault first needs a round.
+            if kind not in ("old_disk", "restore", "new_database"):  # These first need a round.
                 self._begin_outage()
             super().inject_fault(role, kind)
 
@@ -126,6 +127,22 @@ class FirmFaultInjector(FaultInjector):
         self.workload.writer.record_event(Restart(node=names[0], is_disk_lost=bool(change_disks), **times))
         for name in names:
             self.control.start(name)
+
+    def inject_restore(self, names, seconds):
+        """The only server returns from a backup, which loses acknowledged writes. No random schedule has this."""
+        with self._record_restore():
+            self.inject_old_disk(names, seconds)
+
+    def inject_new_database(self, names, seconds):
+        with self._record_restore():
+            self.workload.wait_for_progress()
+            self.inject_empty_disk(names, seconds)
+
+    @contextlib.contextmanager
+    def _record_restore(self):
+        start_time, self.workload.keeps_client_disk = time.monotonic(), True
+        yield
+        self.workload.writer.record_event(StoreRestore(start_time=start_time, end_time=time.monotonic()))
 
     def inject_reboot(self, names, seconds):
         self.inject_kill(names, seconds, is_reboot=True)

@@ -8,7 +8,7 @@ import msgspec
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.usage.report import ReportRow
 from fedrouter.router.audit.replay import Gap
-from tests.faults.history import Anomaly, Event, Fault, History
+from tests.faults.history import Anomaly, Event, Fault, History, StoreRestore
 
 # The `role` of a fault on the firm store. Its `target` is one server.
 STORE_ROLE = "store"
@@ -106,7 +106,8 @@ class FinalState(Event):
     ledger_round_ids: list[int]
 
 
-EVENT_TYPE = FirmSetup | Call | Delivery | Grade | ControlChange | Restart | LedgerUpload | FinalState | Fault | Anomaly
+EVENT_TYPE = FirmSetup | Call | Delivery | Grade | ControlChange | Restart | LedgerUpload | FinalState | Fault
+EVENT_TYPE |= StoreRestore | Anomaly
 
 
 def load_firm_history(directory):

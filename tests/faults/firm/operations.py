@@ -29,6 +29,8 @@ class Operations:
         self.directory, self.store_url, self.writer, self._admin = directory, store_url, writer, admin
         self.state_directory, self._stop_event = directory / "state", threading.Event()
         self._completed_start_times = {}
+        # Set before the store loses writes, because the ledger must then survive elsewhere.
+        self.keeps_client_disk = False
 
     def run_command(self, *arguments, accepted_statuses=(0,)):
         """Repeat the command while it exits 75, and return its JSON output."""
@@ -56,7 +58,8 @@ class Operations:
             return rounds[0] if rounds and rounds[0].state == "open" else self._admin.open_round(3600)
 
         start_time, round_id = time.monotonic(), _repeat_call(get_open_round).round_id
-        self.lose_client_disk()
+        if not self.keeps_client_disk:
+            self.lose_client_disk()
         options = "--log-config=log.toml", "--credentials=firm.json", f"--state-directory={self.state_directory}"
         self.run_command("client", "upload", "log.parquet", *options)
         self.writer.record_event(LedgerUpload(round_id=round_id, start_time=start_time, end_time=time.monotonic()))

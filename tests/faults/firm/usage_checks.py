@@ -113,11 +113,12 @@ def check_every_grade_is_accepted(timeline):
 
 def may_lack_lease(timeline, call):
     """A worker spends only its lease while it cannot reach the store, which is small only under a small budget."""
-    if f"user:{call.user}" in timeline.budgets or _is_firm_budget_small(timeline):
-        return True
     isolations = timeline.list_isolations(call.node)
-    # A worker that starts meanwhile has none.
-    isolations = [fault for fault in isolations if overlaps(fault, timeline.list_restarts(call.node))]
+    if f"user:{call.user}" not in timeline.budgets and not _is_firm_budget_small(timeline):
+        # A worker that starts meanwhile has none.
+        isolations = [fault for fault in isolations if overlaps(fault, timeline.list_restarts(call.node))]
+    elif call.error.startswith("budget_reserved:"):
+        return True
     return overlaps(call, isolations, POLL_ALLOWANCE_SECONDS)
 
 
