@@ -31,7 +31,7 @@ from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_
 from tests.faults.firm.final_state import read_final_state
 from tests.faults.firm.history import JUDGE_MODEL, FirmSetup
 from tests.faults.firm.operations import Operations
-from tests.faults.firm.provider import PRICES
+from tests.faults.firm.provider import OUTPUT_TOKENS, PRICES, compute_cost
 from tests.faults.firm.store_proxy import StoreProxy
 from tests.faults.history import HistoryWriter
 from tests.support.gateway import format_toml
@@ -55,10 +55,12 @@ def run_process(*command):
 
 
 def write_log(directory, world, embedding_space):
+    """All models have the provider's prices, so none is cheaper than another one's prompt cache."""
     queries, rows = world.sample_queries(0, _LOG_ROW_COUNT), np.arange(_LOG_ROW_COUNT)
-    model_indices = rows % _MODEL_COUNT
+    model_indices, input_tokens = rows % _MODEL_COUNT, MIN_PROMPT_SIZE // 4 * (1 + rows % 7)
     columns = {"embedding": list(queries.embeddings), "model": [world.models[index] for index in model_indices]}
-    columns |= {"quality": queries.quality[rows, model_indices], "cost": queries.cost[rows, model_indices]}
+    columns |= {"quality": queries.quality[rows, model_indices], "cost": compute_cost(input_tokens)}
+    columns |= {"input_tokens": input_tokens, "output_tokens": [OUTPUT_TOKENS] * _LOG_ROW_COUNT}
     columns |= {"query_id": [f"query-{row}" for row in rows]}
     columns |= {name: [f"logged-{name}"] * _LOG_ROW_COUNT for name in ("client", "matter")}
     pq.write_table(pa.table(columns), directory / "log.parquet")
@@ -137,7 +139,7 @@ def run_campaign(arguments):
     directory = create_private_directory(arguments.directory.resolve())
     writer, world = HistoryWriter(directory / "history" / "campaign"), create_world(firm_count=_WORLD_FIRM_COUNT)
     # A limited key lasts about 5 s, so that budgets run out during every kind of fault.
-    key_budget = 0.4 * arguments.requests_per_second * MIN_PROMPT_SIZE / 4 * PRICES["input_price"] / 1e6
+    key_budget = 0.4 * arguments.requests_per_second * compute_cost(MIN_PROMPT_SIZE / 4)
     budgets = {f"user:{user}": key_budget for user in _LIMITED_USERS}
     budgets |= {"firm": arguments.firm_budget, f"team:{_LIMITED_TEAM}": (_LIMITED_TEAM_SIZE - 0.5) * key_budget}
     writer.record_event(FirmSetup(budgets=budgets))

@@ -34,16 +34,15 @@ class Operations:
 
     def run_command(self, *arguments, accepted_statuses=(0,)):
         """Repeat the command while it exits 75, and return its JSON output."""
+        return _repeat_call(lambda: self._try_command(*arguments, accepted_statuses=accepted_statuses))
+
+    def _try_command(self, *arguments, accepted_statuses=(0,)):
         command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--store-url={self.store_url}", "--json"]
-
-        def try_command():
-            result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
-            return result.returncode != _RETRY_EXIT_STATUS and result
-
-        result = wait_until(try_command, RECOVERY_TIMEOUT_SECONDS, interval_seconds=1)
-        assert result.returncode in accepted_statuses, (
-            f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
-        )
+        result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
+        description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
+        if result.returncode == _RETRY_EXIT_STATUS:
+            raise RetryLaterError(description)
+        assert result.returncode in accepted_statuses, description
         return json.loads(result.stdout)
 
     def lose_client_disk(self):
@@ -53,15 +52,20 @@ class Operations:
     def run_round(self):
         """The client starts from an empty disk, so only the store's ledger lets it upload."""
 
-        def get_open_round():
+        def upload_log():
+            # An attempt that exits 75 may have completed its round.
             rounds = self._admin.list_rounds(1)
-            return rounds[0] if rounds and rounds[0].state == "open" else self._admin.open_round(3600)
+            if not (rounds and rounds[0].state == "open"):
+                for earlier_round in rounds:
+                    self._publish_round(earlier_round.round_id)
+                rounds = [self._admin.open_round(3600)]
+            self._try_command("client", "upload", "log.parquet", *options)
+            return rounds[0].round_id
 
-        start_time, round_id = time.monotonic(), _repeat_call(get_open_round).round_id
         if not self.keeps_client_disk:
             self.lose_client_disk()
         options = "--log-config=log.toml", "--credentials=firm.json", f"--state-directory={self.state_directory}"
-        self.run_command("client", "upload", "log.parquet", *options)
+        start_time, round_id = time.monotonic(), _repeat_call(upload_log)
         self.writer.record_event(LedgerUpload(round_id=round_id, start_time=start_time, end_time=time.monotonic()))
         report = _repeat_call(lambda: self._publish_round(round_id))
         assert report.state == "published", report
@@ -134,8 +138,11 @@ class Operations:
 
 
 def _repeat_call(function):
-    def try_call():
-        with contextlib.suppress(RetryLaterError):
+    deadline = time.monotonic() + RECOVERY_TIMEOUT_SECONDS
+    while True:
+        try:
             return function()
-
-    return wait_until(try_call, RECOVERY_TIMEOUT_SECONDS, interval_seconds=1)
+        except RetryLaterError:
+            if time.monotonic() > deadline:
+                raise
+        time.sleep(1)

@@ -36,6 +36,10 @@ def create_answer_message(request_id, calls_tool):
     return {"role": "assistant", "content": None, "tool_calls": [call]}
 
 
+def compute_cost(input_tokens):
+    return (input_tokens * PRICES["input_price"] + OUTPUT_TOKENS * PRICES["output_price"]) / 1e6
+
+
 async def _answer_chat(writer, request):
     fields = msgspec.json.decode(body := await request.read())
     request_id, seconds, calls_tool = map(bytes.decode, _DIRECTIVE_PATTERN.findall(body)[-1])
@@ -43,7 +47,7 @@ async def _answer_chat(writer, request):
     if (model := fields["model"]) == JUDGE_MODEL:
         message, seconds = {"role": "assistant", "content": '{"score": 0.75}'}, 0
     input_tokens = sum(len(entry["content"] or "") for entry in fields["messages"]) // 4
-    cost = (input_tokens * PRICES["input_price"] + OUTPUT_TOKENS * PRICES["output_price"]) / 1e6
+    cost = compute_cost(input_tokens)
     writer.record_event(Delivery(request_id=request_id, model=model, cost=cost, end_time=time.monotonic()))
     usage = {"prompt_tokens": input_tokens, "completion_tokens": OUTPUT_TOKENS}
     header = {"id": f"chatcmpl-{request_id}", "created": int(time.time()), "model": model}

@@ -13,6 +13,8 @@ from tests.faults.timeline import find_decreases, group_by
 MAX_LOST_AUDIT_SECONDS = 5
 # From a gateway's last look at its erasures until the provider has recorded the judge's call.
 _JUDGE_TRANSIT_SECONDS = 2
+# A fault ends when each node has polled the store. The node's other workers reconnect by themselves.
+_RECONNECTION_SECONDS = 2
 
 
 def is_overloaded(call):
@@ -22,21 +24,13 @@ def is_overloaded(call):
 
 def check_only_calls_on_a_failed_machine_fail(timeline):
     blocks, revocations = _list_blocks(timeline), {c.subject: c for c in timeline.list_changes("revoke")}
-
-    def may_be_blocked(call):
-        return any(
-            block.subject == call.required_model and call.end_time > block.start_time
-            and (lift is None or call.start_time < lift.end_time or _may_lack_block_change(timeline, call, lift))
-            for block, lift in blocks
-        )  # fmt: skip
-
     for call in timeline.calls.values():
         if call.is_complete or call.status == 402 or is_overloaded(call):
             continue
         if call.status == 401:
             is_expected = call.user in revocations and call.end_time > revocations[call.user].start_time
         elif call.status == 422:
-            is_expected = may_be_blocked(call)
+            is_expected = _may_be_blocked(timeline, blocks, call, call.required_model)
         elif call.status == 503 and call.error.startswith(("usage_failed:", "budget_reserved:")):
             is_expected = may_lack_lease(timeline, call) or overlaps(call, timeline.list_interruptions(call.node))
         else:
@@ -53,14 +47,17 @@ def check_cut_streams_do_not_look_complete(timeline):
 
 def check_conversations_and_tool_exchanges_keep_their_model(timeline):
     """While a gateway cannot reach the store, only the machine of the previous turn must remember it."""
+    blocks = _list_blocks(timeline)
     for call in (call for call in timeline.decided_calls if call.previous_id):
         previous = timeline.calls[call.previous_id]
-        if call.model == previous.model or previous.model in call.avoided_models:
+        if previous.model in (call.model, *call.avoided_models) or _may_be_blocked(
+            timeline, blocks, call, previous.model
+        ):
             continue
         span = Event(start_time=previous.start_time, end_time=call.end_time)
         is_same_machine = call.node == previous.node and not overlaps(span, timeline.list_disk_losses(call.node))
         isolations = timeline.list_isolations(call.node) + timeline.list_isolations(previous.node)
-        if is_same_machine or not overlaps(span, isolations):
+        if is_same_machine or not overlaps(span, isolations, _RECONNECTION_SECONDS):
             yield f"{call} left the model of {previous}"
 
 
@@ -159,6 +156,14 @@ def _list_blocks(timeline):
         (block, next((u for u in unblocks if u.subject == block.subject and u.start_time > block.start_time), None))
         for block in timeline.list_changes("block")
     ]
+
+
+def _may_be_blocked(timeline, blocks, call, model):
+    return any(
+        block.subject == model and call.end_time > block.start_time
+        and (lift is None or call.start_time < lift.end_time or _may_lack_block_change(timeline, call, lift))
+        for block, lift in blocks
+    )  # fmt: skip
 
 
 def _may_lack_block_change(timeline, call, change):
