@@ -12,8 +12,9 @@ import msgspec
 from sqlalchemy import Column, ColumnElement, Connection, Select, Table, Text, bindparam, func, select, text
 from sqlalchemy.dialects import postgresql
 
-# Few sizes keep SQLite's cache of prepared statements effective. Its limit is 32,766 parameters.
+# Few sizes keep SQLite's cache of prepared statements effective.
 _SQLITE_ROW_COUNTS = (1024, 256, 64, 16)
+_SQLITE_MAX_PARAMETER_COUNT = 32_766
 
 
 def insert_rows(
@@ -25,7 +26,8 @@ def insert_rows(
         connection.exec_driver_sql(_create_postgres_insert(table, names, clause), (_encode_json(rows),))
         return
     while remaining_count := len(rows) - start:
-        count = next((count for count in _SQLITE_ROW_COUNTS if count <= remaining_count), remaining_count)
+        max_count = min(remaining_count, _SQLITE_MAX_PARAMETER_COUNT // len(names))
+        count = next((count for count in _SQLITE_ROW_COUNTS if count <= max_count), max_count)
         values = tuple(itertools.chain.from_iterable(rows[start : start + count]))
         connection.exec_driver_sql(_create_sqlite_insert(table, names, clause, count), values)
         start += count

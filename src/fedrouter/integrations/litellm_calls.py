@@ -298,6 +298,7 @@ class _StreamReader:
                         await self._stream.aclose()
         finally:
             self.end_attempt()
+        await self._call.attempts[-1].owner.flush_records()
 
     def end_attempt(self) -> None:
         """If LiteLLM's proxy drains the stream for its usage, a hook ends the attempt instead."""
