@@ -69,6 +69,17 @@ only existing sources, which we did not time alone.
 centroids, so the largest term grew from 0.8 to 10 logits in five iterations and later overflowed. Cells are now drawn by their share of the
 trace. After ten iterations the largest term is 0.99, against 1.02 with the exact Hessian.
 
+**The cost regression never converged** with 300 models and 150 firms. One model's only source lay in regions with unusual costs, and its
+loading alternated between -1.6 and 3.1, because the step's curvature assumes regions of typical size. A large reversal now halves a
+loading's later steps, and that fit ends after 7 iterations instead of 30. The bug also existed in small pools.
+
+| Distinct firms, 100 models, vectors | CPU seconds | Regret |
+|---|---|---|
+| 1,000 | 36 | 10.1 |
+| 4,000 | 68 | 4.0 |
+
+The larger build had a peak of 4.7 GB. Its wall time was 84 s, with 75 runnable processes on 32 cores, so it says nothing about idle cores.
+
 ## Families
 
 Each term has a fitted variance for the family, for equal list prices within it, for an equal effort within it, and for the model.

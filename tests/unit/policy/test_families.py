@@ -77,3 +77,18 @@ def test_sampled_hessian_of_the_linear_term_covers_distant_cells():
     )  # fmt: skip
     system = LinearEffects(design, DEFAULT_SETTINGS).create_system(weights, weights)
     assert eigvalsh(coordinates.T @ coordinates, system.grams[0]).max() < 1.5
+
+
+def test_cost_converges_for_a_model_that_was_tried_in_one_ordinary_and_one_extreme_topic():
+    """Steps that overshoot in that model's loading would alternate, and leave its cost far off in the other topics."""
+    cooperative, pool = create_cooperative(topic_count=60), [ModelSpec(f"m{index}") for index in range(6)]
+    lengths, summaries = cooperative.rng.lognormal(0, 0.2, (60, 1)), []
+    lengths[:2] = [[1], [30]]
+    for index in range(6):
+        counts = np.full((60, 6), 100)
+        counts[2 * (index == 0) :, 0] = 0
+        summary = create_summary(cooperative, index, pool, counts, 0.6, 1e-3 * lengths)
+        summaries.append(replace(summary, cost_sums=summary.cost_sums * cooperative.rng.lognormal(0, 0.03, (60, 6))))
+    table = build_table(summaries, pool)
+    costs = [table.estimate_models(center)["m0"].cost for center in cooperative.centers]
+    assert costs == pytest.approx((1e-3 * lengths[:, 0]).tolist(), rel=0.2)

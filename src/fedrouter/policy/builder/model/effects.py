@@ -19,8 +19,8 @@ Cells = NDArray[np.floating[Any]]
 ROOT_VARIANCE = 25.0
 # Of the difficulty, the discrimination and the similarity's kernels.
 _INITIAL_FACTOR_VARIANCES, _PRIOR_COUNTS = (0.1, 0.1, 0.01, 0.01, 0.01, 0.01), np.append(1, PRIOR_COUNTS)
-# The prior of a loading is 1 +/- 0.4.
-_LOADING_PRECISION = 6.0
+# The prior of a loading is 1 +/- 0.4. A reversal by more than a quarter of that halves all its later steps.
+_LOADING_PRECISION, _MAX_LOADING_REVERSAL = 6.0, 0.1
 # With less evidence, a surprising score is more likely noise or one firm's fault than a property of the region.
 _MIN_OUTLIER_SAMPLE_COUNT, _MIN_OUTLIER_FIRM_COUNT = 100, 3
 # Later steps of the outliers' variances are halved, because full ones can alternate with the leaves' own variance.
@@ -37,6 +37,7 @@ class RegionEffects:
     def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
         self._design, self._initial_scores, self._settings = design, initial_scores, settings
         self._factor_variances, self._update_count = np.tile(_INITIAL_FACTOR_VARIANCES, (LEVEL_COUNT, 1)), 0
+        self._loading_steps, self._loading_rates = np.zeros(design.model_count), np.ones(design.model_count)
         self._set_factors(np.ones(design.model_count), np.zeros(design.model_count))
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
@@ -100,6 +101,11 @@ class RegionEffects:
         scatter, information = (np.tensordot(variances[:, 0], sums, 1) for sums in (scatters, informations))
         information += _LOADING_PRECISION * np.eye(len(information))
         loadings = np.linalg.solve(information, scatter @ self.loadings + _LOADING_PRECISION)
+        # `information` is too low for a model that was tried only in extreme regions, so its steps would alternate.
+        steps = loadings - self.loadings
+        is_alternating = (steps * self._loading_steps < 0) & (np.abs(steps) > _MAX_LOADING_REVERSAL)
+        self._loading_steps, self._loading_rates = steps, self._loading_rates / (1 + is_alternating)
+        loadings = self.loadings + self._loading_rates * steps
         levels = (self._initial_scores + ROOT_VARIANCE * posterior.deviations[-1].gradients[0])[observed_models]
         contrasts[observed_models] = levels - levels.sum() / max(len(levels), 1)
         self._set_factors(loadings / np.sqrt(np.mean(loadings**2)), contrasts)
