@@ -108,6 +108,19 @@ the ten families changed by -0.4% to +1.0%, and RouterBench went from 0.7298 to 
 | A fifth of the tolerance | -3% on text and +1% on vectors, at twice the time |
 | Siblings in the prior that limits a model's sources | -2.5% on text, and -0.2% with 300 models. Its deviation falls to about a third, which would hold back a version that is far better than its predecessor. Not kept. |
 
+## Results
+
+| Models | Vectors | With stated families | Legal text | With stated families |
+|---|---|---|---|---|
+| 14 | 2.8 | 2.8 | 37.6 | 37.8 |
+| 100 | 16.6 | 16.7 | 61.2 | 61.4 |
+| 300 | 23.1 | 23.2 | 74.2 | 76.1 |
+
+The ratio of 100 models to 14 is 1.6 on legal text, which meets the aim, and 5.9 on vectors, which misses it. On seed 1 it was 1.9 and 4.3,
+and 2.5 on formulaic text. Legal text passes mainly because the embedding already costs 14 models so much. This is one reported world.
+
+A build with 14 models still takes about 1.3 times the CPU time of release 0.3.4, as before this work. Most of the difference is the linear term.
+
 ## Where the remaining regret is
 
 We had expected the winner's curse to grow with the pool. It did not: on vectors, the estimated contrasts between models have a slope of 1.00

@@ -37,7 +37,8 @@ class RegionEffects:
     def __init__(self, design: Design, initial_scores: Floats, settings: PolicySettings) -> None:
         self._design, self._initial_scores, self._settings = design, initial_scores, settings
         self._factor_variances, self._update_count = np.tile(_INITIAL_FACTOR_VARIANCES, (LEVEL_COUNT, 1)), 0
-        self._loading_steps, self._loading_rates = np.zeros(design.model_count), np.ones(design.model_count)
+        self._loading_steps: Floats = np.zeros(design.model_count)
+        self._loading_rates = np.ones(design.model_count)
         self._set_factors(np.ones(design.model_count), np.zeros(design.model_count))
         self.scores: Floats = np.zeros((design.region_count, design.model_count))
         self.variances: Floats = np.zeros_like(self.scores)
