@@ -37,6 +37,7 @@ Release 0.3.4 admitted a call while anything was left: with answers of 0.8, a bu
 
 The dearest call is in the store, so a restart gives the same answer. The price: where one call exceeds 1% of a budget, that budget can refuse before it is fully spent.
 In the closed-loop campaign, whose dearest call is 2% to 4% of a budget, refusals began at 97.3% to 99.9%. Its check had demanded 100% and set no upper limit, so it now checks both sides of the new rule.
+A review by a second model accepted that, and tightened the upper limit. It had allowed all growth of the dearest call since the budget was set, which in a first period is nearly a whole call. It now allows only that call's excess over the second dearest.
 
 ## Admission comes before the decision
 
@@ -46,6 +47,6 @@ So a request reserves for the dearest capable model, and shrinks that after the 
 ## What stays
 
 A lost machine's lease counts as spent. Take a worker whose last heartbeat is at time t. In one history it died at t. In another it was cut off at t, spent its lease on completions, and then lost its disk.
-The store holds the same bytes in both, and returning the lease breaks the budget in the second.
+The store holds the same bytes in both, and returning the lease breaks the budget in the second. A second model agrees, as long as completions continue during an outage.
 
 Release 0.3.4 kept a snapshot of the spend in a file, so that a lone gateway could start with a budget on a full disk, and run to its end. Now it runs to the end of its lease, and then answers 503.

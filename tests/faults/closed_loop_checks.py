@@ -141,7 +141,8 @@ def check_budget_is_kept(history):
         for change, end_time in zip(changes, [*(change.start_time for change in changes[1:]), math.inf], strict=False):
             start, end = np.searchsorted(times, [change.start_time, end_time])
             if change.when_budget_spent == "refuse" and start < end:
-                surprise = highest_costs[end - 1] - highest_costs[max(start - 1, 0)]
+                # Only the last call may exceed its estimate, which is the cost of the dearest other call.
+                surprise = highest_costs[end - 1] - max(highest_costs[max(start - 1, 0)], np.sort(costs[:end])[-2:][0])
                 if spends[end - 1] > max(1.01 * change.monthly_budget + surprise, spends[0]):
                     yield f"{change} ended at {spends[end - 1]} USD"
         for call in calls_by_node.get(state.node_name, ()):

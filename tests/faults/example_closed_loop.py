@@ -19,6 +19,7 @@ _ERASED_CLIENT = "label-erased"
 _SPENT = {"cost_weight": SPENT_COST_WEIGHT, "reasons": ("budget",)}
 _REFUSED = {"status": 402, "decision": None}
 _TWO_RECORDS = tuple(UsageRecord(key, 70, "b", KEPT_CLIENT, "1", 60, 20, 100, _COST, False) for key in ("s-8", "s-9"))
+_CHEAP_RECORD = replace(_TWO_RECORDS[0], decision_id="s-7", cost=0.01 * _COST)
 
 
 def add_call(
@@ -117,6 +118,9 @@ VIOLATIONS = {
         partial(add_call, call={"status": 402, "decision": None}),
         partial(add_call, call=_REFUSED, budget={"monthly_budget": 1.99 * _COST}),
         partial(add_call, state={"usage_records": _TWO_RECORDS}, budget={"monthly_budget": 1.9 * _COST}),
+        partial(
+            add_call, state={"usage_records": (_CHEAP_RECORD, *_TWO_RECORDS)}, budget={"monthly_budget": 1.9 * _COST}
+        ),
         partial(add_call, time=77, budget={"monthly_budget": _COST}),
         partial(add_call, time=77, budget={"monthly_budget": _COST}, decision=_SPENT),
         partial(add_call, budget={"when_budget_spent": "cheapest"}, decision=_SPENT),

@@ -78,6 +78,7 @@ def read_billed_usage(data_directory, store_url=None):
         ship_logs(store, data_directory)
         records = tuple(record for record in store.run(usage.list_records, "", 2**31) if record.outcome in outcomes)
     totals = list_monthly_totals(data_directory, store_url)
+    assert not [total for total in totals if total.cost and total.outcome not in outcomes]
     return records, sum(total.call_count for total in totals if total.outcome in outcomes)
 
 

@@ -26,6 +26,14 @@ def sample_blend(offsets, cost_factor=1.0, row_count=30_000):
     return Blend(header, queries, models, quality, estimates.cost[cells] * np.float32(cost_factor))
 
 
+def test_current_rules_recover_preferences_and_cost_level():
+    arrays = apply_blend(TABLE, sample_blend([0.6, -0.6, 0], cost_factor=2)).arrays
+    shifts = (arrays.quality_scores - TABLE.arrays.quality_scores).mean(axis=0)
+    np.testing.assert_allclose(shifts, [0.6, -0.6, 0, 0], atol=0.06)
+    np.testing.assert_allclose(arrays.costs[:, :3], 2 * TABLE.arrays.costs[:, :3], rtol=1e-3)
+    np.testing.assert_allclose(arrays.costs[:, 3], 2 * TABLE.arrays.costs[:, 3], rtol=0.01)  # The untried model.
+
+
 def test_preferences_and_cost_level_are_recovered():
     blend = sample_blend([0.6, -0.6, 0], cost_factor=2)
     blended = apply_released_rules(TABLE, blend)
@@ -37,18 +45,20 @@ def test_preferences_and_cost_level_are_recovered():
     assert (blended.header.version, blended.header.blend_digest) == (TABLE.header.version, blend.digest)
 
 
-def test_lenient_grader_does_not_favor_the_tried_models():
-    blended = apply_released_rules(TABLE, sample_blend([0.8, 0.8, 0.8]))
+@pytest.mark.parametrize("apply_rules", [apply_released_rules, apply_blend])
+def test_lenient_grader_does_not_favor_the_tried_models(apply_rules):
+    blended = apply_rules(TABLE, sample_blend([0.8, 0.8, 0.8]))
     np.testing.assert_allclose(blended.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.05)
 
 
-def test_blend_applies_to_a_later_table_with_other_regions_and_models():
+@pytest.mark.parametrize("apply_rules", [apply_released_rules, apply_blend])
+def test_blend_applies_to_a_later_table_with_other_regions_and_models(apply_rules):
     blend = sample_blend([1, -1, 0], row_count=3000)
     later = create_table_data(version=2, models=("new", "b", "a"), region_count=9, dimension=16, seed=5)
-    shifts = (apply_released_rules(later, blend).arrays.quality_scores - later.arrays.quality_scores).mean(axis=0)
+    shifts = (apply_rules(later, blend).arrays.quality_scores - later.arrays.quality_scores).mean(axis=0)
     assert shifts[1] < shifts[0] == 0 < shifts[2]
     unrelated = create_table_data(models=("x", "y"), dimension=16)
-    np.testing.assert_array_equal(apply_released_rules(unrelated, blend).arrays.costs, unrelated.arrays.costs)
+    np.testing.assert_array_equal(apply_rules(unrelated, blend).arrays.costs, unrelated.arrays.costs)
     with pytest.raises(EmbeddingSpaceError):
         apply_blend(create_table_data(dimension=32), blend)
 
