@@ -29,7 +29,7 @@ Without the exception for rotations, the second case gave 2,013.
 **What no rule can fix.** If the row left in an earlier round or with a rotation, only
 withholding every deleted or rotated row at each erasure would cover it, and for good, because no later log holds the label. We tried
 that. After a rotation, it removed all expired sums, which nothing can replace. So it was not kept, and
-`test_erasure_finds_a_relabeled_row_that_was_deleted_before_an_earlier_upload` is expected to fail. Erasing such a row by `--query-id` works.
+the limit is [inherent](erasure-log.md#what-nobody-recorded). Erasing such a row by `--query-id` works.
 
 **Cost.** A firm loses the sums of its unlabeled, rotated rows at its first erasure by client or matter.
 

@@ -9,6 +9,6 @@
 **Fix.** The side with fewer regions is exempt only if it has at least three sources.
 
 **Cost.** One or two true specialists have the same uploads, so they can be flagged and excluded, as in release 0.3.2.
-`test_one_or_two_specialists_decide_their_own_topic` is expected to fail for that reason.
+That is [inherent](builder-limits.md#second-opinion) if they report a success.
 
 **Test.** `test_false_specialists_are_flagged_and_do_not_win_their_topic`.

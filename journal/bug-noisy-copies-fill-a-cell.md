@@ -21,6 +21,9 @@ distribution, and the two logs are equal, but one must be withheld and the other
 for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. `test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries` is an
 expected failure in `tests/unit/client/test_known_leaks.py`.
 
+A second model does not accept this as inherent. The log's writer knows which rows are copies. The client releases them, although a [hold](row-identity.md) could withhold
+them reversibly and ask the firm. The test's log also differs from a compact topic: its original is at cosine 0.99 to all 200 copies, and no member of a topic is its center.
+
 **Failed attempt.** We raised the signature distance up to which members of a cell are copies. Any limit that stops them drops ordinary topics:
 
 | Limit | Trials of 40 in which 200 copies at 0.99 outweigh 8 other queries | Votes of 1,800 in topics at cosine 0.975 | At 0.92 |

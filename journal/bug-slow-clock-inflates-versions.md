@@ -16,4 +16,4 @@ The wall clock gives the same readings in two histories: it was behind and has b
 
 **What limits it.** One node or shared firm store that holds the lost table raises the alarm, and `admin recover` publishes above it. The lead over the clock is half of the time since the last publication before the slow clock's reading, which can be much more than the step: 2.6 days in the test, whose store is 5 days old.
 
-**Status.** It is one way in which the clock can be behind a lost version, and stands with that limit in `docs/guarantees.md`. The safe side is `test_version_from_after_a_slow_clock_raises_the_alarm_on_a_store_that_has_lost_it`.
+**Status.** It is one way in which the clock can be behind a lost version, and stands with that limit in `docs/guarantees.md`. A second model agrees: either answer lets a version fall in one of the two histories, and only once every copy of it is lost. The safe side is `test_version_from_after_a_slow_clock_raises_the_alarm_on_a_store_that_has_lost_it`.

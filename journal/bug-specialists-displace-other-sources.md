@@ -42,7 +42,7 @@ The rule now compares whole sides, and 20 shared samples beyond one region are a
 0.9 and 0.3. Three specialists in 8 of 30 topics fail on 6, also at the commit of the fix, so the second row above does not hold for the tests' generator. In each of those worlds, the 30 topics had only 28 or
 29 regions. The merged region shows both sides on what seem to be the same queries, so the difference becomes a firm effect. The other 22 topics then get 0.56 to 0.92 instead of 0.3, without a flag.
 Given those regions, the evidence equals that of two strict graders. A fix would have to change the clustering of every table, and we did not try one. Expected to fail:
-`test_one_or_two_specialists_decide_their_own_topic` and `test_three_specialists_do_not_decide_other_topics_if_a_region_merges_two_topics`.
+`test_two_specialists_that_report_a_failure_decide_their_own_topic` and `test_three_specialists_do_not_decide_other_topics_if_a_region_merges_two_topics`.
 
 **Tests.** `test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics`, `test_sources_without_a_common_topic_decide_their_own_topics`,
 `test_false_specialists_are_flagged_and_do_not_win_their_topic`, and on real processes

@@ -12,8 +12,7 @@ on regret was not measured. Members of released clusters are unaffected.
 
 ## Open
 
-Each has an expected failure in `tests/unit/client/test_known_leaks.py`: `test_crafted_table_does_not_show_whether_a_known_query_is_in_a_sum`,
-`test_backdated_prices_do_not_show_the_time_of_the_median_row_of_a_cell` and `test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_length`.
+The first is an expected failure, `test_crafted_table_does_not_show_whether_a_known_query_is_in_a_sum`. [Token sums](token-sums.md) later closed the other two.
 [Extreme costs](bug-extreme-cost-dominates-sum.md) are fixed.
 
 **A crafted table shows whether a known query is in a sum.** Any two sets of queries are linked by a chain of single replacements. So if no

@@ -23,3 +23,17 @@ A sum of squared scores would not separate the hard subject either, because a bi
 | Two sources with errors by topic displace three true ones | At most two firms are faulty | Screening also accepts any number of sources that are too high, and does not weigh the two explanations by topic |
 | One firm's scores of one model become too high | Its own periods differ, and the other firms' do not | It needs a further screening rule, and only the operator's flag is late |
 | A small firm passes for inverted after a loss in quality | Its reversed scores are far from the others' level | See [its entry](bug-quality-drop-reverses-small-firm.md) |
+
+## Second opinion
+
+A model that did not write these arguments accepts two of these cases. They stand in `docs/guarantees.md`.
+
+| Case | Inherent | Reason |
+|---|---|---|
+| One or two specialists that report a success | Yes | Both histories have at most two faulty firms, which could forge any further field. The builder takes the lower quality |
+| Two specialists that report a failure | No | The uploads are ambiguous, but the builder takes the unsafe side: 0.91 where the only two firms with evidence report 0.3 |
+| Ordinary scores from two of four sources | Yes | The two pairs are symmetric, and the builder takes the lower quality |
+| From two of five | No | History B needs three wrong sources. The second table rejects such an explanation, because at most two firms are faulty. If easy queries are the cause, the firms' routers know how they chose them |
+| Both rows on prices | No | The operator knows the list price, and the logs' writers knew the tokens |
+| A hard subject | No | The client has each row's score and embedding, so it can see the split. The summary loses it, which is a choice of the format |
+| Inverted new rows | No | A flag asks the operator to look, and is reversible. That is also right if every model has changed from q to 1 - q |

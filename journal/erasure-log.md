@@ -39,8 +39,10 @@ A row is uploaded as client A's. Its label is then changed to B and the row is d
 
 The client takes the safe side for deletions between the uploads before and after an erasure. For earlier ones, the firm can state the fact with `--query-id`.
 
-## Open: an erasure before the first upload with a new embedder
+A second model agrees that this is inherent. No process ever reads the new label, and by the erasure the row that held it is gone. Retiring every absent row's sums would lose data for good in the second history.
+
+## An erasure before the first upload with a new embedder
 
 A change of the embedder deletes the earlier one's cached vectors at the first upload, and that was taken to close the known issue of vectors that an erasure
-misses. A review (by a model) restored the test's original history, in which the erasure precedes that upload, and the old vector stays until then. No fix was
-tried. `test_erasure_deletes_earlier_vectors_of_another_text_or_directory` is a strict `xfail`.
+misses. A review (by a model) restored the test's original history, in which the erasure precedes that upload, and the old vector stayed until then.
+`test_erasure_deletes_earlier_vectors_of_another_text_or_directory` now passes for both orders.

@@ -62,3 +62,18 @@ the context), and a second search for the question above 1,024 bytes. One kernel
   number. Otherwise the client cannot tell the erased text from the same words about another party, which must be released. The
   node could, by embedding every text a second time with its names, for good. We chose not to, so this stays a known issue and
   is not inherent.
+
+## Privacy review
+
+A model that did not write this design looked for leaks. Its tests are in `tests/unit/router/test_text_record_leaks.py`.
+
+| Question | Result |
+|---|---|
+| Do the name hashes or the digest reach the coordinator? | No. Feedback that differed only in names and numbers gave equal centroids, and a summary has no field for a digest |
+| Does an erasure remove the excerpt and the digest from a node? | Yes, from every file of its data directory |
+| Is a feedback row free of names? | **No.** The excerpt gives the other words, so the unkeyed digest confirms a guess, at the cost of one fast hash each. The audit log's digest and vector alone give a guesser far less |
+| Does an erasure reach a stored decision ID? | **No.** The node's key stays, so the ID gives the labels and the excerpt, and by the row above the names. That was the reason against putting the raw question there |
+| Does the retention cover every copy? | **No.** The files of a node that has joined a shared store never expire, and their rows' retention starts again in the store |
+| `.fedrouter-uploads/` | It has sizes and unkeyed hashes of file names, and no erasure changes it. It stays in the firm |
+
+The three leaks are known issues. Leaving the excerpt and the digest out of the ID, for the audit log alone, would close the second, at the price of grades that outlive their audit record.

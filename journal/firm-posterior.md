@@ -122,3 +122,7 @@ Each has two histories with the same bytes, which need different answers.
    and those are the models' true scores. Safe side: the order stays (`test_grader_at_its_ceiling_keeps_the_order_of_the_models`).
 4. **A better model in a small region** (`bug-better-model-misses-queries.md`). Five firms each send one centroid and the same sums. In one history the model leads by 0.1 on every query. In the other it leads by 0.1 on
    average, with the slopes that it has in the neighboring regions, and trails on a part of the queries. The table gives that part to another model, which is right in the second history.
+
+**Second opinion,** from a model that did not write these arguments. Only the third is inherent, and stands in `docs/guarantees.md`: nobody has the score before the clipping.
+In the first, one answer keeps the firm level with its own router in both histories, which is no traffic before calibration. We decline it for its regret, so that is a
+trade-off. In the second, the firm knows its placeholders and can state them. In the fourth, the clients have the per-row scores that tell the histories apart.

@@ -66,6 +66,9 @@ cannot tell apart two histories that need different answers:
 | A crafted table shows whether a known query is in a sum | The operator made up a region with an extreme cost, and the offset must ignore it | The model does cost that much there, and an offset that ignores it leaves the selection bias in the table |
 | Backdated prices show a row's time | The operator moves a price's date to bisect, and the cost sum must not follow | The operator corrects a wrong date, and the sum must follow, or it is wrong by the price's factor |
 
+A second model accepts neither of the first two. [The copies](bug-noisy-copies-fill-a-cell.md) are known to the log's writer. The crafted table's histories do not have the same bytes,
+because the client holds the row's logged cost, which is extreme only in the second. And [a bound on the leak](bug-what-sums-still-reveal.md) is a matter of noise, which we decline for its regret.
+
 The third was wrong: the sum must follow the date, but need not follow each row. [Token sums](token-sums.md) closed it and the fourth.
 
 The fourth, two models' cost sums with answers of one length, is not of that kind: the client could see that the costs are proportional. Noise with the

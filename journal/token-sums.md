@@ -101,3 +101,7 @@ On RouterBench, whose logs have only input tokens, no variant fell, and one rose
 | With list prices but without tokens, a discount that all sources of a model have, and on no other | They pay half, and the others must expect twice their cost | Its answers are half as long for everyone |
 | Without tokens, the prompt's share of a cost | The firm's prompts are long and its answers short | The reverse. A request that states its length then has another price |
 | Without tokens, all prices are backdated into one upload | Its rows paid the doubled prices, so the table's costs must stay | They paid the old ones for requests of twice the length, so the costs must double |
+
+**Second opinion,** from a model that did not write these arguments. The pairs do have equal logs, but none is inherent: the firm knows its contract, and the log's writer knew the tokens.
+One fix also only moved its error. Without list prices, a discount of all of a model's sources had passed its test, and a discount on another model had failed. The uploads are equal, and the
+two have changed places, so `test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one` keeps that history as a strict `xfail`.

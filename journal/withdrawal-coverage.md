@@ -46,3 +46,5 @@ A rotation retires a cell once most of its rows have left, and strands the other
 | They were dropped to save space | The same | The cell stays, so that the other two count |
 
 A cell can only be sent whole, because a sum of the two survivors with new rows, beside the old sum, would break the rule that each evaluation is in one cell. The client takes the first answer.
+
+A second model does not accept this as inherent. The firm knows why it drops rows, and could state that once, as `--max-age-days` and `--expired-rounds` do for routed rows.

@@ -77,10 +77,15 @@ def test_erasure_finds_a_row_that_was_relabeled_and_then_deleted(tmp_path):
     assert summarize_log(rows[1:], **options).sizes.sum() < 400
 
 
-@mark_known_leak("no pass has read the new label, so the log equals one that lost a row of the first client")
-def test_erasure_finds_a_relabeled_row_that_was_deleted_before_an_earlier_upload(tmp_path):
+@pytest.mark.parametrize("remedy", ["query_id", "returned_row"])
+def test_relabeled_row_that_was_deleted_before_an_earlier_upload_is_unmatched_until_stated(tmp_path, remedy):
+    """No pass has read the new label, so the log equals one that lost a row of the first client."""
     rows, options = create_rows(400), {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
     for start in (0, 1):
         summarize_log(rows[start:], **options)
-    erase_rows(tmp_path, {"client": ["new owner of the first row"]})
+    assert erase_rows(tmp_path, {"client": ["new owner of the first row"]}).unmatched_identifier_count == 1
+    if remedy == "query_id":
+        erase_rows(tmp_path, {"query_id": [rows.query_id[0]]})
+    else:
+        summarize_log(rows[:1].replace_columns(client="new owner of the first row") + rows[1:], **options)
     assert summarize_log(rows[1:], **options).sizes.sum() < 400

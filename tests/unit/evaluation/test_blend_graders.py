@@ -98,12 +98,6 @@ def test_two_routed_models_that_always_get_the_lowest_grade_are_avoided(blend_ro
     assert np.argmax(logit(QUALITY) + compute_shifts(blend)) == 1
 
 
-@KNOWN_ISSUE
-def test_grader_at_its_ceiling_causes_no_preference(blend_rows):
-    rows = create_rows(8000)
-    assert_allclose(compute_shifts(blend_rows(rows.assign(quality=(rows.quality + 0.4).clip(0, 1)))), 0, atol=0.05)
-
-
 def test_firm_with_the_opposite_order_of_models_is_followed(blend_rows):
     quality = np.random.default_rng(1).random(4000) < np.tile(QUALITY[::-1], 1000)
     blend = blend_rows(create_rows(4000).assign(quality=1.0 * quality))

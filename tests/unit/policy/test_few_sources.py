@@ -256,12 +256,17 @@ def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(
     assert list(flags) == ["firm-02"]
 
 
-@pytest.mark.parametrize("payer_count", [2, 0])
-def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count):
+_NO_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a low price")
+
+
+@pytest.mark.parametrize(
+    ("payer_count", "models"), [(2, MODELS), (0, LISTED_MODELS), pytest.param(0, MODELS, marks=_NO_PRICE_MARK)]
+)
+def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count, models):
     """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
     summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
     summaries[:10] = [replace(summary, cost_sums=summary.cost_sums * [0.5, 0.5, 1]) for summary in summaries[:10]]
-    table, _ = build_with_flags(summaries, MODELS if payer_count else LISTED_MODELS)
+    table, _ = build_with_flags(summaries, models)
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
 
 
@@ -323,13 +328,11 @@ def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(coope
     assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the uploads equal those of an ordinary model that two sources overrate"
-)
-def test_two_of_four_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
-    summaries = create_pool_summaries(4, 2, quality_shift=0.22)
-    estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
-    assert estimate.quality == pytest.approx(POOL_QUALITIES[5] + 0.22, abs=0.05)
+def test_model_that_two_of_four_sources_find_outstanding_keeps_the_lower_quality():
+    """Either pair may be false. See journal/builder-limits.md."""
+    table, _ = build_with_flags(create_pool_summaries(4, 2, quality_shift=0.22), POOL)
+    assert table.estimate_models(None)["model-5"].quality == pytest.approx(POOL_QUALITIES[5], abs=0.05)
+    assert table.data.header.provisional_models == ("model-5",)
 
 
 @pytest.mark.parametrize(
@@ -363,15 +366,21 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, d
     assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.15)
 
 
-def check_specialist_estimates(specialist_count, other_count, specialty_count, topic_count, qualities, seed=0):
+def estimate_specialist_model(specialist_count, other_count, specialty_count, topic_count, qualities, seed):
     """The specialists tried `cheap` on the first `specialty_count` topics, and `other_count` firms on the rest."""
     cooperative, is_specialty = create_cooperative(topic_count, seed=seed), np.arange(topic_count) < specialty_count
     cooperative.quality[:, 0], counts = np.where(is_specialty, *qualities), np.full((20, topic_count, 3), 100)
     counts[:, :, 0] = 0
     counts[:specialist_count, is_specialty, 0], counts[-other_count:, ~is_specialty, 0] = 500, 200
     table, flags = build_with_flags([cooperative.create_summary(*entry) for entry in enumerate(counts)])
-    estimates = [table.estimate_models(center)["cheap"].quality for center in cooperative.centers]
-    assert estimates == pytest.approx(cooperative.quality[:, 0].tolist(), abs=0.08)
+    return [table.estimate_models(center)["cheap"].quality for center in cooperative.centers], flags
+
+
+def check_specialist_estimates(specialist_count, other_count, specialty_count, topic_count, qualities, seed=0):
+    estimates, flags = estimate_specialist_model(
+        specialist_count, other_count, specialty_count, topic_count, qualities, seed
+    )
+    assert estimates == pytest.approx(np.where(np.arange(topic_count) < specialty_count, *qualities), abs=0.08)
     assert flags == {}
 
 
@@ -385,10 +394,18 @@ def test_sources_without_a_common_topic_decide_their_own_topics(case):
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="their uploads equal those of false sources")
-@pytest.mark.parametrize(("specialist_count", "qualities"), [(1, (0.9, 0.3)), (2, (0.9, 0.3)), (2, (0.3, 0.9))])
-def test_one_or_two_specialists_decide_their_own_topic(specialist_count, qualities):
+def test_two_specialists_that_report_a_failure_decide_their_own_topic():
     for seed in range(10):
-        check_specialist_estimates(specialist_count, 5 - specialist_count, 1, 8, qualities, seed)
+        check_specialist_estimates(2, 3, 1, 8, (0.3, 0.9), seed)
+
+
+@pytest.mark.parametrize("specialist_count", [1, 2])
+def test_one_or_two_specialists_that_report_a_success_raise_no_other_topic(specialist_count):
+    """Their uploads equal those of false sources. See journal/builder-limits.md."""
+    for seed in range(10):
+        estimates, flags = estimate_specialist_model(specialist_count, 5 - specialist_count, 1, 8, (0.9, 0.3), seed)
+        assert estimates[1:] == pytest.approx([0.3] * 7, abs=0.08)
+        assert flags.keys() <= {f"firm-{index:02}" for index in range(specialist_count)}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a region with a topic of each side shows a firm effect")

@@ -493,3 +493,12 @@ def test_text_that_keeps_no_word_is_unfamiliar(tmp_path):
     ]
     (vector,) = load_embedder(resolve_embedder("default")).embed_texts(["Договор аренды."])
     assert fedrouter.build_table(summaries, world.model_specs).route(vector).is_unfamiliar
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the list does not outlive the texts")
+def test_rare_word_is_still_removed_after_a_rotation_leaves_few_texts(tmp_path):
+    rows = convert_to_feedback(create_rows(100, 2) + create_rows(5, 1, "walrus", client=None))
+    summarize_text_log(tmp_path, create_rows(400) + rows)
+    if "walrus" in filter_text(open_firm_log(tmp_path, create_rows(400) + rows), "the walrus lease"):
+        pytest.fail("the word stays before the rotation too")
+    assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
