@@ -24,6 +24,7 @@ Every worker leases every scope in advance, because a key's first call can come 
 
 During an outage, the first version admitted a call on any rest of a lease. With calls of 1.49 and four workers, a fault campaign ended 3 of about 10 key budgets of 18 at 19.02 to 20.30.
 The lease must now cover the scope's dearest call, and is sized for two. An idle worker did not know that cost, so a new dearest call is a second signal that renews idle leases.
+A key without any call still ended at 20.08, so there the lease must cover the whole reservation.
 
 ## The last call
 

@@ -44,6 +44,7 @@ def add_grades(
     connection: Connection,
     keys: Collection[str],
     select_rows: Callable[[Mapping[str, str], ErasedSet], Mapping[str, str]],
+    write_time: float | None = None,
 ) -> None:
     """`select_rows` gets the stored rows with `keys` and the erasures. It returns the rows to add, by key."""
     statement = select(_grades.c.key, _grades.c.content).where(bulk.is_in(connection, _grades.c.key, keys))
@@ -52,7 +53,10 @@ def add_grades(
     ):
         chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
         chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
-        rows = [(key, chunk, size + index, int(time.time()), new_rows[key]) for index, key in enumerate(new_rows)]
+        rows = [
+            (key, chunk, size + index, int(write_time or time.time()), new_rows[key])
+            for index, key in enumerate(new_rows)
+        ]
         bulk.insert_rows(connection, _grades, rows, "")
         bulk.insert_rows(connection, _chunks, [(chunk, size + len(rows), secrets.token_hex(8))], _SET_CHUNK)
 

@@ -112,17 +112,20 @@ def test_wait_for_a_call_that_never_ends_times_out(open_recorder, monkeypatch):
     asyncio.run(start_call(recorder, 0.1))
 
 
-def test_outage_admits_only_the_lease(open_recorder, firm_store, monkeypatch):
-    recorder = open_recorder(100, key_a=1000)
+def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monkeypatch):
+    write_records(firm_store, tmp_path, [create_record("first", 0.125, key="a")])
+    recorder = open_recorder(100.125, key_a=1000, key_b=100)
     with stop_store(firm_store), monkeypatch.context() as patch:
         wait_until(lambda: recorder.start_syncing().is_offline)
         patch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+        with pytest.raises(RetryLaterError, match="scope='key:b'"):  # Nothing shows what its calls cost.
+            asyncio.run(start_call(recorder, 5, Caller(key="b")))
         with pytest.raises(RetryLaterError, match="cannot renew"):
             asyncio.run(spend_budget(recorder, 5, 0.125, Caller(key="a")))
         # A process that starts now has no lease.
         with pytest.raises(RetryLaterError, match="cannot renew"):
             asyncio.run(start_call(open_recorder(100), 0.125))
-    wait_until(lambda: firm_store.run(usage.get_spend, get_month(time.time())) == {"firm": 0.875, "key:a": 0.875})
+    wait_until(lambda: firm_store.run(usage.get_spend, get_month(time.time())) == {"firm": 1, "key:a": 1, "key:b": 0})
     asyncio.run(start_call(recorder, 5))
 
 

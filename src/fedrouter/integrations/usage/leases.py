@@ -89,7 +89,7 @@ class Leases:
     def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
         """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
 
-        Without the store, a lease need only cover the scope's dearest call, because it can be below one reservation.
+        Without the store, a lease need only cover the scope's dearest call, if any, because a reservation is larger.
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
@@ -98,7 +98,7 @@ class Leases:
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
                 verdict, reservation.scope = Verdict.SPENT, scope
                 break
-            amount = min(reservation.amount, account.highest_cost) if is_offline else reservation.amount
+            amount = min(reservation.amount, (is_offline and account.highest_cost) or math.inf)
             if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
                 verdict, reservation.scope = Verdict.WAITING, scope
         reservation.verdict = verdict

@@ -174,7 +174,11 @@ class FeedbackFiles:
         is_unchanged = is_file_expired(data_directory, path.name, status.st_mtime, retention_seconds)
         return is_unchanged and path.stem < str(first_kept_day)
 
-    def _delete_expired_files(self, new_path: Path) -> None:
+    def delete_expired_files(self) -> None:
+        with _index_mutex:
+            self._delete_expired_files(None)
+
+    def _delete_expired_files(self, new_path: Path | None) -> None:
         for path in set(self._directory.glob("????-??-??.jsonl")) - {new_path} if self._retention_days else ():
             if delete_expired_file(path, functools.partial(self._is_expired, path)):
                 delete_clock_offset(self._data_directory, path.name)

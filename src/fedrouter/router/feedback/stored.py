@@ -52,7 +52,9 @@ class StoredFeedback:
             yield from map(str.encode, self._store.run(grades.read_chunk, chunk).values())
 
     def import_files(self) -> None:
-        """Copy the rows that the node wrote before it had this store. The files stay, as a log config may name them."""
+        """Copy the rows that the node wrote before it had this store. The files stay until they expire."""
+        if list_feedback_files(self._data_directory):
+            FeedbackFiles(self._data_directory, self._retention_days).delete_expired_files()
         if not (paths := list_feedback_files(self._data_directory)):
             return
         state_path, store_id = self._data_directory / _IMPORT_STATE_NAME, self._store.get_store_id()
@@ -65,12 +67,12 @@ class StoredFeedback:
                     with path.open("rb") as file:
                         entries = ((row, line.strip()) for line in file if (row := parse_row(line)))
                         while page := list(itertools.islice(entries, _IMPORT_ROW_COUNT)):
-                            self._add_rows(*zip(*page, strict=True))
+                            self._add_rows([row for row, _ in page], [line for _, line in page], path.stat().st_mtime)
                     sizes[key] = size
                     write_file_atomically(state_path, msgspec.json.encode(sizes))
 
     def _add_rows(
-        self, rows: Sequence[FeedbackRow | StoredEvaluation], lines: Sequence[bytes]
+        self, rows: Sequence[FeedbackRow | StoredEvaluation], lines: Sequence[bytes], write_time: float | None = None
     ) -> dict[int, FedRouterError]:
         errors: dict[int, FedRouterError] = {}
 
@@ -79,14 +81,14 @@ class StoredFeedback:
             indices = select_new_rows(rows, stored_rows, [erased_set, self._erasure_log.get_erased_set()], errors)
             return {key: lines[index].decode() for key, index in indices.items()}
 
-        self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows)
+        self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows, write_time)
         return errors
 
     def _run_daily_upkeep(self) -> None:
         """Each write deletes some expired rows, until none is left."""
         if (day := (now := get_retention_time(self._data_directory)) // 86_400) != self._upkeep_day:
             mark_recent_feedback(self._data_directory)
-            days = self._retention_days
+            FeedbackFiles(self._data_directory, days := self._retention_days).delete_expired_files()
             if not days or not self._store.run(grades.delete_expired_grades, now - 86_400 * days):
                 self._upkeep_day = day
 
