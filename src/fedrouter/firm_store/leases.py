@@ -3,6 +3,7 @@
 A lease is a `cap`: the total that its writer may have spent in one scope and month. A writer claims the higher of its
 cap and its cost. Caps change under this topic's lock, for which the commits of usage records do not wait.
 `open_count` and `waiting_count` are the writer's calls in progress, and its requests that wait for the scope.
+`known_cost` is its own count of its cost, which is the higher one after a restore of the store.
 """
 
 import time
@@ -52,6 +53,7 @@ class LeaseRow(NamedTuple):
     cap: float
     open_count: int
     waiting_count: int
+    known_cost: float
 
 
 _SET_LEASES = bulk.format_upsert(spend, bulk.format_replacements(LeaseRow._fields[2:]))
@@ -89,13 +91,14 @@ def _read_states(connection: Connection, writer_id: str, keys: Collection[Accoun
     def sum_where(condition: ColumnElement[bool], value: ColumnElement[float]) -> ColumnElement[float]:
         return func.sum(case((condition, value), else_=0))
 
-    is_other, held = (
-        spend.c.writer_id != writer_id,
-        case((spend.c.cap > spend.c.cost, spend.c.cap - spend.c.cost), else_=0),
-    )
+    def compute_rest(cost: ColumnElement[float]) -> ColumnElement[float]:
+        return case((spend.c.cap > cost, spend.c.cap - cost), else_=0)
+
+    is_other = spend.c.writer_id != writer_id
+    held = compute_rest(case((spend.c.known_cost > spend.c.cost, spend.c.known_cost), else_=spend.c.cost))
     statement = select(
         spend.c.month, spend.c.scope, sum_where(~is_other, spend.c.cost), func.max(spend.c.highest_cost),
-        sum_where(is_other, spend.c.cost + held),
+        sum_where(is_other, spend.c.cost + compute_rest(spend.c.cost)),
         *(sum_where(is_other & IS_LIVE, value) for value in (held, spend.c.open_count, spend.c.waiting_count)),
     )  # fmt: skip
     months, scopes = map(set, zip(*keys, strict=True))

@@ -72,7 +72,7 @@ totals = Table(
     *_define_columns(UsageTotal),
     Index("usage_totals_period", "period"),
 )
-# Only a row's own writer changes it while that lives. `firm_store/leases.py` explains the last three columns.
+# Only a row's own writer changes it while that lives. `firm_store/leases.py` explains the last four columns.
 spend = Table(
     "usage_spend",
     TOPIC.metadata,
@@ -80,7 +80,7 @@ spend = Table(
     Column("call_count", BigInteger, server_default="0"),
     *(Column(name, Double, server_default="0") for name in ("cost", "highest_cost")),
     Column("peak_time", BigInteger, server_default="0", index=True),  # When `highest_cost` last rose.
-    Column("cap", Double, server_default="0"),
+    *(Column(name, Double, server_default="0") for name in ("cap", "known_cost")),
     *(Column(name, BigInteger, server_default="0") for name in ("open_count", "waiting_count")),
     Index("usage_spend_waiting", "waiting_count"),
 )

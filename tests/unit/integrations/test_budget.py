@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from sqlalchemy import select
+from sqlalchemy import select, update
 
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import RetryLaterError
@@ -147,6 +147,16 @@ def test_thousands_of_scopes_have_leases_before_an_outage(open_recorder, firm_st
     with stop_store(firm_store):
         wait_until(lambda: recorder.start_syncing().is_offline)
         asyncio.run(asyncio.wait_for(start_call(recorder, 1, Caller(key="4999")), 20))
+
+
+def test_running_writers_keep_a_budget_spent_after_a_restore_of_the_store(open_recorder, firm_store, monkeypatch):
+    monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 10)
+    recorder = open_recorder(1)
+    assert asyncio.run(spend_budget(recorder, 1, 0.5)) == 2
+    recorder.start_syncing().commit_now()
+    statement = update(usage.spend).values(cost=0)
+    firm_store.run(usage.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount))
+    assert asyncio.run(spend_budget(open_recorder(1), 1, 0.5)) == 0
 
 
 def test_spent_budget_stays_spent_during_an_outage(open_recorder, firm_store):

@@ -54,19 +54,7 @@ def test_stored_decision_id_reveals_nothing_after_an_erasure(open_router, tmp_pa
     assert record is None or "breach the lease" not in record.excerpt
 
 
-@pytest.mark.parametrize(
-    "is_shared",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=[
-                pytest.mark.replicated,
-                pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a lone node deletes its files"),
-            ],
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=pytest.mark.replicated)])
 def test_feedback_file_expires_also_after_its_node_joins_a_shared_store(open_router, request, tmp_path, is_shared):
     with open_router() as router:
         router.record_feedback(router.route_text(TEXT).decision_id, 1, 0.01)

@@ -177,7 +177,7 @@ class Leases:
         for key, state in states.items():
             account = self._accounts[key]
             cap = _renew_account(account, state, bool(waiting_counts[key]), writer_count, now)
-            rows.append(LeaseRow(*key, cap, account.open_count, waiting_counts[key]))
+            rows.append(LeaseRow(*key, cap, account.open_count, waiting_counts[key], account.spent))
         return Renewal(rows, granted, self.limits)
 
     def finish_renewal(self, renewal: Renewal, is_committed: bool) -> None:
