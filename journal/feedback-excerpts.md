@@ -71,7 +71,7 @@ A model that did not write this design looked for leaks. Its tests are in `tests
 |---|---|
 | Do the name hashes or the digest reach the coordinator? | No. Feedback that differed only in names and numbers gave equal centroids, and a summary has no field for a digest |
 | Does an erasure remove the excerpt and the digest from a node? | Yes, from every file of its data directory |
-| Is a feedback row free of names? | **No.** The excerpt gives the other words, so the unkeyed digest confirms a guess, at the cost of one fast hash each. The audit log's digest and vector alone give a guesser far less |
+| Is a feedback row free of names? | **No.** The excerpt gives the other words, so the unkeyed digest confirms a guess, at the cost of one fast hash each. |
 | Does an erasure reach a stored decision ID? | **No.** The node's key stays, so the ID gives the labels and the excerpt, and by the row above the names. That was the reason against putting the raw question there |
 | Does the retention cover every copy? | **No.** The files of a node that has joined a shared store never expire, and their rows' retention starts again in the store |
 | `.fedrouter-uploads/` | It has sizes and unkeyed hashes of file names, and no erasure changes it. It stays in the firm |

@@ -130,7 +130,7 @@ class SqliteDatabase:
                 yield connection
         except (IntegrityError, ProgrammingError):
             raise
-        except OSError as error:
+        except (OSError, sqlite3.OperationalError) as error:  # `_create_file` bypasses SQLAlchemy.
             raise StoreUnavailableError(f"SQLite failed: {error}") from error
         except DatabaseError as error:
             raise StoreUnavailableError(f"SQLite failed: {error.orig}") from error
