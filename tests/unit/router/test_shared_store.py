@@ -2,8 +2,10 @@
 
 import functools
 import multiprocessing
+import os
 import shutil
 import signal
+import threading
 import time
 
 import pytest
@@ -11,15 +13,17 @@ import pytest
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.firm_store.controls import wait_for_nodes
-from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
 from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
+from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
-from tests.support.routing import create_embeddings
+from tests.support.routing import create_blend, create_embeddings
 from tests.unit.router.test_stored_formats import CREDENTIALS, DATA_DIRECTORY, FIXTURE_DIRECTORY
 
 pytestmark = pytest.mark.replicated
@@ -64,6 +68,25 @@ def test_forked_children_route_and_their_records_reach_the_store(publisher, open
     confirmation = wait_for_nodes(router.store, "audit_revision", 60)
     report = replay_store(router.store, publisher.credentials, confirmation.follower_ids)
     assert (report.replayed_count, report.gaps, confirmation.silent_nodes) == (20, [], [])
+
+
+def test_erasure_during_the_download_of_a_blend_leaves_the_download_intact(
+    publisher, tmp_path, postgres_database_url, monkeypatch
+):
+    def erase_then_replace(*paths):
+        eraser.start()
+        eraser.join(0.5)
+        replace_file(*paths)
+
+    settings = NodeSettings(credentials=publisher.credentials, data_directory=tmp_path, store_url=postgres_database_url)
+    eraser = threading.Thread(target=BlendStore(tmp_path).redact_records, args=[ErasureEntry()])
+    with settings.store as store:
+        publish_blend(store, blend := create_blend(publisher.publish_table(1)))
+        replace_file = os.replace
+        monkeypatch.setattr(os, "replace", erase_then_replace)
+        BlendExchange(settings).exchange_blend(blend.digest)
+    eraser.join()
+    assert settings.get_blend_path().read_bytes() == blend.to_bytes()
 
 
 def test_paused_store_stops_neither_decisions_nor_a_restart(publisher, open_router, postgres_server):

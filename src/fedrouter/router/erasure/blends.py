@@ -119,7 +119,8 @@ class BlendStore:
         if (path := self._data_directory / BLEND_FILE_NAME).exists():
             return erase_blend_rows(path, entry, self._filter, dry_run)
         if not dry_run:
-            delete_partial_files(self._data_directory, BLEND_FILE_NAME)
+            with lock_directory(self._data_directory):  # Waits for a download from the firm store.
+                delete_partial_files(self._data_directory, BLEND_FILE_NAME)
         return 0
 
 

@@ -9,7 +9,7 @@ from fedrouter.firm_store import blend as blend_topic
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches, merge_entries
-from fedrouter.formats.files import write_file_atomically
+from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.router.erasure.blends import BlendFilter, remove_rows
 from fedrouter.router.erasure.log import open_erasure_log
@@ -76,12 +76,14 @@ class BlendExchange:
         store, signature = self._settings.store, get_file_signature(self._path)
         if stored_digest not in (None, self._digest) or (stored_digest and signature is None):
             stored_digest, content = store.run(blend_topic.load_blend)
-            entries = open_erasure_log(self._settings.data_directory).read_entries()
-            if (blend := _remove_erased_rows(Blend.from_bytes(content) if content else None, entries)) is None:
-                self._path.unlink(missing_ok=True)
-            elif signature is None or self._path.read_bytes() != blend.to_bytes():
-                write_file_atomically(self._path.resolve(), blend.to_bytes())
-            signature = get_file_signature(self._path)
+            # An erasure would otherwise delete the partial file, or write the earlier blend back over this one.
+            with lock_directory((path := self._path.resolve()).parent):
+                entries = open_erasure_log(self._settings.data_directory).read_entries()
+                if (blend := _remove_erased_rows(Blend.from_bytes(content) if content else None, entries)) is None:
+                    path.unlink(missing_ok=True)
+                elif not path.exists() or path.read_bytes() != blend.to_bytes():
+                    write_file_atomically(path, blend.to_bytes())
+                signature = get_file_signature(path)
         elif signature is not None and (signature != self._signature or stored_digest is None):
             try:
                 blend = load_blend(self._path)
