@@ -106,7 +106,10 @@ def read_blocks(connection: Connection) -> Blocks:
 def change_firm_blocks(
     connection: Connection, added_models: Collection[str], removed_models: Collection[str]
 ) -> Blocks:
-    _write_blocks(connection, blocks := change_blocks(read_blocks(connection), added_models, removed_models))
+    """A repeated unblock succeeds, because its first attempt may have committed and then failed to reach the nodes."""
+    blocks = read_blocks(connection)
+    removed_models = [model for model in removed_models if model not in blocks or blocks[model].is_blocked]
+    _write_blocks(connection, blocks := change_blocks(blocks, added_models, removed_models))
     return blocks
 
 

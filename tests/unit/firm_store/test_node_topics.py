@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from fedrouter.errors import InvalidInputError
 from fedrouter.firm_store import audit, blend, controls, files
 from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
@@ -59,6 +60,14 @@ def test_nodes_lists_converge_and_lift_no_block(firm_store):
     # A node on an old disk does not bring back a block that the firm has lifted.
     firm_store.run(controls.change_firm_blocks, (), expected_models)
     assert not any(get_blocked_models(firm_store.run(controls.adopt_node_blocks, blocks)) for blocks in node_lists)
+
+
+def test_unblock_can_be_repeated_and_refuses_a_model_that_was_never_blocked(firm_store):
+    firm_store.run(controls.change_firm_blocks, ["a"], ())
+    for _ in range(2):
+        assert not get_blocked_models(firm_store.run(controls.change_firm_blocks, (), ["a"]))
+    with pytest.raises(InvalidInputError, match="not blocked"):
+        firm_store.run(controls.change_firm_blocks, (), ["typo"])
 
 
 def test_version_floor_does_not_fall_when_a_lagging_node_records_its_table(firm_store):
