@@ -117,7 +117,8 @@ the ten families changed by -0.4% to +1.0%, and RouterBench went from 0.7298 to 
 | 300 | 23.1 | 23.2 | 74.2 | 76.1 |
 
 The ratio of 100 models to 14 is 1.6 on legal text, which meets the aim, and 5.9 on vectors, which misses it. On seed 1 it was 1.9 and 4.3,
-and 2.5 on formulaic text. Legal text passes mainly because the embedding already costs 14 models so much. This is one reported world.
+and 2.5 on formulaic text. Legal text passes mainly because the embedding already costs 14 models so much. This is one reported world, measured
+before the linear directions were ordered by the queries' covariance.
 
 A build with 14 models still takes about 1.3 times the CPU time of release 0.3.4, as before this work. Most of the difference is the linear term.
 

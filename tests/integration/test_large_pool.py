@@ -40,6 +40,7 @@ def test_new_version_takes_its_familys_profile_on_topics_where_nobody_has_tried_
         RouterClient([cluster.routers[0].url], token=cluster.routers[0].token) as node,
     ):
         admin.add_model("next", family="f98", effort="high")
+        assert admin.list_models()[:-1] == tuple(POOL)
         all_credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(FIRM_COUNT)})
         admin.open_round()
         for index, (name, credentials) in enumerate(all_credentials.items()):

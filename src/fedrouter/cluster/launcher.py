@@ -133,10 +133,11 @@ def stop_cluster(directory: PathLike) -> list[str]:
 
 def _format_model(model: ModelSpec) -> str:
     """Return the model's entry in `coordinator init --models`."""
+    attributes = "".join(f" {key}={value}" for key in ("family", "effort") if (value := getattr(model, key)))
     if model.input_price is None and model.output_price is None:
-        return model.name
+        return model.name + attributes
     cached_part = "" if model.cached_input_price is None else f"/{model.cached_input_price}"
-    return f"{model.name}={model.input_price}/{model.output_price}{cached_part}"
+    return f"{model.name}={model.input_price}/{model.output_price}{cached_part}{attributes}"
 
 
 def _create_settings(directory: Path, given_settings: dict[str, Any]) -> ClusterSettings:

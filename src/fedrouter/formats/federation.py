@@ -1,5 +1,6 @@
 """Settings, limits and identifiers that every member of a federation shares."""
 
+import re
 import time
 from collections.abc import Iterable
 from typing import Annotated
@@ -36,6 +37,7 @@ Digest = Annotated[str, msgspec.Meta(pattern=r"^[0-9a-f]{64}\Z")]
 NonNegativeInteger = Annotated[int, msgspec.Meta(ge=0, le=2**53)]
 # USD per million tokens.
 TokenPrice = Annotated[float, msgspec.Meta(ge=0, le=1e6)]
+_ATTRIBUTE_PATTERN = re.compile(r"\s+(family|effort)=(\S+)")
 
 
 class EmbeddingSpace(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -130,9 +132,13 @@ class ModelSpec(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 def parse_model_list(text: str) -> tuple[ModelSpec, ...]:
-    """Parse comma-separated entries, each `NAME` or `NAME=INPUT_PRICE/OUTPUT_PRICE[/CACHED_INPUT_PRICE]`."""
+    """Parse comma-separated entries, each `NAME` or `NAME=INPUT_PRICE/OUTPUT_PRICE[/CACHED_INPUT_PRICE]`.
+
+    ` family=FAMILY` and ` effort=EFFORT` may follow.
+    """
     models = []
     for entry in filter(None, map(str.strip, text.split(","))):
+        fields, entry = dict(_ATTRIBUTE_PATTERN.findall(entry)), _ATTRIBUTE_PATTERN.sub("", entry)
         name, separator, prices = entry.rpartition("=")
         try:
             input_price, output_price, *rest = map(float, prices.split("/", 2)) if separator else (None, None)
@@ -141,7 +147,7 @@ def parse_model_list(text: str) -> tuple[ModelSpec, ...]:
                 f"model={entry!r}, expected NAME or NAME=INPUT_PRICE/OUTPUT_PRICE, optionally with /CACHED_INPUT_PRICE"
             ) from error
         all_prices = input_price, output_price, rest[0] if rest else None
-        models.append(ModelSpec(name.strip() if separator else entry, None, (), *all_prices))
+        models.append(ModelSpec(name.strip() if separator else entry, None, (), *all_prices, **fields))
     return parse_model_pool(models)
 
 

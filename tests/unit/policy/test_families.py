@@ -9,6 +9,7 @@ from scipy.linalg import eigvalsh
 from scipy.special import expit
 
 from fedrouter import ModelSpec, build_table
+from fedrouter.formats.federation import parse_model_list
 from fedrouter.policy.builder.model.linear import LinearEffects
 from fedrouter.policy.builder.model.similarity import Similarity
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS
@@ -55,6 +56,13 @@ def test_variant_takes_its_siblings_profile_in_the_topics_that_it_lacks(statemen
     table = build_table([create_summary(cooperative, index, pool, counts, qualities, 1e-3) for index in range(6)], pool)
     errors = [table.estimate_models(center)["m0"].quality for center in cooperative.centers[45:]] - qualities[45:, 0]
     assert np.sqrt(np.mean(errors**2)) < qualities[:, 0].std() / 2
+
+
+def test_model_list_states_families_and_efforts():
+    assert parse_model_list("a=1/4 family=x  effort=high, b effort=low") == (
+        ModelSpec("a", input_price=1, output_price=4, family="x", effort="high"),
+        ModelSpec("b", effort="low"),
+    )
 
 
 def test_untried_model_starts_from_its_family_and_gets_no_traffic():
