@@ -61,7 +61,8 @@ We first took the third highest ratio as the new price. With 400 firms, some sma
 made 61% of the ideal move in one round and 77% in two (seed 301). With the median step it made 107% and 102%, on seed 302.
 
 We meant to delete the guessing of discounts. Logs without `output_tokens` still need it, and feedback that gives only a cost is such a log. Replacing the estimate of a prompt's paid share by a plain half left a cost 44% too high after a cut of
-the input price alone, so it came back. What went is the guess for models without a list price.
+the input price alone, so it came back. So did the guess for models without a list price. Without it, one of two tests with equal uploads passed instead of the other, and the
+error became a price that is too low, which attracts every firm's traffic.
 
 ## The blend
 
@@ -89,7 +90,8 @@ Regret times 1,000 of the first table with the blend, for 100 firms on vectors a
 | Both, and none logs tokens | 15.0, 14.9 | 13.6, 13.6 | 11.2%, 11.2% |
 | Discounts on untried models too | 17.7, 18.2 | 12.4, 12.4 | 12.7%, 12.8% |
 
-The gain is nearly all the blend's. We expected more of the builder, but screening had already kept these discounts out of the shared table: its regret at list prices was 15.4, and is now 15.3, as without discounts. On legal text with both (seed 301), regret went from 56.5 to 55.1, with stated prices from 59.0 to 55.1, and the error from 6.7% to 1.8%.
+The gain is nearly all the blend's. We expected more of the builder, but screening had already kept these discounts out of the shared table: its regret at list prices was 15.4, and is now 15.3, as without discounts. Over nine rounds with 24 firms (`benchmarks.year --size tiny`, seed 301), mean regret fell by 5% to 6% in each of `unchanged`, `prices`, `unentered-prices` and `expiry`.
+On legal text with both (seed 301), regret went from 56.5 to 55.1, with stated prices from 59.0 to 55.1, and the error from 6.7% to 1.8%.
 On RouterBench, whose logs have only input tokens, no variant fell, and one rose by 0.0002.
 [Decisions](../docs/decisions.md#a-firms-own-prices) has the figures of the reported seeds.
 

@@ -256,12 +256,10 @@ def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(
     assert list(flags) == ["firm-02"]
 
 
-_NO_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a low price")
+_NO_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a discount")
 
 
-@pytest.mark.parametrize(
-    ("payer_count", "models"), [(2, MODELS), (0, LISTED_MODELS), pytest.param(0, MODELS, marks=_NO_PRICE_MARK)]
-)
+@pytest.mark.parametrize(("payer_count", "models"), [(2, MODELS), (0, LISTED_MODELS), (0, MODELS)])
 def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count, models):
     """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
     summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
@@ -276,7 +274,7 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
         (0.5, 0, LISTED_MODELS),
         (1, 0, LISTED_MODELS),
         (1, 1, MODELS),
-        (1, 0, MODELS),
+        pytest.param(1, 0, MODELS, marks=_NO_PRICE_MARK),
     ],
 )
 def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cost_factor, payer_count, models):

@@ -151,22 +151,23 @@ def complete_costs(
 
     Nothing, or far less than the list price, is a model's price only if at least half of all firms report it, or the
     tokens of more firms than may be false. Otherwise the model costs what its list price implies, or as much as the
-    most expensive model. Dollar costs also lose the log `discounts` [M], as far as a list price confirms them.
+    most expensive model. Dollar costs also lose the log `discounts` [M], up to what a list price implies.
     """
     list_prices, is_replaced = prices.values, ~costs.any(axis=0)
     is_reference = (list_prices > 0) & ~is_replaced
     expected_costs = costs.max(axis=1, keepdims=True) * (list_prices != 0)
-    is_unknown = prices.is_unpriced & is_replaced
+    is_unknown, factors = (
+        prices.is_unpriced & is_replaced,
+        np.exp(np.minimum(discounts, -np.log(_MIN_LIST_PRICE_SHARE))),
+    )
     if is_reference.any():
         implied_costs = np.median(costs[:, is_reference] / list_prices[is_reference], axis=1)[:, None] * list_prices
         expected_costs = np.where(list_prices > 0, implied_costs, expected_costs)
         is_replaced |= costs.sum(axis=0) < _MIN_LIST_PRICE_SHARE * implied_costs.sum(axis=0)
-        factors = np.minimum(np.exp(discounts), implied_costs.sum(axis=0) / np.maximum(costs.sum(axis=0), MIN_COST))
-        has_discount = (factors > _MIN_DISCOUNT_FACTOR) & ~is_replaced & ~prices.has_token_costs
-        expected_costs, is_replaced = (
-            np.where(has_discount, costs * factors, expected_costs),
-            is_replaced | has_discount,
-        )
+        max_factors = implied_costs.sum(axis=0) / np.maximum(costs.sum(axis=0), MIN_COST)
+        factors = np.where(list_prices < 0, factors, np.minimum(factors, max_factors))
+    expected_costs = np.where(is_replaced, expected_costs, costs * factors)
+    is_replaced |= (factors > _MIN_DISCOUNT_FACTOR) & ~prices.has_token_costs
     is_replaced &= ~prices.has_token_costs | (design.firm_counts[-1] <= 2 * MAX_FAULTY_FIRM_COUNT)
     is_replaced &= expected_costs.any(axis=0) & (is_unknown | (2 * design.firm_counts[-1] < design.firm_count))
     return np.where(is_replaced, expected_costs, costs), is_replaced
