@@ -1,5 +1,7 @@
 # Firms that lose to their own router
 
+`firm-posterior.md` and `adaptive-calibration.md` continue this entry.
+
 **Found by** the project's year benchmark. **Reduced by about half, and still open.** Regrets are times 1,000.
 
 **How it showed.** Where firms' best models differ, 53 of 960 firm-rounds lost significantly to the firm's own router: four tuning

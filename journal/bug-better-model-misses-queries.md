@@ -1,5 +1,7 @@
 # A better model gets under 94% of a small region
 
+`firm-posterior.md` has the two histories that the uploads cannot separate.
+
 **Found by** the project's thin-region benchmark. **Open.**
 
 **How it shows.** A cheap model is better by 0.1 on every query of a small region, with 500 samples from 5 firms. In `heterogeneous` on seed 305 it gets 93.5% of the traffic, against the promised 94%.

@@ -1,5 +1,7 @@
 # The blend believed a small inverted log, and placeholders after one real grade (partly fixed)
 
+`firm-posterior.md` replaced the screening below.
+
 **Found by** an independent tester (a model), on real processes.
 
 **How it showed.** With 1,000 inverted binary grades, 81% to 100% of a firm's traffic went to the worst model. With 20,000 scores of 0.9

@@ -108,6 +108,26 @@ priors: such a firm must otherwise be ordinary. The two earlier slope tests and 
 less the models whose real scores contradict it. Without that exception, the conflict went into the grader's coefficients and tilted the models by up to 0.36.
 This fixes placeholders beside a few real grades. For the rest, the firm states `placeholder_scores`.
 
+## Results on other seeds
+
+`python -m benchmarks.year.every_firm` and `python -m benchmarks.year`, with and without `--released-blend`. Cells hold regret, the worst firm's, and the count behind.
+
+| Case | Release 0.3.4 | Now | After 200 grades |
+|---|---|---|---|
+| 1,200 differing firms, 400 per world (seeds 301 to 303) | 45.5, 182, 9 | 36.4, 189, 6 | 10.0, 57, 2; 8 with the same grades |
+| 200 such firms with 2,000 to 200,000 rows | 44.8, 167, 3 | 34.5, 124, 3 | |
+| Nine other families, 540 firms | 1 behind | Within 0.4% in each, 1 behind | 0.4% to 11% lower, 1 behind; 3 with the same grades |
+| Six rounds of 60 differing firms (seeds 301, 302), all graded; 720 firm-rounds | 26.3, 103, 18 | 24.5, 90, 33 | |
+| The same with 1% graded | 52.1, 199, 26 | 46.6, 157, 37 | |
+| Six rounds of 60 firms that are alike (seed 301) | 10.3 | 10.4 | |
+| RouterBench, five rounds, two seeds (loss against its reference) | -3.1 | -3.3 | |
+
+The six-round runs of seed 301 are from before the builder's change for large pools. **The targets for firms behind are missed**: 0.1% with 200 grades, and none from 20,000 rows on, where 2 of 99 are.
+With 60 firms, more firm-rounds are behind than before, at less regret. The lead ignores the table's own errors, which are large there; a lead that subtracts them is the next thing to try.
+
+A model that is lucky on 15 samples from 2 firms got 0.0% of its region in 48 trials, with the shared table and with a third firm's blend. With the blend of a firm that had 7 of those samples, it got 0.0% where firms are alike,
+and 0.9% where they differ (0.04% with 0.3.4).
+
 ## Limits that no rule removes
 
 Each has two histories with the same bytes, which need different answers.

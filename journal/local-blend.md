@@ -1,5 +1,7 @@
 # The local blend
 
+The rules below are those of releases up to 0.3.4. `firm-posterior.md` replaced them.
+
 ## Problem
 
 In the simulated family where each firm has its own preference for each model, the shared table beat only 41 of 60
