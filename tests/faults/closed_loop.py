@@ -32,7 +32,7 @@ from fedrouter.router.audit.reader import find_erased_records, read_records
 from fedrouter.router.audit.segments import list_segments, read_header
 from tests.faults import closed_loop_traffic as traffic
 from tests.faults.completions import MONTHLY_BUDGET
-from tests.faults.firms import MARKER, QUALITY_STEP, create_log_rows, create_texts, find_marker
+from tests.faults.firms import MARKER, create_log_rows, create_texts, find_marker
 from tests.faults.history import Anomaly, BudgetChange, Fault, FirmNodeState, LabelErasure
 from tests.faults.node_requests import send_request
 from tests.faults.observer import probe_token
@@ -160,7 +160,7 @@ class _Firm:
         self._credentials.save(self._credentials_path)
         (directory / "token").write_text(secrets.token_hex())
         columns = {"query": create_texts(len(rows), MARKER, 2), "model": rows["model"], "cost": rows["cost"]}
-        columns |= {"quality": QUALITY_STEP * np.round(rows["quality"].to_numpy() / QUALITY_STEP)}
+        columns |= {"quality": traffic.GRADE_STEP * np.round(rows["quality"].to_numpy() / traffic.GRADE_STEP)}
         pq.write_table(pa.table(columns | {"client": [traffic.KEPT_CLIENT] * len(rows)}), directory / "log.parquet")
         paths = [self._data_directory / name / "feedback" for name in (traffic.GATEWAY_NAME, traffic.PLUGIN_NAME)]
         for path in paths:

@@ -34,7 +34,10 @@ COST_WEIGHTS, HIGH_COST_WEIGHT = (10.0, 50.0), 1e5
 INTERRUPTED_MODEL = "c"
 INPUT_TOKENS, CACHED_TOKENS, OUTPUT_TOKENS = 60, 20, 100
 KEPT_CLIENT, EXCLUDED_CLIENT = "label-kept", "label-excluded"
-# Added to the grades that are excluded or will be erased. Any mean of two other grades is a multiple of QUALITY_STEP.
+# Every grade of the log, the callers and the judge is a multiple of this. The ledger averages the grades of one query,
+# and texts with nearly equal vectors are one query. A mean of up to three is then still a multiple of QUALITY_STEP.
+GRADE_STEP = 6 * QUALITY_STEP
+# Added to the grades that are excluded or will be erased.
 QUALITY_MARK = 2**-12
 CHAT_PATH, RESPONSES_PATH, MESSAGES_PATH = "/v1/chat/completions", "/v1/responses", "/v1/messages"
 _LONG_PROMPT = "Follow the house style. " * 3000
@@ -208,7 +211,7 @@ class Caller:
         is_erasable = client not in (None, KEPT_CLIENT, EXCLUDED_CLIENT)
         if not is_erasable and random.random() < 0.8:
             return None
-        quality = random.choice([6, 12]) * QUALITY_STEP + (client != KEPT_CLIENT) * QUALITY_MARK
+        quality = random.choice([1, 2]) * GRADE_STEP + (client != KEPT_CLIENT) * QUALITY_MARK
         fields = {"decision_id": decision.decision_id, "quality": quality}
         fields |= {"cost": min(decision.expected_cost, 0.03)} if node["name"] == PLUGIN_NAME else {}
         response = send_request(node, "POST", "/v1/feedback", None, json=fields)
