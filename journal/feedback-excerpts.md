@@ -77,3 +77,13 @@ A model that did not write this design looked for leaks. Its tests are in `tests
 | `.fedrouter-uploads/` | It has sizes and unkeyed hashes of file names, and no erasure changes it. It stays in the firm |
 
 The three leaks are known issues. Leaving the excerpt and the digest out of the ID, for the audit log alone, would close the second, at the price of grades that outlive their audit record.
+
+Two of the three stay open. Files now expire on a joined node. These options were considered for the others, and none was built:
+
+| Leak | Option | Obstacle |
+|---|---|---|
+| Digest | Key it with the federation's public key | That would pass the test, but every member has that key |
+| Digest | Key it with the key of the decision IDs | A client that reads copied feedback lacks that key, and could no longer link a row to its logged text |
+| Digest | A secret for each firm, which reaches its client and its nodes with their credentials | It would protect copies of feedback, though not a whole data directory. The name hashes need the key too, and it must survive a new token. This is the next step |
+| ID | The excerpt only in the audit log | Clients send a grade to the node that a hash of the ID names, so with n nodes only one grade in n would enter an upload |
+| ID | A key for each client, which an erasure deletes | Nodes that share only a token derive their key, so it cannot be deleted. It needs the firm store, and a write before each new client's first decision |

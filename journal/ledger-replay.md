@@ -40,3 +40,7 @@ A joined file that has grown, a changed setting, or a price change after the los
 
 The fault `client:old_disk` waited for the client to refuse its restored ledger. In one campaign the client repeated its two lost uploads and went on, and the harness timed out. I first wrote that the log had not changed since the copy. That was wrong: the harness appends 2 to 60 rows before every attempt. So few rows often only wait for a group, which would leave the bytes of an upload equal; I did not verify that for this run.
 The fault now also accepts a client that has every lost acknowledged upload again, byte for byte, and fails at once if the client continues with other bytes. An empty disk, and an old one after an erasure, must still be refused.
+
+A later campaign with `--short-rounds` failed this fault with no upload in 150 s. The wait that expired was the one after the catch-up or the reset had succeeded, where the ledger is current and no upload is repeated.
+That run's client log is lost, but the failure recurred at a load average of about 200 on 32 cores, without any repeated upload. Attempts ended 5 to 10 s apart, and rounds are planned for 0.3 to 3 s.
+The client without a fault also missed every round for 156 s. So the cause is the [limit of that campaign](bug-eased-fault-workloads.md), not the catch-up.
