@@ -128,3 +128,13 @@ counting only linearly independent members, but real German shares hundreds of w
 
 **A round costs what is new.** The counts of the leading segments that two passes found unchanged are cached, so each file is counted twice and then never again. Counts
 that only ever grow would be simpler, but would miss a relabeled row, and a repeated upload would get other bytes. Rotating out the oldest file, or an erasure, counts everything again.
+
+**A log that rotation leaves small.** Below 300 texts, rare words stay, because nearly every word is then rare. A firm whose log fell below that lost the rule for its new rows.
+
+| Option | Outcome |
+|---|---|
+| The ledger records that the log was once large | The rule then removes most words of a small log, and their groups are frozen for good |
+| Keep the counts of rotated texts | No erasure could subtract them. The cache is also not in the ledger's copy, so a repeated upload would differ |
+| The ledger keeps hashes of the 4,096 most frequent words that a large log kept unthinned | Chosen, at most 16 KB. In a small log, any other word needs 6 uses |
+
+An erasure empties that set, because a word can be frequent only in the erased rows. Until the log is large again, every rare word outside the glossary is then removed.

@@ -22,10 +22,10 @@ def run_variant(variant: str, world, firm_index: int):
     embedder = load_public_embedder()
     lexicon = create_lexicon(embedder.word_filter)
 
-    def create_changed_list(counts: WordCounts):
+    def create_changed_list(counts: WordCounts, earlier_common_words: bytes | None):
         general_words = lexicon.is_term if "no-glossary" in options else lexicon.is_general
         with mock.patch.object(counts._lexicon, "is_general", general_words):
-            word_lists.append(word_list := create_word_list(counts))
+            word_lists.append(word_list := create_word_list(counts, earlier_common_words))
         max_row = 0 if "no-list" in options else 1 if "firm-wide" in options else len(word_list.keep_rates)
         np.minimum(word_list.word_rows, max_row, out=word_list.word_rows)
         return word_list

@@ -180,6 +180,10 @@ class FileLogSource(LogSource, Protocol):
         """Accept a cost of 0 for each model that has ever had list prices of 0."""
         ...
 
+    def get_common_words(self) -> bytes | None:
+        """Return a new value for `LedgerHeader.common_words`, if the passes so far have shown one."""
+        ...
+
     def hash_erased_texts(self) -> set[int]:
         """Return a hash of each text that the passes so far have read with an erased identifier."""
         ...

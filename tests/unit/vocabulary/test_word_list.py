@@ -495,10 +495,19 @@ def test_text_that_keeps_no_word_is_unfamiliar(tmp_path):
     assert fedrouter.build_table(summaries, world.model_specs).route(vector).is_unfamiliar
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the list does not outlive the texts")
 def test_rare_word_is_still_removed_after_a_rotation_leaves_few_texts(tmp_path):
     rows = convert_to_feedback(create_rows(100, 2) + create_rows(5, 1, "walrus", client=None))
     summarize_text_log(tmp_path, create_rows(400) + rows)
-    if "walrus" in filter_text(open_firm_log(tmp_path, create_rows(400) + rows), "the walrus lease"):
-        pytest.fail("the word stays before the rotation too")
+    assert filter_text(open_firm_log(tmp_path, create_rows(400) + rows), "the walrus lease") == "the lease"
+    assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
+    # A pass over the small log does not end the rule.
+    summarize_text_log(tmp_path, rows)
+    assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"
+
+
+def test_word_that_was_common_before_a_rotation_stays_until_an_erasure(tmp_path):
+    rows = create_rows(100, 2) + create_rows(2, 3, "walrus", client=None)
+    summarize_text_log(tmp_path, create_rows(400) + create_scattered_rows("walrus") + rows)
+    assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the walrus lease"
+    erase_rows(tmp_path / "state", {"client": ["C1-0"]})
     assert filter_text(open_firm_log(tmp_path, rows), "the walrus lease") == "the lease"

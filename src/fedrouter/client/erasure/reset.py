@@ -33,7 +33,7 @@ from fedrouter.formats.federation import ModelSpec, get_time_ms
 from fedrouter.formats.files import PathLike
 from fedrouter.http.transport import CoordinatorConnection
 
-_FIELDS_KEPT_BY_RESET = ("releases", "erasures", "barred_text_hashes", "has_exclusions")
+_FIELDS_KEPT_BY_RESET = ("releases", "erasures", "barred_text_hashes", "has_exclusions", "common_words")
 
 
 class ResetReport(msgspec.Struct, frozen=True):

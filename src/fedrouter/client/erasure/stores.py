@@ -71,6 +71,9 @@ class LedgerRecords:
         # Once the erased rows have left the log, only these digests keep a repeat of their text from a hosted embedder.
         text_digests = CacheRecords(self._cache_directories).find_records(entry).text_digests
         header.add_erasures([entry, ErasureEntry(text_digests=text_digests)])
+        if entry.identifiers and header.common_words:
+            # A word may be frequent only in the erased rows. The next pass over a large log records the others again.
+            header.common_words = b""
         kinds = {kind for kind, _ in entry.identifiers}
         header.passes_since_erasure |= {kind: 0 for kind in LABEL_BITS if kind in kinds}
         if entry.identifiers:

@@ -160,6 +160,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `erasures` are the entries of the state directory's erasure log that this ledger has applied. Nodes receive only
     those with identifiers, because a text's digest confirms a guess of it.
     `row_identity` is the firm's declaration at the latest pass, and `text_key` the key of `Ledger.text_digests`.
+    `common_words` holds a 32-bit hash of each frequent word of the latest log that was large enough to show them.
     """
 
     firm_id: str | None = None
@@ -177,6 +178,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     passes_since_erasure: dict[IdentifierKind, int] = {}
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
+    common_words: bytes | None = None
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
 

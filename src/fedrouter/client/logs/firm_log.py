@@ -40,5 +40,5 @@ def open_filtered_log(
         erased_set=ErasedSet([*header.erasures, *store.erasure_log.read_entries()]),
         earlier_models=header.models,
     )
-    source.unfiltered_space = header.find_unfiltered_space()
+    source.unfiltered_space, source.earlier_common_words = header.find_unfiltered_space(), header.common_words
     return source

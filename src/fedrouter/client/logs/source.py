@@ -108,6 +108,7 @@ class FileLog:
         self._fetch_file: Callable[[str], bytes] | None = None
         self.earlier_models: Sequence[str] = ()
         self.unfiltered_space: EarlierSpace | None = None
+        self.earlier_common_words: bytes | None = None
         self._word_counts_path: Path | None = None
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
@@ -153,7 +154,12 @@ class FileLog:
             fingerprints = [
                 entry + erased_digests for entry in self._compute_fingerprints((), self.embedder.embedding_space, False)
             ]
-        return create_word_list(self.embedder.word_filter, self.config, self._read_words, fingerprints, cache_path)
+        word_filter, common_words = self.embedder.word_filter, self.earlier_common_words
+        return create_word_list(word_filter, self.config, self._read_words, fingerprints, cache_path, common_words)
+
+    def get_common_words(self) -> bytes | None:
+        """Return `WordList.common_words`, or None if no pass has needed the list."""
+        return word_list.common_words if (word_list := vars(self).get("word_list")) else None
 
     def omit_word_list(self) -> "FileLog":
         """Return this log with the vectors on which nodes route, for a result that stays in the firm.

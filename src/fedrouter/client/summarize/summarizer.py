@@ -45,7 +45,13 @@ from fedrouter.client.ledger.retirement import (
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
-from fedrouter.client.log_source import DescribedLogSource, LogSource, get_row_identity, set_default_embedder
+from fedrouter.client.log_source import (
+    DescribedLogSource,
+    FileLogSource,
+    LogSource,
+    get_row_identity,
+    set_default_embedder,
+)
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
@@ -262,6 +268,8 @@ def create_summary(
     declare_row_identity(ledger, get_row_identity(source, settings))
     sizes = get_ledger_sizes(ledger)
     read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
+    if isinstance(source, FileLogSource) and (common_words := source.get_common_words()) is not None:
+        ledger.header.common_words = common_words
     withhold_cut_queries(ledger, source)
     withdraw_unembedded_queries(ledger, source)
     if ledger.evaluations.values["is_routed"].any():

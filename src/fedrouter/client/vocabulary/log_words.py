@@ -47,7 +47,7 @@ def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
 
 def create_word_list(
     word_filter: WordFilter, config: LogConfig, read_segments: Callable[[range], Iterable[BatchWords]],
-    fingerprints: Sequence[bytes], cache_path: Path | None,
+    fingerprints: Sequence[bytes], cache_path: Path | None, earlier_common_words: bytes | None,
 ) -> WordList:  # fmt: skip
     """`fingerprints` has one entry for each segment of the log.
 
@@ -76,7 +76,7 @@ def create_word_list(
     add_segments(range(stable_count, len(hashes)))
     counts.add_parties(parties := list(_read_parties(config)))
     counts.add_parties((name for name in parties if len(split_words(name)) == 1), is_forced=True)
-    for warning in (word_list := counts.create_word_list()).list_warnings():
+    for warning in (word_list := counts.create_word_list(earlier_common_words)).list_warnings():
         logger.warning("%s", warning)
     return word_list
 

@@ -29,6 +29,8 @@ _MIN_RATE_RATIO = 3
 _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 # A word with fewer uses is removed. That needs a log with this many distinct texts.
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
+# The ledger keeps this many of the most frequent words, for a log that rotation leaves with fewer texts.
+_MAX_COMMON_WORD_COUNT = 4096
 # A repeated text is found by its digest's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
 
@@ -104,7 +106,8 @@ class WordCounts:
     def _get_arrays(self) -> dict[str, Array]:
         return {name: value.reshape(-1) for name, value in vars(self).items() if isinstance(value, np.ndarray)}
 
-    def create_word_list(self) -> WordList:
+    def create_word_list(self, earlier_common_words: bytes | None = None) -> WordList:
+        """`earlier_common_words` are the `common_words` of the latest list that had them."""
         lexicon, text_count = self._lexicon, int(self._text_counts[0].sum())
         is_general, use_counts = lexicon.is_general, self._use_counts[0].sum(axis=1, dtype=np.int64)
         used = np.flatnonzero(use_counts)
@@ -125,8 +128,11 @@ class WordCounts:
         is_concentrated, is_rare = np.zeros_like(is_general), (use_counts < _MIN_USE_COUNT) & ~is_general
         is_concentrated[used] = np.any(keep_rates.max(axis=2) == 0, axis=1)
         np.minimum(keep_rates[:, 1], matters.thin_buckets(is_named), out=keep_rates[:, 1])
-        # So small a log does not show the firm's vocabulary, and its texts would lose most of their words.
-        is_rare &= text_count >= _MIN_TEXT_COUNT and 2 * use_counts[is_rare].sum() < use_counts.sum()
+        shows_vocabulary = text_count >= _MIN_TEXT_COUNT and 2 * use_counts[is_rare].sum() < use_counts.sum()
+        if not shows_vocabulary:
+            # Without an earlier vocabulary, the texts of so small a log would lose most of their words.
+            is_rare &= earlier_common_words is not None
+            is_rare &= ~np.isin(lexicon.word_hashes, np.frombuffer(earlier_common_words or b"", "<u4"))
         conditions = {
             RemovalReason.PARTY: (self._is_party & ~lexicon.is_term & ~is_ordinary) | self._is_forced,
             RemovalReason.CAPITALIZED: (self._name_counts.sum(axis=1) >= np.maximum(use_counts, 1)) & ~is_ordinary,
@@ -145,9 +151,12 @@ class WordCounts:
         word_rows[used[is_thinned]] = 2 + np.arange(np.count_nonzero(is_thinned))
         constant_rates = np.ones((2, *keep_rates.shape[1:])) * [[[1]], [[0]]]
         keep_rates = np.concatenate([constant_rates, keep_rates[is_thinned]])
+        common = np.flatnonzero((word_rows == 0) & ~is_general & (use_counts > 0))
+        common = common[np.argsort(-use_counts[common], kind="stable")[:_MAX_COMMON_WORD_COUNT]]
         return WordList(
-            self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1)
-        )
+            self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1),
+            np.sort(lexicon.word_hashes[common]).tobytes() if shows_vocabulary else None,
+        )  # fmt: skip
 
 
 def _is_concentrated(top_uses: Array, top_texts: Array, other_uses: Array, other_texts: Array) -> Array:

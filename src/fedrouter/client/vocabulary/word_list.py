@@ -7,6 +7,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import xxhash
 
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
 from fedrouter.embedders.words import WordTable
@@ -62,6 +63,7 @@ class Lexicon:
         # The allowlist states that these are no names: function words, requests and legal terms.
         self.is_term = np.array([not all(map(str.islower, entry)) for entry in word_filter.forms_by_word.values()])
         self.is_term &= np.array([word.upper() != word for word in self.indices])
+        self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in self.indices), "<u4")
         self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, self.indices), np.bool_)
 
 
@@ -87,6 +89,7 @@ class WordList(NamedTuple):
     keep_rates: Array
     uses: Mapping[str, WordUse]
     sparse_share: float  # Of the texts, those that lose most words to the allowlist.
+    common_words: bytes | None  # For `LedgerHeader.common_words`, or None if the log is too small to show them.
 
     def list_warnings(self) -> list[str]:
         warning = (
