@@ -140,7 +140,7 @@ class FirmFaultInjector(FaultInjector):
 
     @contextlib.contextmanager
     def _record_restore(self):
-        start_time, self.workload.keeps_client_disk = time.monotonic(), True
+        start_time, self.workload.is_store_restored = time.monotonic(), True
         yield
         self.workload.writer.record_event(StoreRestore(start_time=start_time, end_time=time.monotonic()))
 

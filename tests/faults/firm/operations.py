@@ -29,8 +29,8 @@ class Operations:
         self.directory, self.store_url, self.writer, self._admin = directory, store_url, writer, admin
         self.state_directory, self._stop_event = directory / "state", threading.Event()
         self._completed_start_times = {}
-        # Set before the store loses writes, because the ledger must then survive elsewhere.
-        self.keeps_client_disk = False
+        # Set before the store loses writes, because the client must then keep its disk.
+        self.is_store_restored = False
 
     def run_command(self, *arguments, accepted_statuses=(0,)):
         """Repeat the command while it exits 75, and return its JSON output."""
@@ -40,7 +40,9 @@ class Operations:
         command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--store-url={self.store_url}", "--json"]
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
-        if result.returncode == _RETRY_EXIT_STATUS:
+        # Until the nodes have refilled a new database, a command cannot tell it from a mistyped one.
+        is_refilling = self.is_store_restored and "the firm store holds no table" in result.stderr
+        if result.returncode == _RETRY_EXIT_STATUS or is_refilling:
             raise RetryLaterError(description)
         assert result.returncode in accepted_statuses, description
         return json.loads(result.stdout)
@@ -62,7 +64,7 @@ class Operations:
             self._try_command("client", "upload", "log.parquet", *options)
             return rounds[0].round_id
 
-        if not self.keeps_client_disk:
+        if not self.is_store_restored:
             self.lose_client_disk()
         options = "--log-config=log.toml", "--credentials=firm.json", f"--state-directory={self.state_directory}"
         start_time, round_id = time.monotonic(), _repeat_call(upload_log)
