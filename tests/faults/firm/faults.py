@@ -17,6 +17,7 @@ from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.integrations.shared_memory import find_volatile_path
 from tests.faults.firm.history import STORE_ROLE, Restart
 from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
+from tests.faults.firm.service_checks import MAX_LOST_AUDIT_SECONDS
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
 from tests.faults.processes import ProcessControl, erase_third_floors, is_ready
@@ -24,7 +25,7 @@ from tests.faults.recording_proxy import LinkFault
 from tests.support.cluster import wait_until
 
 NODE_FAULT_KINDS = ("kill", "kill_child", "pause", "partition", "lost_replies", "reboot", "old_disk", "empty_disk")
-NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss")
+NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_without_commands")
 # Appended to a fault's kind.
 OUTAGE_SUFFIX = "+outage"
 _COORDINATOR_NAME = "coordinator-0"
@@ -146,6 +147,12 @@ class FirmFaultInjector(FaultInjector):
 
     def inject_reboot(self, names, seconds):
         self.inject_kill(names, seconds, is_reboot=True)
+
+    def inject_disk_loss_without_commands(self, names, seconds):
+        """Only the node's periodic upload can have saved its audit log."""
+        with self.workload.suspend_commands():
+            time.sleep(MAX_LOST_AUDIT_SECONDS + 2)
+            self.inject_empty_disk(names, 0)
 
     def inject_partition(self, names, seconds):
         with self._fail_link(names, LinkFault.PARTITIONED):

@@ -28,7 +28,7 @@ class Operations:
     def __init__(self, directory, store_url, admin, writer):
         self.directory, self.store_url, self.writer, self._admin = directory, store_url, writer, admin
         self.state_directory, self._stop_event = directory / "state", threading.Event()
-        self._completed_start_times = {}
+        self._completed_start_times, self._block_lock, self._erasure_lock = {}, threading.Lock(), threading.Lock()
         # Set before the store loses writes, because the client must then keep its disk.
         self.is_store_restored = False
 
@@ -77,12 +77,16 @@ class Operations:
         """Each step of the blocks adds one that the disks from before it lack."""
 
         def move_block(models):
-            blocked_models = self._change_control("block", models[0], "router", "block", models[0])["blocked_models"]
-            if models[1] in blocked_models:
-                self._change_control("unblock", models[1], "router", "unblock", models[1])
+            with self._block_lock:
+                blocked_models = self._change_control("block", models[0], "router", "block", models[0])[
+                    "blocked_models"
+                ]
+                if models[1] in blocked_models:
+                    self._change_control("unblock", models[1], "router", "unblock", models[1])
 
         def erase_matter(matter):
-            self._change_control("erase", matter, "client", "erase", f"--matter={matter}", "--unattributed=keep")
+            with self._erasure_lock:
+                self._change_control("erase", matter, "client", "erase", f"--matter={matter}", "--unattributed=keep")
 
         def revoke_key(user):
             self._change_control("revoke", user, "gateway", "key", "revoke", f"--user={user}")
@@ -108,6 +112,12 @@ class Operations:
         """Return once a block, an erasure, a revocation and a round have all begun and ended during this call."""
         start_time = time.monotonic()
         wait_until(lambda: min(self._completed_start_times.values()) > start_time, RECOVERY_TIMEOUT_SECONDS)
+
+    @contextlib.contextmanager
+    def suspend_commands(self):
+        """Let no block or erasure run. Each makes the nodes send their audit records at once."""
+        with self._block_lock, self._erasure_lock:
+            yield
 
     def record_anomaly(self, description):
         self.writer.record_event(Anomaly(description=description, end_time=time.monotonic()))

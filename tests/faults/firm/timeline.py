@@ -10,7 +10,8 @@ from tests.faults.timeline import group_by
 # A running worker polls the store twice a second. This allows for a busy machine, and for a reconnection.
 POLL_ALLOWANCE_SECONDS = 10
 _ISOLATING_KINDS = ("partition", "lost_replies", "partitioned_kill", "partitioned_disk_loss")
-_INTERRUPTING_KINDS = ("kill", "kill_child", "pause", "reboot", "old_disk", "empty_disk", *_ISOLATING_KINDS[2:])
+_INTERRUPTING_KINDS = ("kill", "kill_child", "pause", "reboot", "old_disk", "empty_disk", "partitioned_kill")
+_INTERRUPTING_KINDS += ("partitioned_disk_loss", "disk_loss_without_commands")
 
 
 def overlaps(event, intervals, seconds_after=0):

@@ -1,0 +1,60 @@
+# Checking a firm's history
+
+## Problem
+
+The firm store makes several gateways one service. Its authors tested each fault that they had thought of, one at a time and mostly without
+other traffic. `tests/faults/firm/` was written apart from the product, from the list of promises below.
+
+## The promises
+
+| Promise | Check |
+|---|---|
+| A completed call is billed to its user, team, client and matter, at the provider's cost. It is lost only with a disk that could not reach the store, and the report then lists a gap | `check_completed_calls_are_billed_to_their_user_and_matter` |
+| It is billed once. A call that broke off is billed too, unless its disk was lost | `check_each_delivery_has_one_usage_record`, `check_report_counts_each_record_once` |
+| A budget of the firm, a team or a key holds within 1% of what the provider bills, and refuses only when it is spent | `check_budgets_hold`, `check_budgets_refuse_only_when_spent` |
+| Any gateway accepts any grade, and an acknowledged one is kept once | `check_every_grade_is_accepted`, `check_acknowledged_grades_are_kept_once` |
+| Only calls on the failed machine fail, also without store or coordinator, and a cut stream does not look complete | `check_only_calls_on_a_failed_machine_fail`, `check_cut_streams_do_not_look_complete` |
+| Conversations and tool exchanges keep their model on any gateway | `check_conversations_and_tool_exchanges_keep_their_model` |
+| A node's version never falls. On an old or empty disk it serves the firm's version, also during a coordinator outage | `check_versions_never_fall`, `check_rebooted_nodes_serve_the_firms_version` |
+| A block holds once its command ends, and a revoked key stays revoked. A restarted node has both from its first answer | `check_blocks_hold`, `check_revoked_keys_are_refused` |
+| The judge gets no erased text, and no table or file keeps an erased label, grade or earlier query | `check_erased_text_is_not_sent_to_the_judge`, `check_erased_matters_are_not_stored` |
+| A lost disk takes at most 5 s of the audit log, the replay lists that gap, and the rest replays | `check_audit_log_loses_only_its_last_seconds` |
+| The ledger survives the client's disk and a failover | `check_ledger_has_every_upload`. Each upload starts on an empty disk |
+
+## Decisions
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What a budget is compared with | The provider's own record of each call | The store's sums, which lack exactly the calls that a fault loses |
+| When budgets run out | 150 keys in turn, each good for about 5 s | One budget for the run. It ends once, and rarely during a fault |
+| How to see that a model is remembered | Only the first turn is restricted, to a random model | Comparing free choices, which mostly agree anyway |
+| Partitions | A TCP proxy per node and store server, which holds bytes or closes in place of a reply | A packet filter, which needs root and cannot lose only a commit's reply |
+| Old disks | The kill waits until a block, an erasure, a revocation and a round have followed the copy | A fixed delay, after which the old disk may lack nothing |
+| Times | Three allowances for a busy machine: 10 s for a running worker to read a change that no command confirmed, 2 s to reconnect, 2 s for a judge's call in transit. A restarted node gets none | None at all. The product promises a polling rate, not a deadline |
+| A store from a backup | A subset of the checks, for what the nodes give back | Excusing each lost write in each check |
+
+## Bugs in the product
+
+| Finding | Cause |
+|---|---|
+| Three erasures under traffic left 254 log entries of 960 KB, and took 16, 28 and 85 s | Each node extended every other node's entry by its own links |
+| After a kill, 21 of 21 cut streams ended as normal HTTP replies | A request with `Connection: close` got no chunks, so the close marked the end |
+| Keys spent up to 20.52 of 18 around outages of the store | An offline worker admitted one call on any rest of a lease |
+| After that fix, still 20.52 of 18.10 | A key without an earlier call had no dearest call for the lease to cover |
+
+## Mistakes in the harness
+
+- 157 follow-ups left their model, rightly. The first turn had been forced onto a poor model, which the default limit for long prompts then excluded.
+- One more left because the blend had learned the mock's high prices for some models only. All now have the same prices from the start.
+- A block ends a hold, which the check at first did not allow for.
+- The check of early refusals could not fail, because the firm's own budget overlaps every fault and excused them all. Its corrupted history showed that.
+- A kill was timed at its end, so the calls that it had cut seemed to precede it.
+- An upload that exits 75 may have completed its round, and the repeat then waited for a round that nobody opened.
+
+## Not covered
+
+- A real power loss, full disks and clock steps in a firm; a partition between the store's own servers; two faults at once, except with the coordinator.
+- The Responses and Messages APIs, the LiteLLM plug-in, an in-process `Router`, rate limits, allowed providers, several endpoints, failing providers and reloads.
+- Erasure by client or decision ID, and its effect on uploads, blends and a hosted embedder. The other campaigns and `tests/integration/test_ledger_copy.py` have these.
+- That a client's upload is sent only after its ledger is copied, and a lone machine's catch-up from a backup.
+- The amount of a lost lease, and the turn of a month.
