@@ -31,6 +31,7 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | Partitions | A TCP proxy per node and store server, which holds bytes or closes in place of a reply | A packet filter, which needs root and cannot lose only a commit's reply |
 | Old disks | The kill waits until a block, an erasure, a revocation and a round have followed the copy | A fixed delay, after which the old disk may lack nothing |
 | Times | Three allowances for a busy machine: 10 s for a running worker to read a change that no command confirmed, 2 s to reconnect, 2 s for a judge's call in transit. A restarted node gets none | None at all. The product promises a polling rate, not a deadline |
+| The machine's own disk | A probe records each `fsync` over 2 s, which then counts as an outage of the store and permits `audit_failed` | Trusting the refusal's text. Three unrelated clusters once refused in the same 8 s, but a false stall would read the same |
 | A store from a backup | A subset of the checks, for what the nodes give back | Excusing each lost write in each check |
 
 ## Bugs in the product
@@ -41,6 +42,19 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | After a kill, 21 of 21 cut streams ended as normal HTTP replies | A request with `Connection: close` got no chunks, so the close marked the end |
 | Keys spent up to 20.52 of 18 around outages of the store | An offline worker admitted one call on any rest of a lease |
 | After that fix, still 20.52 of 18.10 | A key without an earlier call had no dearest call for the lease to cover |
+| After a restore of the store, 52 requests of spent keys waited 60 s for 503 instead of getting 402 | The restored spend was below the workers' own |
+
+## Planted bugs
+
+Five bugs were planted together in a copy of the product, at 30 requests a second.
+
+| Planted bug | Reported |
+|---|---|
+| A reply does not wait for its record's commit | 13 completed calls without a record, in 3 lost gateway disks |
+| Conversations are not looked up in the store | 174 turns on another model |
+| The judge ignores erasures | 64 calls |
+| A starting node skips the store's blocks | 9 answers of a blocked model |
+| The audit log is sent once a minute | Nothing at first, because every block and erasure makes the nodes send it. The fault `disk_loss_without_commands` was added, and found 254 lost records |
 
 ## Mistakes in the harness
 

@@ -9,6 +9,7 @@ import itertools
 import json
 import subprocess
 import sys
+import threading
 import time
 from pathlib import Path
 
@@ -27,7 +28,7 @@ from fedrouter.simulation.model_server import create_embedder_settings
 from fedrouter.simulation.world import create_world
 from tests.faults.firm.callers import MIN_PROMPT_SIZE, Key, LoadSettings
 from tests.faults.firm.checker import print_report
-from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_floor_directory
+from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_floor_directory, record_disk_stalls
 from tests.faults.firm.final_state import read_final_state
 from tests.faults.firm.history import JUDGE_MODEL, FirmSetup
 from tests.faults.firm.operations import Operations
@@ -143,6 +144,7 @@ def run_campaign(arguments):
     budgets = {f"user:{user}": key_budget for user in _LIMITED_USERS}
     budgets |= {"firm": arguments.firm_budget, f"team:{_LIMITED_TEAM}": (_LIMITED_TEAM_SIZE - 0.5) * key_budget}
     writer.record_event(FirmSetup(budgets=budgets))
+    threading.Thread(target=record_disk_stalls, args=(writer,), daemon=True).start()
     models, config_path = tuple(world.models[:_MODEL_COUNT]), directory / "gateway.toml"
     simulation_command = "gateway", "simulate-models", f"--firms={_WORLD_FIRM_COUNT}", "--port=0", "--json"
     with (

@@ -54,6 +54,7 @@ def describe_load(timeline):
         "lost_audit_records": sum(
             c.decision_id not in timeline.final_state.audit_records for c in timeline.decided_calls
         ),
+        "disk_stall_seconds": round(sum(stall.end_time - stall.start_time for stall in timeline.disk_stalls)),
         "calls_that_avoided_a_model": sum(bool(call.avoided_models) for call in calls),
         "incomplete_calls": dict(failures.most_common()),
         "grade_statuses": dict(Counter(grade.status for grade in timeline.get_events(Grade))),

@@ -1,6 +1,7 @@
 """Faults on a firm's gateways, routing node and store, each also during an outage of the coordinator."""
 
 import contextlib
+import os
 import shutil
 import time
 from pathlib import Path
@@ -15,7 +16,7 @@ from fedrouter.cluster.store.status import open_status_reader
 from fedrouter.firm_store import controls
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.integrations.shared_memory import find_volatile_path
-from tests.faults.firm.history import STORE_ROLE, Restart
+from tests.faults.firm.history import STORE_ROLE, DiskStall, Restart
 from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
 from tests.faults.firm.service_checks import MAX_LOST_AUDIT_SECONDS
 from tests.faults.history import StoreRestore
@@ -29,11 +30,24 @@ NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_wit
 # Appended to a fault's kind.
 OUTAGE_SUFFIX = "+outage"
 _COORDINATOR_NAME = "coordinator-0"
+_MIN_STALL_SECONDS = 2
 
 
 def get_floor_directory(cluster_directory, name):
     """It stands for the node's memory-backed storage."""
     return Path(cluster_directory, "floors", name)
+
+
+def record_disk_stalls(writer):
+    """Run until the process ends."""
+    with (writer.directory / "disk-probe").open("wb", buffering=0) as file:
+        while True:
+            start_time = time.monotonic()
+            file.write(b".")
+            os.fsync(file.fileno())
+            if (end_time := time.monotonic()) - start_time > _MIN_STALL_SECONDS:
+                writer.record_event(DiskStall(start_time=start_time, end_time=end_time))
+            time.sleep(0.25)
 
 
 class FirmProcessControl(ProcessControl):

@@ -82,6 +82,10 @@ class Restart(Event):
     is_disk_lost: bool
 
 
+class DiskStall(Event):
+    """The harness's own `fsync` took this long on the disk that all nodes and the store share. Nobody injected that."""
+
+
 class LedgerUpload(Event):
     """`client upload` succeeded on an empty state directory."""
 
@@ -107,7 +111,7 @@ class FinalState(Event):
 
 
 EVENT_TYPE = FirmSetup | Call | Delivery | Grade | ControlChange | Restart | LedgerUpload | FinalState | Fault
-EVENT_TYPE |= StoreRestore | Anomaly
+EVENT_TYPE |= DiskStall | StoreRestore | Anomaly
 
 
 def load_firm_history(directory):

@@ -29,6 +29,10 @@ def check_only_calls_on_a_failed_machine_fail(timeline):
             continue
         if call.status == 401:
             is_expected = call.user in revocations and call.end_time > revocations[call.user].start_time
+        elif call.status == 503 and call.error.startswith("audit_failed:"):
+            is_expected = overlaps(
+                call, timeline.disk_stalls + timeline.list_interruptions(call.node), _RECONNECTION_SECONDS
+            )
         elif call.status == 422:
             is_expected = _may_be_blocked(timeline, blocks, call, call.required_model)
         elif call.status == 503 and call.error.startswith(("usage_failed:", "budget_reserved:")):

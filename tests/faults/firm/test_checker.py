@@ -13,6 +13,7 @@ from tests.faults.firm.history import (
     Call,
     ControlChange,
     Delivery,
+    DiskStall,
     FinalState,
     FirmSetup,
     Grade,
@@ -154,6 +155,7 @@ CORRUPTIONS = {
         lambda example: example.change_event("blocked", required_model="a"),
         lambda example: example.change_event("revoked", user="ann"),
         lambda example: example.add_failure("refused", 200, 503, error="usage_failed: no lease"),
+        lambda example: example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
     ],
     "check_cut_streams_do_not_look_complete": [lambda example: example.change_event("interrupted", status=200)],
     "check_conversations_and_tool_exchanges_keep_their_model": [
@@ -199,6 +201,10 @@ CORRUPTIONS = {
 }
 PERMITTED_CHANGES = [
     lambda example: None,
+    lambda example: (
+        example.events.update(stall=DiskStall(**during(192, 201))),
+        example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
+    ),
     lambda example: example.add_lost_answer(90, is_isolated=True),
     lambda example: example.add_blocked_answer(100, "g1", silent_nodes=("g1",)),
     lambda example: example.add_answer("late", 100, user="revoked", node="g1"),

@@ -3,7 +3,16 @@
 from collections import Counter
 from functools import cached_property
 
-from tests.faults.firm.history import STORE_ROLE, Call, ControlChange, Delivery, FinalState, FirmSetup, Restart
+from tests.faults.firm.history import (
+    STORE_ROLE,
+    Call,
+    ControlChange,
+    Delivery,
+    DiskStall,
+    FinalState,
+    FirmSetup,
+    Restart,
+)
 from tests.faults.history import Fault
 from tests.faults.timeline import group_by
 
@@ -24,6 +33,7 @@ class Timeline:
     def __init__(self, history):
         self.get_events, (self.final_state,) = history.get_events, history.get_events(FinalState)
         self.budgets = history.get_events(FirmSetup)[0].budgets
+        self.disk_stalls = history.get_events(DiskStall)
         self.calls = {call.request_id: call for call in history.get_events(Call)}
         self.gateway_calls = [call for call in self.calls.values() if call.kind != "route"]
         self.decided_calls = [call for call in self.calls.values() if call.decision_id]
@@ -55,8 +65,9 @@ class Timeline:
         return [fault for fault in self._faults if fault.target == node and fault.kind in _INTERRUPTING_KINDS]
 
     def list_isolations(self, node):
-        """Return the faults during which `node` may not reach the store."""
-        return [f for f in self._faults if f.role == STORE_ROLE or (f.target == node and f.kind in _ISOLATING_KINDS)]
+        """Return the events during which `node` may get no answer from the store."""
+        faults = [f for f in self._faults if f.role == STORE_ROLE or (f.target == node and f.kind in _ISOLATING_KINDS)]
+        return faults + self.disk_stalls
 
     def is_lost_in_isolation(self, call, seconds_before=0):
         """Whether the node could not reach the store from the end of `call` until it lost its disk."""

@@ -13,6 +13,7 @@ from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.router.in_process import Router
 from tests.support.cluster import wait_until
+from tests.support.firm_store import run_statement
 from tests.support.gateway import read_feedback_rows
 from tests.support.routing import create_embeddings
 from tests.support.usage import stop_store
@@ -95,3 +96,13 @@ def test_old_grades_expire(router, open_router, postgres_database_url):
     add_grades(router, 2, seed=1)
     add_grades(open_router(store_url=postgres_database_url, feedback_retention_days=2), 1, seed=2)
     assert len(router.store.run(grades.read_chunk, 0)) == 3
+
+
+def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publisher, postgres_database_url, monkeypatch):
+    monkeypatch.setattr("fedrouter.router.feedback.stored._REPEAT_SECONDS", 0.1)
+    publisher.publish_table(5)
+    router = open_router(store_url=postgres_database_url)
+    router.route(create_embeddings(1)[0])
+    keys = wait_until(lambda: router.store.run(grades.load_decision_keys))
+    run_statement(postgres_database_url, "DELETE FROM decision_keys")
+    assert wait_until(lambda: router.store.run(grades.load_decision_keys)) == keys
