@@ -95,7 +95,7 @@ def _list_periods(history, firm_id, uploads):
     times = sorted(event.start_time for event in history.get_events(LedgerErasure) if event.firm_id == firm_id)
     erasures = history.get_events(LabelErasure)
     # Feedback rows leave with their embedding space, and so does a group that violates a floor in the new one.
-    spaces = itertools.groupby(uploads, lambda pair: history.decode_summary(pair[0].digest).embedding_space)
+    spaces = itertools.groupby(uploads, lambda pair: json.loads(pair[1]["header"].tobytes())["embedding_space"])
     for space_index, (_, pairs) in enumerate(spaces):
         for upload, _ in pairs:
             if firm_id != FIRM_NAME:
