@@ -53,3 +53,12 @@ keys, 1,542 with two rate limits each, and 1,653 with a budget each. The server 
 its own, so the gateway now caches 8,192. Before that the keys added 7%, against 5% after, which is within the noise.
 A request with the token costs what it did before keys, reloads and endpoints' parameters: 1,487 (1,402 to 1,589) against 1,512
 (1,364 to 1,591), in nine alternating runs.
+
+## What a test on two gateways found
+
+| Input | Result before | Now |
+|---|---|---|
+| `client` is `N/A`, `null` or an invisible character, on a key for a restricted client | It replaced the key's client and passed `requires_client`, so the text went to a provider that the client forbids | It counts as missing, by the judge's existing rule |
+| The header `Acme+Ltd`, as form encoders write it | Another client, without restrictions | 400. Reading `+` as a space would misname `A+B` instead |
+| Another key's short decision ID, which is one's own plus or minus 1 | The grade was stored, and the author's own then got 409 | 403. The first fix only looked for a dot in the ID, and `SHORT.AAAA` passed, because a node falls back to its audit log. So the gateway decrypts the ID |
+| `--team "tax "`, or a table `[teams.Tax]` added after keys of `tax` had spent | The team's limits did not apply, or its budget started at 0 | Names are stripped, and budgets ignore letter case |

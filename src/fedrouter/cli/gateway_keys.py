@@ -66,7 +66,7 @@ def add_keys(
     """Create a key for each user, or one for a team. Its secret is printed only now."""
     from fedrouter.firm_store.keys import generate_key, save_keys
 
-    names: list[str | None] = [*(users or ()), *(() if users_file is None else _read_users(users_file))]
+    names: list[str | None] = [*map(str.strip, users or ()), *(() if users_file is None else _read_users(users_file))]
     fields = _collect_fields(
         team, monthly_budget, requests_per_minute, tokens_per_minute, allowed_models, client, matter
     )
@@ -162,7 +162,11 @@ def _change_keys(
 
 def _collect_fields(*values: Any) -> dict[str, Any]:
     """`values` are in the order of _Setting."""
-    fields = {setting.name.lower(): value for setting, value in zip(_Setting, values, strict=True) if value is not None}
+    fields: dict[str, Any] = {
+        setting.name.lower(): value.strip() if isinstance(value, str) else value
+        for setting, value in zip(_Setting, values, strict=True)
+        if value is not None
+    }
     if "allowed_models" in fields:
         fields["allowed_models"] = [name.strip() for names in fields["allowed_models"] for name in names.split(",")]
     return fields

@@ -35,7 +35,9 @@ class Caller(NamedTuple):
 
 @functools.lru_cache(8192)
 def _list_scopes(caller: Caller) -> tuple[str, ...]:
-    return FIRM_SCOPE, *(f"{kind}:{value}" for kind, value in zip(caller._fields, caller, strict=True) if value)
+    """A team has one budget in any letter case."""
+    values = caller._replace(team=caller.team.casefold())
+    return FIRM_SCOPE, *(f"{kind}:{value}" for kind, value in zip(caller._fields, values, strict=True) if value)
 
 
 class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -18,6 +18,7 @@ from numpy.typing import NDArray
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.base import EmbedderError
 from fedrouter.errors import (
+    AuthorizationError,
     ConflictError,
     EmbeddingSpaceError,
     FedRouterError,
@@ -43,6 +44,7 @@ from fedrouter.integrations.usage.costs import Tariff, create_tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
+from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
@@ -152,14 +154,20 @@ class TextRouter:
         for call in self.stalls.take_stalled_calls(self.clock.get_time()):
             self.circuits.record_failure(PROVIDER_SCOPE, call.endpoint_name, time.monotonic())
 
-    async def record_feedback(self, fields: Mapping[str, Any]) -> FeedbackReceipt:
-        """Feedback without a cost gets the cost and the token counts from the usage record."""
+    async def record_feedback(self, fields: Mapping[str, Any], key_id: str = "") -> FeedbackReceipt:
+        """Feedback without a cost gets the cost and the token counts from the usage record.
+
+        Short IDs are consecutive, so a caller with `key_id` may use one only for an answer to that key.
+        """
         has_cost = fields.get("cost") is not None
         feedback = decode_json(msgspec.json.encode(fields if has_cost else {**fields, "cost": 0}), Feedback)
         parse_decision_id(feedback.decision_id)  # A malformed ID, such as the provider's, has no usage either.
+        needs_owner = bool(key_id) and not await asyncio.to_thread(self._is_whole_id, feedback.decision_id)
         with contextlib.suppress(FedRouterError):
             self.get_models(self.node.table)  # This process may have routed nothing yet.
-        record = await self._find_usage(feedback, has_cost)
+        record = await self._find_usage(feedback, has_cost and not needs_owner)
+        if needs_owner and (record is None or record.key != key_id):
+            raise AuthorizationError("no answer to this key has that short decision_id; send the whole decision_id")
         if record is not None and record.is_substituted:
             raise ConflictError(f"the provider let another model than model={record.model} write this answer")
         if not has_cost:
@@ -189,6 +197,16 @@ class TextRouter:
     def record_embedder_failure(self, error: FedRouterError) -> None:
         _logger.warning("embedder failed", extra={"cause": str(error)})
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
+
+    @functools.cached_property
+    def _decryptor(self) -> TokenDecryptor:
+        return TokenDecryptor(self.node.settings)
+
+    def _is_whole_id(self, decision_id: str) -> bool:
+        """A node treats an ID that no key decrypts as a short one."""
+        stream_id, sequence, token = parse_decision_id(decision_id)
+        self._decryptor.expire_shared_keys()
+        return bool(token and self._decryptor.decrypt_token(stream_id, sequence, token))
 
     async def _find_usage(self, feedback: Feedback, is_optional: bool) -> UsageRecord | None:
         try:

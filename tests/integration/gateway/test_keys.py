@@ -4,6 +4,7 @@ import contextlib
 import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from urllib.parse import quote, quote_plus
 
 import anthropic
 import openai
@@ -12,7 +13,14 @@ import pytest
 from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import stop_database
-from tests.support.gateway import clear_shared_memory, create_completion, format_toml, read_feedback_rows, run_gateway
+from tests.support.gateway import (
+    clear_shared_memory,
+    create_completion,
+    format_toml,
+    read_feedback_rows,
+    run_gateway,
+    write_gateway_config,
+)
 from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_events, reply_with_json
 
 BODY = {"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}
@@ -119,6 +127,7 @@ def test_labels_come_from_the_body_a_header_or_the_key(gateway, upstream):
 
     key = add_key(gateway, "--user=cy", "--client=Default", "--matter=M-1")
     assert get_labels() == ("Default", "M-1")
+    assert get_labels(client="DEFAULT", matter="None") == ("DEFAULT", "M-1")
     assert get_labels({"x-fedrouter-matter": "M-2"}) == ("Default", "M-2")
     assert get_labels({"X-FedRouter-Client": "M%C3%BCller 100%"}) == ("Müller 100%", None)
     assert get_labels({"x-fedrouter-client": "Other"}, client="Other", matter="M-3") == ("Other", "M-3")
@@ -127,6 +136,60 @@ def test_labels_come_from_the_body_a_header_or_the_key(gateway, upstream):
         assert send_request(gateway, key, headers, fedrouter={"client": "Acme Ltd"}).status_code == 400
     headers = [("x-fedrouter-client", "Acme Ltd"), ("x-fedrouter-client", "Other")]
     assert gateway.http.post("/v1/chat/completions", json=BODY, headers=headers).status_code == 400
+
+
+def test_placeholder_does_not_replace_the_keys_client(gateway, upstream):
+    key = add_key(gateway, "--user=dee", "--client=Acme Ltd")
+    for label in (" ", "None", "N/A", "undefined", "[]", "\u200b"):
+        assert send_request(gateway, key, fedrouter={"client": label}).json()["fedrouter"]["provider"] == "local"
+        assert send_request(gateway, key, {"x-fedrouter-client": quote(label)}).is_success
+    assert upstream.requested_models == ["second-local"] * 12
+    response = send_request(gateway, key, {"x-fedrouter-client": "Beta"}, fedrouter={"client": "null"})
+    assert response.json()["fedrouter"]["provider"] == "cloud"
+
+
+def test_placeholder_does_not_pass_for_a_required_client(services, upstream, tmp_path):
+    with run_gateway(tmp_path, services.federation, format_config(services, requires_client=True)) as gateway:
+        for label in (None, " ", "None", "undefined", "\u200b"):
+            response = send_request(gateway, {"key": gateway.token}, fedrouter={"client": label})
+            assert response.json()["error"]["code"] == "client_required"
+    assert not upstream.requests and '"level":"error"' not in gateway.log_path.read_text()
+
+
+def test_form_encoded_label_is_refused(gateway, upstream):
+    response = send_request(gateway, {"key": gateway.token}, {"x-fedrouter-client": quote_plus("Acme Ltd")})
+    assert response.status_code == 400 and "%20" in response.text and not upstream.requests
+    assert send_request(gateway, {"key": gateway.token}, {"x-fedrouter-client": quote("A + B")}).is_success
+
+
+def test_key_grades_another_keys_answer_only_with_the_whole_decision_id(gateway, upstream):
+    def send_grade(key, decision_id, **fields):
+        body = {"decision_id": decision_id, "quality": 0.5, **fields}
+        return gateway.http.post("/v1/feedback", json=body, headers={"x-api-key": key["key"], "authorization": ""})
+
+    author, other = add_key(gateway, "--user=eve"), add_key(gateway, "--user=fay")
+    decision_id = send_request(gateway, author).json()["fedrouter"]["decision_id"]
+    short_id = decision_id.partition(".")[0]
+    for fields in ({}, {"cost": 1}, {"cost": 1, "model": "other"}):
+        assert send_grade(other, short_id, **fields).status_code == 403
+        assert all(send_grade(other, short_id + suffix, **fields).is_client_error for suffix in (".", ".AAAA"))
+    assert short_id not in [row["query_id"] for row in read_feedback_rows(gateway.data_directory)]
+    assert send_grade(author, short_id).is_success
+    assert send_grade(other, decision_id, grader="fay").is_success
+
+
+def test_teams_budget_counts_its_earlier_spend_in_any_spelling(services, upstream, tmp_path):
+    with run_gateway(tmp_path, services.federation, format_config(services)) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        key = add_key(gateway, "--team=TAX ")
+        assert all(send_request(gateway, key).is_success for _ in range(4))
+        teams = {"Tax": {"monthly_budget": 0.02, "allowed_models": services.models[:1]}}
+        write_gateway_config(tmp_path, format_config(services, teams=teams))
+        headers = {"authorization": f"Bearer {key['key']}"}
+        wait_until(lambda: len(gateway.http.get("/v1/models", headers=headers).json()["data"]) == 2)
+        assert send_request(gateway, key).status_code == 402
+        write_gateway_config(tmp_path, format_config(services, teams=teams | {"tax": {"requests_per_minute": 9}}))
+        wait_until(lambda: "differ only in letter case" in gateway.log_path.read_text())
 
 
 def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):

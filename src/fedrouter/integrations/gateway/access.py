@@ -71,7 +71,7 @@ class AccessControl:
         return grant
 
     def set_teams(self, teams: Mapping[str, Limits]) -> None:
-        self._teams, self._team_names = teams, {name.casefold(): name for name in teams}
+        self._teams, self._team_names = teams, {name.strip().casefold(): name for name in teams}
         self._create_grants()
 
     async def fetch_keys(self) -> None:
@@ -110,7 +110,7 @@ class AccessControl:
         self._grants = {key.digest: self._create_grant(key) for key in keys} | {self._token_digest: Grant("owner")}
         self.rate_limiter.set_limits(limit for grant in self._grants.values() for limit in grant.rate_limits)
         budgets = {f"key:{key.key_id}": key.monthly_budget for key in keys}
-        budgets |= {f"team:{name}": limits.monthly_budget for name, limits in self._teams.items()}
+        budgets |= {f"team:{name.casefold()}": limits.monthly_budget for name, limits in self._teams.items()}
         self._set_budgets({scope: amount for scope, amount in budgets.items() if amount is not None})
 
     def _create_grant(self, key: GatewayKey) -> Grant:

@@ -86,10 +86,11 @@ class GatewayApi:
         handle(connection, head, body)
 
     def _start_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        connection.reply_from_task(self._record_feedback(decode_json(body, dict[str, Any])))
+        key_id = self._access.get_grant(compute_credential_digest(head), "caller").caller.key
+        connection.reply_from_task(self._record_feedback(decode_json(body, dict[str, Any]), key_id))
 
-    async def _record_feedback(self, fields: dict[str, Any]) -> bytes:
-        receipt = await self._router.record_feedback(fields)
+    async def _record_feedback(self, fields: dict[str, Any], key_id: str) -> bytes:
+        receipt = await self._router.record_feedback(fields, key_id)
         self._metrics.request_counters.count_feedback()
         return encode_json_reply(receipt)
 

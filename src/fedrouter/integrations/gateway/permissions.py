@@ -7,6 +7,7 @@ from fedrouter.integrations.gateway.access import Grant
 from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, apply_labels
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
+from fedrouter.integrations.rules.labels import has_label
 from fedrouter.integrations.rules.restrictions import narrow_models, refuse_upstream_fallbacks
 
 
@@ -15,7 +16,7 @@ def restrict_request(request: ModelRequest, head: HeadFields, grant: Grant, conf
     model, options = request.model, request.options
     if head.client or head.matter or grant.client or grant.matter:
         options = apply_labels(options, head, grant.client, grant.matter)
-    if config.settings.requires_client and not (options.client or "").strip():
+    if config.settings.requires_client and not has_label("client", options.client):
         raise InvalidInputError("the request names no client; set the header x-fedrouter-client", "client_required")
     if model != AUTO_MODEL:
         if model not in config.models_by_name:
@@ -24,7 +25,8 @@ def restrict_request(request: ModelRequest, head: HeadFields, grant: Grant, conf
         model = config.models_by_name[model]
     if grant.allowed_models is not None:
         if model != AUTO_MODEL and model not in grant.allowed_models:
-            raise AuthorizationError(f"this key allows only models={list(grant.allowed_models)}", "model_not_allowed")
+            message = f"the request is for [upstreams.{model}], and this key allows only {list(grant.allowed_models)}"
+            raise AuthorizationError(message, "model_not_allowed")
         options = narrow_models(options, grant.allowed_models)
     if grant.allowed_models is not None or config.client_rules.find_providers(options.client) is not None:
         refuse_upstream_fallbacks(request.fields)

@@ -7,10 +7,12 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.labels import has_label
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS, SYSTEM_FIELDS
 from fedrouter.integrations.rules.restrictions import (
@@ -91,6 +93,10 @@ def read_head_fields(head: RequestHead) -> HeadFields:
     refuse_misplaced_parameters([name.decode("latin-1") for name in headers if name not in _LABEL_HEADERS])
     if head.query:
         refuse_misplaced_parameters(parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
+    for name in _LABEL_HEADERS:
+        # Java's URLEncoder and Python's quote_plus write a space as "+". A wrong guess would name another client.
+        if b"+" in headers.get(name, b""):
+            raise InvalidInputError(f'{name.decode()} has a "+"; write a space as %20, and a plus sign as %2B')
     try:
         labels = {
             kind: unquote_to_bytes(headers[name]).decode() for name, kind in _LABEL_HEADERS.items() if headers.get(name)
@@ -107,19 +113,25 @@ def apply_labels(
     options: RouteOptions, head: HeadFields, default_client: str | None, default_matter: str | None
 ) -> RouteOptions:
     """A request for another client than `default_client` does not get `default_matter`."""
-    for kind, body_label, head_label in (
-        ("client", options.client, head.client),
-        ("matter", options.matter, head.matter),
-    ):
-        if body_label and head_label and body_label != head_label:
-            raise InvalidInputError(f'the header x-fedrouter-{kind} differs from {kind} in "{FIELD_NAME}"')
-    client = options.client or head.client or default_client
-    matter = options.matter or head.matter or (default_matter if default_client in (None, client) else None)
+    client = _select_label("client", options.client, head.client, default_client)
+    if default_client and hash_identifier("client", client or "") != hash_identifier("client", default_client):
+        default_matter = None
+    matter = _select_label("matter", options.matter, head.matter, default_matter)
     return (
         options
         if (client, matter) == (options.client, options.matter)
         else replace(options, client=client, matter=matter)
     )
+
+
+def _select_label(
+    kind: IdentifierKind, body_label: str | None, head_label: str | None, default_label: str | None
+) -> str | None:
+    """A placeholder such as `None` must not replace a label, or its text would escape that client's restrictions."""
+    labels = {label for label in (body_label, head_label) if has_label(kind, label)}
+    if len(labels) > 1:
+        raise InvalidInputError(f'the header x-fedrouter-{kind} differs from {kind} in "{FIELD_NAME}"')
+    return labels.pop() if labels else default_label or body_label or head_label
 
 
 def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> bytes:

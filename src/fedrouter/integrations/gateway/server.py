@@ -144,6 +144,8 @@ class GatewayServer:
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS, completions.interrupt_streams)
         followers.cancel()
+        with contextlib.suppress(asyncio.CancelledError):  # Otherwise asyncio logs an error at each shutdown.
+            await followers
         text_router.usage.close()
         if self.embedder is not None:
             await self.embedder.close_async()

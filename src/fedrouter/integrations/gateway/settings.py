@@ -133,6 +133,8 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
             raise ValueError(f"an upstream cannot be named {AUTO_MODEL!r}")
         if (self.shadow or self.holdout_share or self.baseline_model) and self.baseline_model not in self.upstreams:
             raise ValueError(f"baseline_model={self.baseline_model!r}, expected one of {list(self.upstreams)}")
+        if len({name.strip().casefold() for name in self.teams}) < len(self.teams):
+            raise ValueError("two tables of [teams] differ only in letter case or spaces, expected one for each team")
         if self.judge is not None and self.judge.model not in self.upstreams:
             raise ValueError(f"[judge] has model={self.judge.model!r}, expected one of {list(self.upstreams)}")
 

@@ -13,16 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.client.logs.config import Exclusions, load_log_config
-from fedrouter.client.logs.scalars import NULL_SPELLINGS
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import (
     IdentifierKind,
     list_possible_labels,
-    normalize_label,
     parse_labels,
     remove_number_format,
-    split_label,
 )
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.usage import UsageRecord, compute_decision_digest
@@ -38,6 +35,7 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.labels import has_label
 from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.integrations.rules.providers import select_endpoints
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile
@@ -155,11 +153,7 @@ class Judge:
             raise InvalidInputError(f"cannot read log config: {error}") from error
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
         possible_labels = itertools.zip_longest(*(list_possible_labels(label or "") for label in labels.values()))
-        labeled_kinds = {
-            kind
-            for kind, label in labels.items()
-            if label and label.strip() not in NULL_SPELLINGS and any(map(normalize_label, split_label(label, kind)))
-        }
+        labeled_kinds = {kind for kind, label in labels.items() if has_label(kind, label)}
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)

@@ -2,6 +2,7 @@
 
 import csv
 import io
+import re
 from collections import defaultdict
 from collections.abc import Sequence
 from datetime import UTC, datetime
@@ -24,7 +25,8 @@ _SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens
 # For a model without prices, whose rate comes from its own requests.
 _RELATIVE_PRICES = Prices(input_price=1.0, cached_input_price=1.0, output_price=4.0)
 _BILLED_OUTCOMES = ("answer", "unanswered", "judge")
-_FORMULA_PREFIXES = ("=", "+", "-", "@")
+# Where the decimal separator is a comma, a spreadsheet also starts a cell at each semicolon.
+_FORMULA_START_PATTERN = re.compile(r'(^|;)(?=[\s"]*[=+@-])')
 
 
 class ReportRow(msgspec.Struct, frozen=True):
@@ -193,6 +195,6 @@ def format_dollars(amount: float) -> str:
 
 def _format_csv_cell(value: object) -> object:
     """An apostrophe keeps a spreadsheet from running a label as a formula."""
-    if isinstance(value, str) and value.lstrip().startswith(_FORMULA_PREFIXES):
-        return f"'{value}"
+    if isinstance(value, str):
+        return _FORMULA_START_PATTERN.sub(r"\1'", value)
     return f"{value:z.6f}" if isinstance(value, float) else value

@@ -16,19 +16,17 @@ from fedrouter.errors import (
     NotFoundError,
     RetryLaterError,
 )
-from fedrouter.firm_store.grades import load_decision_keys
 from fedrouter.formats.identifiers import IdentifierKind, format_hash
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
 from fedrouter.router.audit.label_sets import get_label_value, parse_label
 from fedrouter.router.audit.reader import find_record, parse_decision_id
-from fedrouter.router.feedback.decision_ids import DecisionRecord, decrypt_token, get_blend_prefix
+from fedrouter.router.feedback.decision_ids import DecisionRecord, get_blend_prefix
+from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.feedback.files import FeedbackRow
-from fedrouter.router.feedback.keys import choose_key, load_keys
 from fedrouter.router.feedback.stored import open_feedback
 from fedrouter.router.messages import Feedback, FeedbackReceipt
-from fedrouter.router.migration.decision_keys import derive_earlier_keys
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_store import TableStore
@@ -43,17 +41,14 @@ class FeedbackLog:
 
     def __init__(self, settings: NodeSettings, loader: TableLoader) -> None:
         self._data_directory, self._loader = settings.data_directory, loader
-        self._files, self._firm_store = open_feedback(settings), settings.store
-        self._shared_keys: list[bytes] | FedRouterError | None = None  # They are read at most once for each group.
+        self._files, self._decryptor = open_feedback(settings), TokenDecryptor(settings)
         self._store = TableStore(settings.data_directory, settings.credentials.public_key)
-        self._secret = settings.feedback_secret
-        self._keys = [choose_key(settings)] if self._secret else []
         self._get_header = functools.lru_cache(64)(self._load_header)
 
     def record_group(self, group: Sequence[Feedback]) -> list[FeedbackOutcome]:
         """Return once the rows are durable. A repeat changes nothing, and other values are a conflict."""
         outcomes: list[FeedbackOutcome] = []
-        self._shared_keys = None if self._firm_store.is_shared else []
+        self._decryptor.expire_shared_keys()
         entries_by_file: dict[tuple[date, int], list[tuple[int, FeedbackRow, bytes]]] = {}
         for index, feedback in enumerate(group):
             try:
@@ -84,7 +79,8 @@ class FeedbackLog:
         """Return the row without its embedding, and the quantized query."""
         stream_id, sequence, token = parse_decision_id(feedback.decision_id)
         query_id = f"{stream_id}-{sequence}"
-        record = (token and self._decrypt_token(stream_id, sequence, token)) or self._read_audit_record(feedback)
+        record = self._decryptor.decrypt_token(stream_id, sequence, token) if token else None
+        record = record or self._read_audit_record(feedback)
         if not record.query.lstrip(_ZERO_VALUE):
             raise NotFoundError(f"decision_id={query_id} was made without an embedding", "no_embedding")
         model = feedback.model or record.model
@@ -102,23 +98,6 @@ class FeedbackLog:
             format_hash(int(record.text_digest, 16)) if record.text_digest else None, record.excerpt or None,
             grader=feedback.grader,
         ), record.query  # fmt: skip
-
-    def _decrypt_token(self, stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
-        if record := decrypt_token(self._keys, stream_id, sequence, token):
-            return record
-        earlier_keys = derive_earlier_keys(self._secret) if self._secret else []
-        self._keys = list(dict.fromkeys(self._keys + earlier_keys + load_keys(self._data_directory)))
-        if record := decrypt_token(self._keys, stream_id, sequence, token):
-            return record
-        if self._shared_keys is None:
-            try:
-                self._shared_keys = self._firm_store.run(load_decision_keys)
-            except FedRouterError as error:
-                self._shared_keys = error
-        if isinstance(self._shared_keys, FedRouterError):
-            raise self._shared_keys
-        self._keys = list(dict.fromkeys(self._keys + self._shared_keys))
-        return decrypt_token(self._shared_keys, stream_id, sequence, token)
 
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
         """A damaged record counts as missing, because the request is valid and a retry cannot succeed."""
