@@ -28,6 +28,8 @@ StoreUrlOption = Annotated[
         help="The PostgreSQL that all of the firm's processes share. By default SQLite in the data directory.",
     ),
 ]
+# A caller's label may hold these control characters, and a terminal would run them as commands.
+_C1_ESCAPES = {code: f"\\x{code:02x}" for code in range(0x80, 0xA0)}
 
 
 def print_result(result: object, as_json: bool, text: str | None = None) -> None:
@@ -77,7 +79,7 @@ def _format_cell(value: Any) -> str:
         return ", ".join(map(_format_cell, entries)) or "-"
     if isinstance(value, float):
         return f"{value:.6g}"
-    return "-" if value is None else str(value)
+    return "-" if value is None else str(value).translate(_C1_ESCAPES)
 
 
 def _convert_value(value: Any) -> Any:

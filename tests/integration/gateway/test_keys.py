@@ -331,8 +331,8 @@ def test_keys_work_while_the_store_is_down_even_after_a_restart(
             outage.enter_context(stop_database(postgres_server, postgres_database_url))
             wait_until(lambda: "cannot read the keys" in gateway.log_path.read_text())
             assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
-            # This key has made no request yet, but the worker holds a lease on its budget.
-            assert [send_request(gateway, limited_key).status_code for _ in range(3)] == [200, 200, 429]
+            # This key has made no request yet, but the worker holds a lease on its budget, which covers 100 tokens.
+            assert [send_request(gateway, limited_key, max_tokens=100).status_code for _ in range(3)] == [200, 200, 429]
         with start_shared_gateway("a") as gateway:
             assert [send_request(gateway, entry).status_code for entry in (key, revoked_key)] == [200, 401]
             outage.close()

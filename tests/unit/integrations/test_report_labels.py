@@ -5,7 +5,9 @@ import io
 
 import pytest
 
+from fedrouter.cli.output import format_value
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.integrations.usage.report import create_report
 from tests.support.usage import create_record, write_records
 
@@ -22,3 +24,28 @@ def test_csv_has_no_formula_with_either_delimiter(tmp_path, delimiter):
     cells = [cell for row in csv.reader(io.StringIO(text), delimiter=delimiter) for cell in row]
     assert not [cell for cell in cells if cell.lstrip().startswith(tuple("=+-@"))]
     assert "Acme; Beta" in text
+
+
+def test_spellings_of_a_label_share_a_row(tmp_path):
+    entries = [
+        ("Müller AG", "M-7", 4.0, MARCH_TIME), ("MU\u0308LLER  ag ", "m-7", 1.0, MARCH_TIME),
+        ("Müller AG", "M-007", 0.5, MARCH_TIME), ("müller ag", "m-7", 2.0, MARCH_TIME - 10 * 86400),
+    ]  # fmt: skip
+    records = [
+        create_record(f"d-{cost}", cost, client=client, matter=matter, time=time)
+        for client, matter, cost, time in entries
+    ]
+    with FirmStore(None, tmp_path) as store:
+        write_records(store, tmp_path, records)
+        rows = UsageReader(store, tmp_path, "2026-03").read_overview(None, None).breakdowns["matter"].rows
+    assert {labels: [figures.cost for figures in series.values()] for labels, series in rows.items()} == {
+        ("Müller AG", "M-7"): [2.0, 5.0],
+        ("Müller AG", "M-007"): [0.0, 0.5],
+    }
+    report = create_report(tmp_path, "2026-03")
+    assert [(row.client, row.cost) for row in report.clients] == [("Müller AG", 5.5)]
+    assert [(row.matter, row.cost) for row in report.rows] == [("M-7", 5.0), ("M-007", 0.5)]
+
+
+def test_printed_label_has_no_terminal_command():
+    assert format_value([{"client": "Acme\x9b2J"}]) == "client\nAcme\\x9b2J"

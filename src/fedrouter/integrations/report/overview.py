@@ -22,6 +22,7 @@ from fedrouter.integrations.report.comparisons import GradeDrop, HoldoutSummary,
 from fedrouter.integrations.report.recipients import Recipient
 from fedrouter.integrations.usage.reading import list_gaps, read_logged_records
 from fedrouter.integrations.usage.report import estimate_paid_prices, estimate_saving, parse_month
+from fedrouter.integrations.usage.spellings import fold_spelling, unify_spellings
 
 MONTH_COUNT = 12
 # Shadow mode and the holdout are summed over this many months, so that a week can span two.
@@ -110,17 +111,14 @@ class UsageReader:
         )
 
     def read_recipients(self, client: str | None) -> list[Recipient]:
-        labels = None
-        if client:
-            all_labels = {*self._store.run(list_clients), *(record.client for record in self._local_records)}
-            labels = recipients.select_labels(all_labels, client)
+        labels = recipients.select_labels(self._list_clients(), client) if client else None
         return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records), client)
 
     def read_overview(
         self, baseline_model: str | None, client: str | None, max_client_count: float = math.inf
     ) -> Overview:
         """Without `client`, the recipients are left out if the month has more than `max_client_count` clients."""
-        totals = self._sum_totals(("model", "team"), {"period": self._months})
+        totals = unify_spellings(self._sum_totals(("model", "team"), {"period": self._months}), self._month)
         self._baseline_model, prices_by_model = baseline_model, self._store.run(usage.get_prices)
         for month in self._months if baseline_model else ():
             with contextlib.suppress(InvalidInputError):  # The model has neither prices nor requests in that month.
@@ -145,12 +143,18 @@ class UsageReader:
     def _read_matter_totals(self, months: Sequence[str]) -> list[UsageTotal]:
         """Return all of this month, and those of earlier months whose client has a row on the page."""
         totals = self._sum_totals(_GROUPINGS["matter"], {"period": [self._month]})
-        clients = {
-            key[0]
+        unified_totals = unify_spellings(totals, self._month)
+        folded_clients = {
+            fold_spelling(key[0])
             for title in ("client", "matter")
-            for key in self._rank_labels(totals, _GROUPINGS[title])[:_MAX_ROW_COUNT]
+            for key in self._rank_labels(unified_totals, _GROUPINGS[title])[:_MAX_ROW_COUNT]
         }
-        return totals + self._sum_totals(_GROUPINGS["matter"], {"period": months[:-1], "client": clients})
+        clients = [label for label in self._list_clients() if fold_spelling(label) in folded_clients]
+        totals += self._sum_totals(_GROUPINGS["matter"], {"period": months[:-1], "client": clients})
+        return unify_spellings(totals, self._month)
+
+    def _list_clients(self) -> set[str]:
+        return {*self._store.run(list_clients), *(record.client for record in self._local_records)}
 
     def _rank_labels(self, totals: Iterable[UsageTotal], names: Sequence[str]) -> list[tuple[str, ...]]:
         """Return this month's labels by descending cost. A free call without an answer has only a recipient."""

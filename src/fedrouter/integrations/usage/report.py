@@ -19,6 +19,7 @@ from fedrouter.formats.files import PathLike
 from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.usage.call_log import list_directories
 from fedrouter.integrations.usage.reading import list_gaps, list_totals
+from fedrouter.integrations.usage.spellings import unify_spellings
 
 _LABEL_NAMES = ("model", "client", "matter", "user", "team")
 _SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost", "grade_count", "quality_sum")
@@ -115,7 +116,7 @@ def create_report(
         totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]
         prices_by_model, gaps = store.run(usage.get_prices), list_gaps(store, directory, month)
     prices = None if baseline_model is None else estimate_paid_prices(totals, baseline_model, prices_by_model)
-    rows = [_create_row(total, baseline_model, prices) for total in totals]
+    rows = [_create_row(total, baseline_model, prices) for total in unify_spellings(totals, month)]
     groupings = (("model",), ("client",), ("client", "matter"), ("user",), ("team",), _LABEL_NAMES)
     models, clients, matters, users, teams, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
     total = _sum_rows(("",) * len(_LABEL_NAMES), rows)
