@@ -126,7 +126,8 @@ class ExampleHistory(History):
             data = TableData(data.header, dataclasses.replace(data.arrays, quality_margins=margins))
         parent_digest = decode_table(self.tables[parent_version].to_bytes())[1].digest if parent_version else ""
         arrays = dataclasses.replace(data.arrays, sample_counts=np.full_like(data.arrays.sample_counts, sample_count))
-        fields |= {"firm_count": 1, "parent_digest": parent_digest, "key_chain": get_key_chain(private_key)}
+        fields.setdefault("firm_count", 1)
+        fields |= {"parent_digest": parent_digest, "key_chain": get_key_chain(private_key)}
         content = TableData(replace(data.header, **fields), arrays).to_bytes(private_key)
         self.tables[version] = RoutingTable.from_bytes(content)
         digest = self.add_content(content)

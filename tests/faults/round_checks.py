@@ -200,17 +200,18 @@ def check_tables_come_from_published_rounds(history):
         if table.header.manifest_digest != reads[0].manifest_digest:
             yield f"table version={version} lacks the manifest_digest of round_id={reads[0].round_id}"
         entries = *reads[0].manifest, *reads[0].reused_uploads
-        for entry in entries:
-            if entry.upload_digest in history.contents:
-                summary = history.decode_summary(entry.upload_digest)
-                pooled = summary.period_sums[has_flag(summary.period_sums, SumFlag.POOLED)]
-                totals = summary.counts.sum(axis=0) + np.bincount(pooled["model"], pooled["count"], len(summary.models))
-                for model, count in zip(summary.models, totals.astype(int).tolist(), strict=True):
-                    expected_counts[model] = expected_counts.get(model, 0) + count
+        digests = [entry.upload_digest for entry in entries if entry.upload_digest in history.contents]
+        summaries = list(map(history.decode_summary, digests))
+        # A round's own uploads come first, and list its pool. A model that is added after the opening has no samples,
+        # even if a reused upload holds some from before its retirement.
+        for summary in summaries:
+            pooled = summary.period_sums[has_flag(summary.period_sums, SumFlag.POOLED)]
+            totals = summary.counts.sum(axis=0) + np.bincount(pooled["model"], pooled["count"], len(summary.models))
+            for model, count in zip(summary.models, totals.astype(int).tolist(), strict=True):
+                if count:
+                    expected_counts[model] = expected_counts.get(model, 0) + count * (model in summaries[0].models)
         counts = {model.name: int(table.arrays.sample_counts[-1, i]) for i, model in enumerate(table.header.models)}
-        is_count_equal = all(
-            count == expected_counts[name] for name, count in counts.items() if expected_counts.get(name)
-        )
+        is_count_equal = all(count == expected_counts.get(name, count) for name, count in counts.items())
         if table.header.firm_count != len(entries) or not is_count_equal:
             yield (
                 f"table version={version} has firm_count={table.header.firm_count} and sample_counts={counts}, "

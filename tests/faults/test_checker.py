@@ -27,7 +27,8 @@ from tests.faults.history import (
     StoreRestore,
     TableRead,
 )
-from tests.support.samples import create_table_data
+from tests.faults.round_checks import check_tables_come_from_published_rounds
+from tests.support.samples import create_summary, create_table_data
 
 SUCCESSOR_KEY = generate_successor_key(PRIVATE_KEY)
 SAFETY_CHECKS = [check for check in CHECKS if check is not check_activity]
@@ -429,6 +430,16 @@ def test_check_rejects_violating_history(check_name, index):
     history = ExampleHistory()
     VIOLATIONS[check_name][index](history)
     assert check_name in check_history(history)
+
+
+@pytest.mark.parametrize(("sample_count", "violation_count"), [(0, 0), (200, 1)])
+def test_reused_upload_gives_no_samples_to_a_model_outside_the_rounds_pool(sample_count, violation_count):
+    history, pool = ExampleHistory(), (*MODELS, "d")
+    summary = create_summary(models=pool)
+    arrays = {name: getattr(summary, name) for name in ("models", "counts", "quality_sums", "cost_sums")}
+    reuse_upload(history, history.add_upload(1, "small", 2, **arrays))
+    history.replace_second_table(parent_version=10, pool=pool, firm_count=2, sample_count=[464, 464, 464, sample_count])
+    assert len(list(check_tables_come_from_published_rounds(history))) == violation_count
 
 
 def test_every_check_has_a_violating_history():
