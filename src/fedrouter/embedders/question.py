@@ -37,13 +37,13 @@ from fedrouter.embedders.sentences import (
     split_sentences,
 )
 from fedrouter.embedders.word_filter import WordFilter
-from fedrouter.embedders.words import FilteredTexts, join_texts
+from fedrouter.embedders.words import join_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
 # Characters that are read at each end of a long text, and before the last question mark between the ends.
 _END_LENGTH, _MIDDLE_LENGTH = 4000, 1200
-_MAX_UNSAMPLED_LENGTH = 2 * (_END_LENGTH + _MIDDLE_LENGTH)
+MAX_UNSAMPLED_LENGTH = 2 * (_END_LENGTH + _MIDDLE_LENGTH)
 # Sizes in bytes. A shorter text stays whole unless it has several paragraphs and much boilerplate.
 _MIN_LONG_SIZE, _MIN_PARAGRAPH_SIZE, _MIN_NOTICE_COST = 1200, 100, 300
 MAX_QUESTION_SIZE, _MAX_CONTEXT_SIZE, _MAX_RUN_LENGTH = 3000, 500, 48
@@ -75,7 +75,7 @@ _WINDOW_LENGTH, _FILTERED_WINDOW_LENGTH = 8, 16
 class _Scratch(threading.local):
     def __init__(self) -> None:
         # A character takes at most four bytes, and a sentence before the last at least two.
-        capacity = 4 * _MAX_UNSAMPLED_LENGTH + 4
+        capacity = 4 * MAX_UNSAMPLED_LENGTH + 4
         sizes = capacity, capacity // 2 * COLUMN_COUNT, 2 * OFFSET_SLOT_COUNT
         self.arrays = tuple(np.empty(size, np.int64) for size in sizes)
 
@@ -84,37 +84,43 @@ _scratch = _Scratch()
 
 
 def find_questions(
-    texts: Sequence[str], dimension: int, word_filter: WordFilter | None = None, filtered: FilteredTexts | None = None
+    texts: Sequence[str], dimension: int, word_filter: WordFilter | None = None
 ) -> tuple[bytes, Array, Array]:
     """Return `content`, `ranges` and `fingerprints` for n texts. None of them depends on a word that is filtered out.
 
     `ranges` [2 * n, 2] holds the offsets in the UTF-8 `content` of each text's question, and then of the context next
     to it. `fingerprints` [n, dimension] holds signed counts of the remainder's word sequences.
-    `filtered` is the result of `filter_samples`, if the caller has it.
     """
     if word_filter:
-        content, sizes, _ = filtered or filter_samples(texts, word_filter)
+        content, sizes, _ = word_filter.filter_into_bytes(sample_texts(texts))
+        ranges, _, fingerprints = search_samples(content, sizes, 0, dimension)
     else:
-        content, sizes = join_texts([sample.encode("utf-8", "replace") for sample in _sample_texts(texts)])
-    ranges, fingerprints = np.empty((2 * len(sizes), 2), np.int64), np.zeros((len(sizes), dimension), np.int16)
-    window_shift = 32 // (_FILTERED_WINDOW_LENGTH if word_filter else _WINDOW_LENGTH)
-    tables = BYTE_CLASSES, create_word_classes()
-    load_question_kernel()(content, sizes, window_shift, *tables, *_scratch.arrays, ranges, fingerprints)
+        content, sizes = join_samples(texts)
+        ranges, fingerprints, _ = search_samples(content, sizes, dimension, 0)
     return content, ranges, fingerprints
 
 
-def filter_samples(texts: Sequence[str], word_filter: WordFilter) -> FilteredTexts:
-    return word_filter.filter_into_bytes(_sample_texts(texts))
+def search_samples(content: bytes, sizes: Array, dimension: int, filtered_dimension: int) -> tuple[Array, Array, Array]:
+    """Return `ranges`, and the fingerprints by the rules for unfiltered and filtered texts. A dimension may be 0."""
+    count = len(sizes)
+    ranges = np.empty((2 * count, 2), np.int64)
+    results = ranges, np.zeros((count, dimension), np.int16), np.zeros((count, filtered_dimension), np.int16)
+    load_question_kernel()(content, sizes, BYTE_CLASSES, create_word_classes(), *_scratch.arrays, *results)
+    return results
 
 
-def _sample_texts(texts: Sequence[str]) -> list[str]:
-    return [(text if len(text) <= _MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
+def join_samples(texts: Sequence[str]) -> tuple[bytes, Array]:
+    return join_texts([sample.encode("utf-8", "replace") for sample in sample_texts(texts)])
+
+
+def sample_texts(texts: Sequence[str]) -> list[str]:
+    return [(text if len(text) <= MAX_UNSAMPLED_LENGTH else sample_text(text)).strip() for text in texts]
 
 
 def sample_text(text: str) -> str:
     """Return the parts of `text` that can affect its vector."""
     text = text.strip()
-    if len(text) <= _MAX_UNSAMPLED_LENGTH:
+    if len(text) <= MAX_UNSAMPLED_LENGTH:
         return text
     end = len(text) - _END_LENGTH
     mark = text.rfind("?", _END_LENGTH, end)
@@ -226,12 +232,25 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
     return best_first, best_end
 
 
+@compile_inline
+def _count_sequences(
+    words: Array, question: tuple[int, int], word_count: int, window_length: int, fingerprints: Array, row: int
+) -> None:
+    """Add the word sequences outside the `question` range of `words` to `fingerprints[row]`."""
+    window_hash = 0
+    for start, end in ((0, question[0]), (question[1], word_count)):
+        for word in range(start, end if fingerprints.shape[1] else start):
+            window_hash = window_hash >> 32 // window_length ^ words[np.uint64(word)]
+            slot = get_slot(extend_hash(window_hash, 0), 2 * fingerprints.shape[1])
+            fingerprints[row, np.uint64(slot >> 1)] += 2 * (slot & 1) - 1
+
+
 @define_kernel(
-    bytes, (np.int64, 1), int, bytes, (np.uint16, 1), *[(np.int64, 1)] * 3, (np.int64, 2), (np.int16, 2), nogil=True
+    bytes, (np.int64, 1), bytes, (np.uint16, 1), *[(np.int64, 1)] * 3, (np.int64, 2), *[(np.int16, 2)] * 2, nogil=True
 )
 def load_question_kernel(
-    content: bytes, sizes: Array, window_shift: int, byte_classes: bytes, word_classes: Array, words: Array,
-    sentences: Array, offsets: Array, ranges: Array, fingerprints: Array,
+    content: bytes, sizes: Array, byte_classes: bytes, word_classes: Array, words: Array, sentences: Array,
+    offsets: Array, ranges: Array, fingerprints: Array, filtered_fingerprints: Array,
 ) -> None:  # fmt: skip
     text_end = 0
     for row in range(len(sizes)):
@@ -245,12 +264,10 @@ def load_question_kernel(
                 _weigh_sentences(sentences, last)
             first, after = _select_run(sentences, last, size)
             start, end = sentences[first + START], sentences[after + START]
-            window_hash = 0
-            for word in range(sentences[last + FIRST_WORD]):
-                if word < sentences[first + FIRST_WORD] or word >= sentences[after + FIRST_WORD]:
-                    window_hash = window_hash >> window_shift ^ words[word]
-                    slot = get_slot(extend_hash(window_hash, 0), 2 * fingerprints.shape[1])
-                    fingerprints[row, slot >> 1] += 2 * (slot & 1) - 1
+            question = sentences[first + FIRST_WORD], sentences[after + FIRST_WORD]
+            word_count = sentences[last + FIRST_WORD]
+            _count_sequences(words, question, word_count, _WINDOW_LENGTH, fingerprints, row)
+            _count_sequences(words, question, word_count, _FILTERED_WINDOW_LENGTH, filtered_fingerprints, row)
         ranges[2 * row, 0], ranges[2 * row, 1] = start, end
         # The context lies on the side with more text. It starts and ends at whole characters.
         is_before = start - text_start > text_end - end

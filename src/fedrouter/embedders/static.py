@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from safetensors.numpy import load_file
 
 from fedrouter.embedders.base import Embedder, estimate_token_count, translate_load_errors
+from fedrouter.embedders.excerpts import load_excerpt_kernel
 from fedrouter.embedders.question import (
     FINGERPRINT_WEIGHT,
     FULL_FINGERPRINT_WORD_COUNT,
@@ -24,7 +25,7 @@ from fedrouter.embedders.question import (
 from fedrouter.embedders.text_digest import load_folding_kernel
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
-from fedrouter.embedders.words import FilteredTexts, load_filter_kernel, load_slot_kernel
+from fedrouter.embedders.words import load_filter_kernel, load_slot_kernel
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
@@ -52,9 +53,9 @@ class StaticEmbedder(Embedder):
         self._empty_norm = _TOKEN_NORM**2 if word_filter and spec.dimension > 2 else 0
 
     def embed_into(
-        self, texts: Sequence[str], vectors: NDArray[np.float32], filtered: FilteredTexts | None = None
+        self, texts: Sequence[str], vectors: NDArray[np.float32], questions: tuple[bytes, Array, Array] | None = None
     ) -> list[int]:
-        """`filtered` is the result of `filter_samples`, if the caller has it."""
+        """`questions` is the result of `find_questions`, if the caller has it."""
         dimension = self.embedding_space.dimension
         if len(vectors) < len(texts) or vectors.shape[1] != dimension or not vectors.flags.carray:
             raise ValueError(
@@ -65,9 +66,9 @@ class StaticEmbedder(Embedder):
             vectors[row] = self.compute_reference_vector(texts[row])
             row += 1
         if row < len(texts):
-            content, ranges, fingerprints = find_questions(
-                texts[row:], dimension, self.word_filter, None if row else filtered
-            )
+            if row or not questions:
+                questions = find_questions(texts[row:], dimension, self.word_filter)
+            content, ranges, fingerprints = questions
             token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
             sums, ids = np.empty((3, dimension), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
             _load_pooling_kernel()(
@@ -191,6 +192,7 @@ KERNEL_LOADERS = (
     load_slot_kernel,
     load_filter_kernel,
     load_question_kernel,
+    load_excerpt_kernel,
     load_token_kernel,
     _load_pooling_kernel,
 )

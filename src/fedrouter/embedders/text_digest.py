@@ -2,14 +2,13 @@
 
 import codecs
 import functools
-import itertools
 import unicodedata
 from collections.abc import Sequence
 
 import numpy as np
 import xxhash
 
-from fedrouter.embedders.words import join_texts
+from fedrouter.embedders.words import join_texts, split_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, is_compiling
 
@@ -52,8 +51,7 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
     else:
         content, ends = join_texts(contents)
         load_folding_kernel()(content, ends, _FOLDED_BYTES, output := np.empty(len(content), np.uint8))
-        content = output.tobytes()
-        contents = [content[start:end] for start, end in itertools.pairwise([0, *ends.tolist()])]
+        contents = split_texts(output, ends)
     return [
         xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
         for content, text in zip(contents, texts, strict=True)

@@ -4,6 +4,7 @@ A word is a run of characters that are no separators. The separators are fixed r
 that every Python version finds the same words. The definition is part of every filtered embedding space.
 """
 
+import itertools
 import re
 import threading
 from collections.abc import Sequence
@@ -115,6 +116,13 @@ def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
     return b"".join(texts), np.fromiter(map(len, texts), np.int64, len(texts))
 
 
+def split_texts(output: Array, ends: Array) -> list[bytes]:
+    """Return the consecutive texts in a kernel's `output`, which end at `ends`."""
+    offsets = [0, *ends.tolist()]
+    content = output[: offsets[-1]].tobytes()
+    return [content[start:end] for start, end in itertools.pairwise(offsets)]
+
+
 # Indexes are unsigned, which spares Numba's test for a negative index.
 
 
@@ -153,7 +161,7 @@ def _split_words(content: bytes, index: int, end: int, is_word_character: Array,
 
 
 @compile_inline
-def _copy_bytes(output: Array, position: int, content: bytes, start: int, end: int) -> int:
+def copy_bytes(output: Array, position: int, content: bytes | Array, start: int, end: int) -> int:
     for offset in range(end - start):
         output[uint64(position + offset)] = content[uint64(start + offset)]
     return position + end - start
@@ -233,14 +241,14 @@ def load_filter_kernel(
                 if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
                     position -= 1
                 else:
-                    position = _copy_bytes(output, position, content, pending, start)
+                    position = copy_bytes(output, position, content, pending, start)
                 pending = int(np.int64(scratch[_ENDS, word]))
                 if is_number:
                     output[position] = _ZERO
                     position, number_end = position + 1, pending
                 elif pending < end and content[pending] == _SPACE:
                     pending += position == first_position or output[position - 1] <= _SPACE
-        position = _copy_bytes(output, position, content, pending, end) if has_word else first_position
+        position = copy_bytes(output, position, content, pending, end) if has_word else first_position
         sizes[row], notes[row, 0] = position - first_position, known_count - first_known_count - unknown_count
         notes[row, 1], notes[row, 2] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0, name_bits
     return position

@@ -52,7 +52,7 @@ from fedrouter.router.state.shared_state import SharedState
 from fedrouter.router.state.sync_state import SyncState, get_sync_state
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_sync import TableFollower
-from fedrouter.router.text_records import TextRecord, create_text_records
+from fedrouter.router.text_records import TextRecord, embed_and_record
 
 ResultT = TypeVar("ResultT")
 
@@ -333,7 +333,7 @@ class Router:
                     return route_rows(engine, table, embeddings, token_counts, text_records)
                 embedder = engine.get_embedder()
             embeddings = np.empty((len(texts), table.embedding_space.dimension), np.float32)
-            token_counts, text_records = embedder.embed_into(texts, embeddings), create_text_records(texts, embedder)
+            token_counts, text_records = embed_and_record(embedder, texts, embeddings)
 
     def _start_feedback_queue(self) -> None:
         self._feedback_queue = FeedbackQueue(self._feedback_log)

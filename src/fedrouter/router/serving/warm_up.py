@@ -20,11 +20,12 @@ from fedrouter.router.feedback.decision_ids import load_id_writing, load_mask_ap
 from fedrouter.router.serving.body_parsing import load_body_parsing
 from fedrouter.router.serving.decision_encoding import load_reply_writing
 from fedrouter.router.state.counters import load_decision_counting
+from fedrouter.router.text_records import load_record_writing
 
 ROUTER_KERNELS = (
     load_token_packing, load_record_packing, load_quantization, load_region_search, load_model_choice,
     load_mask_application, load_decision_counting, *KERNEL_LOADERS, load_id_writing, load_region_selection,
-    load_record_check,
+    load_record_check, load_record_writing,
 )  # fmt: skip
 SERVER_KERNELS = (load_body_parsing, load_reply_writing, *ROUTER_KERNELS)
 
