@@ -29,7 +29,6 @@ from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
 from fedrouter.router.options import DecisionReason, RouteOptions
-from fedrouter.router.text_records import create_text_records
 
 # The budget reserves this for an answer whose request sets no limit.
 _RESERVED_OUTPUT_TOKENS = 8192
@@ -112,8 +111,8 @@ class RoutedRequest(ModelChoice):
                 embedder = owner.get_embedder(table)
                 if (may_embed := self.may_embed()) and owner.embedder_provider is not None and not embedder.is_inline:
                     await self._record_embedding(owner.embedder_provider)
-                self._embedding = await owner.embed_messages(embedder, messages) if may_embed else None
-                self._text_records = create_text_records([embedder.extract_text(messages)], embedder)
+                embedded_text = await owner.embed_messages(embedder, messages) if may_embed else (None, [])
+                self._embedding, self._text_records = embedded_text
                 self._space = embedder.embedding_space
             reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
             try:

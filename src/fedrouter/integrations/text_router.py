@@ -48,6 +48,7 @@ from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
+from fedrouter.router.text_records import TextRecord, create_text_records, embed_and_record
 
 _EMBEDDER_NAME = "embedder"
 
@@ -57,6 +58,7 @@ _logger = logging.getLogger(__name__)
 class _TextBatch(msgspec.Struct):
     texts: list[str] = []
     embeddings: NDArray[np.float32] | None = None
+    records: list[TextRecord] = []
 
 
 class TextRouter:
@@ -219,25 +221,27 @@ class TextRouter:
             return None
         return record
 
-    async def embed_messages(self, embedder: Embedder, messages: object) -> NDArray[np.float32] | None:
-        """Return None if the embedder fails, or while its circuit is open."""
+    async def embed_messages(
+        self, embedder: Embedder, messages: object
+    ) -> tuple[NDArray[np.float32] | None, list[TextRecord]]:
+        """Return the embedding and its text record, or neither if the embedder fails or its circuit is open."""
         if embedder.is_inline:
             return await self._embed_in_batch(embedder, embedder.extract_text(messages))
         now = time.monotonic()
         probe_time = self.circuits.get_open_circuits(EMBEDDER_SCOPE).get(_EMBEDDER_NAME)
         if probe_time is not None:
             if now < probe_time:
-                return None
+                return None, []
             self.circuits.start_probe(EMBEDDER_SCOPE, _EMBEDDER_NAME, now)
         try:
             embedding = await embedder.embed_request(messages)
         except (EmbedderError, RetryLaterError) as error:
             self.record_embedder_failure(error)
-            return None
+            return None, []
         self.circuits.record_success(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic(), probe_time is not None)
-        return embedding
+        return embedding, create_text_records([embedder.extract_text(messages)], embedder)
 
-    async def _embed_in_batch(self, embedder: Embedder, text: str) -> NDArray[np.float32]:
+    async def _embed_in_batch(self, embedder: Embedder, text: str) -> tuple[NDArray[np.float32], list[TextRecord]]:
         """The requests of one event loop iteration share a call of `embedder`, which the first to resume makes."""
         batch = self._open_batches.setdefault(key := (threading.get_ident(), embedder), _TextBatch())
         index = len(batch.texts)
@@ -245,5 +249,6 @@ class TextRouter:
         await asyncio.sleep(0)
         if batch.embeddings is None:
             self._open_batches.pop(key, None)
-            batch.embeddings = embedder.embed_texts(batch.texts)
-        return np.asarray(batch.embeddings[index])
+            embeddings = np.empty((len(batch.texts), embedder.embedding_space.dimension), np.float32)
+            batch.embeddings, batch.records = embeddings, embed_and_record(embedder, batch.texts, embeddings)[1]
+        return np.asarray(batch.embeddings[index]), [batch.records[index]]

@@ -33,6 +33,7 @@ from fedrouter.integrations.usage import call_log
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.state.block_list import change_blocked_models
+from fedrouter.router.text_records import create_text_records
 from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
 from tests.support.routing import TablePublisher, create_embeddings, read_feedback_rows, stall_function
@@ -361,7 +362,7 @@ def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelle
         tasks = [asyncio.create_task(text_router.embed_messages(router.embedder, text)) for text in texts]
         await asyncio.sleep(0)
         tasks[0].cancel()
-        return [embedding.tolist() for embedding in await asyncio.gather(*tasks[1:])]
+        return [(embedding.tolist(), record) for embedding, (record,) in await asyncio.gather(*tasks[1:])]
 
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         publisher.publish_table(1, models=["a"], embedder=get_test_spec())
@@ -369,7 +370,8 @@ def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelle
             text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
             assert router.embedder.is_inline
             for _ in range(2):
-                assert asyncio.run(embed_concurrently()) == router.embedder.embed_texts(texts[1:]).tolist()
+                embeddings, records = router.embedder.embed_texts(texts), create_text_records(texts, router.embedder)
+                assert asyncio.run(embed_concurrently()) == list(zip(embeddings.tolist(), records, strict=True))[1:]
                 texts.reverse()
 
 
