@@ -62,3 +62,4 @@ A request with the token costs what it did before keys, reloads and endpoints' p
 | The header `Acme+Ltd`, as form encoders write it | Another client, without restrictions | 400. Reading `+` as a space would misname `A+B` instead |
 | Another key's short decision ID, which is one's own plus or minus 1 | The grade was stored, and the author's own then got 409 | 403. The first fix only looked for a dot in the ID, and `SHORT.AAAA` passed, because a node falls back to its audit log. So the gateway decrypts the ID |
 | `--team "tax "`, or a table `[teams.Tax]` added after keys of `tax` had spent | The team's limits did not apply, or its budget started at 0 | Names are stripped, and budgets ignore letter case |
+| Stop a lone gateway, revoke a key, and start it with a shared store | The key worked again, because only `keys.json` moved, which a running gateway writes | Each start also merges the keys of `firm.sqlite` |

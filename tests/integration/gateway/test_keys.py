@@ -303,6 +303,20 @@ def start_shared_gateway(services, upstream, postgres_database_url, tmp_path):
 
 
 @pytest.mark.replicated
+def test_key_changes_of_a_stopped_lone_gateway_reach_the_shared_store(services, start_shared_gateway, tmp_path):
+    with run_gateway(tmp_path / "a", services.federation, format_config(services)) as gateway:
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        revoked_key = add_key(gateway, "--user=ann")
+        wait_until((gateway.data_directory / "keys.json").exists)
+        wait_until(lambda: revoked_key["key_id"] in (gateway.data_directory / "keys.json").read_text())
+    run_key_command(gateway, "revoke", "--user=ann")
+    new_key = run_key_command(gateway, "add", "--user=bo")
+    with start_shared_gateway("a") as gateway:
+        assert [get_key_status(gateway, key) for key in (revoked_key, new_key)] == [401, 200]
+        wait_until(lambda: [key["user"] for key in run_key_command(gateway, "list")] == ["bo"])
+
+
+@pytest.mark.replicated
 def test_keys_and_rate_limits_hold_on_every_gateway(start_shared_gateway):
     with start_shared_gateway("a") as first, start_shared_gateway("b") as second:
         key, other_key = add_key(first, "--user=ann", "--requests-per-minute=1"), add_key(second, "--user=bo")

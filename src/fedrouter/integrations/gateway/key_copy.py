@@ -8,7 +8,8 @@ from typing import Literal
 
 import msgspec
 
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.errors import FedRouterError
+from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.keys import GatewayKey, load_keys, save_keys
 from fedrouter.formats.files import write_file_atomically
 
@@ -39,6 +40,8 @@ class KeyCopy:
             pass
         except (OSError, ValueError) as error:
             _logger.warning("the copy of the keys is unreadable", extra={"cause": str(error)})
+        if store.is_shared and (data_directory / STORE_FILE_NAME).exists():
+            self._merge_lone_store(data_directory)
 
     async def fetch_keys(self) -> bool:
         """Return whether the store had news, or raise FedRouterError. Call `save_copies` afterwards."""
@@ -59,6 +62,15 @@ class KeyCopy:
             if (file := _KeyFile(1, list(keys.values()))) != self._saved_file:
                 await asyncio.to_thread(write_file_atomically, self._path, msgspec.json.encode(file))
             self._saved_file, self._has_news = file, keys is not self.keys
+
+    def _merge_lone_store(self, data_directory: Path) -> None:
+        """The file lacks what `gateway key` changed after the gateway's last stop as a lone node."""
+        try:
+            with FirmStore(None, data_directory, is_migration=True) as lone_store:
+                if keys := lone_store.run(load_keys)[1]:
+                    self._merge_keys(keys)
+        except (OSError, FedRouterError) as error:
+            _logger.error(f"the keys in {STORE_FILE_NAME} are unreadable", extra={"cause": str(error)})
 
     def _merge_keys(self, other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
         keys = self.keys or {}
