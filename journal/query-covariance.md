@@ -75,3 +75,15 @@ Two tests had passed by the luck of their seed.
 - A model that was far better only in a new topic went untried for two rounds. The other topics gave it a prior of 0.28 ± 0.05 against a
   true 0.8, and another model took all exploration. A heavy-tailed prior changed nothing, because there were no samples. A new topic's
   untried models now get the follow-up bonus for one round, and four of four seeds learn the topic in three rounds.
+
+## Result
+
+Seeds 301 to 303, 400 firms, an empty cache and every default, including the firm's word list in its new form and token sums:
+
+| | Release 0.3.4 | Shared table | Pooled ridge | Share of 0.3.4 |
+|---|---|---|---|---|
+| Formulaic | 19.9 | 4.3 (4.7, 3.6, 4.6) | 4.9 | 0.22 |
+| Varied | 53.3 | 36.5 (40.4, 33.0, 35.9) | 36.4 | 0.68 |
+
+The target of a quarter is met on formulaic text and missed on varied text, where a noise-free linear fit has 31.5. We wrote the formulaic
+world after that miss, and chose this change on its tuning seeds, so it is the weaker evidence of the two.
