@@ -6,6 +6,7 @@ from collections.abc import Iterable
 from typing import Annotated
 
 import msgspec
+import numpy as np
 
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError
 
@@ -155,10 +156,10 @@ def parse_model_pool(models: Iterable[str | ModelSpec]) -> tuple[ModelSpec, ...]
     """Validate a pool given as names or specs."""
     if isinstance(models, str) or not isinstance(models, Iterable):
         raise InvalidInputError(f"models has type={type(models).__name__}, expected a sequence of names")
-    entries = [msgspec.to_builtins(model) if isinstance(model, ModelSpec) else {"name": str(model)} for model in models]
+    entries = [model if isinstance(model, ModelSpec) else {"name": str(model)} for model in models]
     try:
-        pool = msgspec.convert(entries, tuple[ModelSpec, ...])
-    except msgspec.ValidationError as error:
+        pool = msgspec.convert(msgspec.to_builtins(entries, enc_hook=_convert_numpy_scalar), tuple[ModelSpec, ...])
+    except (msgspec.ValidationError, TypeError) as error:
         raise InvalidInputError(
             f"invalid model (a name is 1 to 128 printable ASCII characters without space or comma): {error}"
         ) from error
@@ -168,6 +169,12 @@ def parse_model_pool(models: Iterable[str | ModelSpec]) -> tuple[ModelSpec, ...]
     if len(set(names)) != len(names):
         raise InvalidInputError(f"models contains the duplicate name {max(names, key=names.count)!r}")
     return pool
+
+
+def _convert_numpy_scalar(value: object) -> object:
+    if not isinstance(value, np.generic):
+        raise TypeError(f"a field has type={type(value).__name__}, expected a number or a string")
+    return value.item()
 
 
 def get_time_ms() -> int:

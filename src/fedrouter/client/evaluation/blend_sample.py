@@ -79,11 +79,13 @@ def _create_empty_columns(space: EmbeddingSpace) -> Columns:
 
 def _parse_prices(prices: Iterable[ModelSpec], pool: Sequence[ModelSpec]) -> tuple[ModelSpec, ...]:
     parsed_prices = parse_model_pool(prices) if prices else ()
+    free_names = {model.name for model in pool if model.input_price == model.output_price == 0}
+    free_names &= {model.name for model in parsed_prices if model.input_price == model.output_price == 0}
     priced_names = [model.name for model in pool if model.input_price and model.output_price]
     for model in parsed_prices:
-        if model.name not in priced_names:
+        if model.name not in priced_names and model.name not in free_names:
             raise InvalidInputError(
-                f"prices has model={model.name!r}, expected one of the pool's models with list prices: {priced_names}"
+                f"prices has model={model.name!r}, expected a model with both list prices above 0: {priced_names}"
             )
     return parsed_prices
 
