@@ -95,6 +95,17 @@ On legal text with both (seed 301), regret went from 56.5 to 55.1, with stated p
 On RouterBench, whose logs have only input tokens, no variant fell, and one rose by 0.0002.
 [Decisions](../docs/decisions.md#a-firms-own-prices) has the figures of the reported seeds.
 
+## Faults that a second generator found
+
+Eight firms with 800 to 1,200 rows and six models, generated without the simulator. Figures are the expected cost over the bill.
+
+| History | Before | Cause and change |
+|---|---|---|
+| `build_table` gets other list prices for a model, 3 or 0.3 times the old ones | 0.33 or 3.3 with a blend, and with reused summaries in the shared table too | Token costs need no restating, so no change was recorded, and old bills passed for a discount or a surcharge. The change is now declared for those models too, and earlier bills are not compared with the new prices. A cluster was right, because `set-price` records a time |
+| One firm's `input_tokens` are 1,000 times too high | 52 to 77 for every request without a length, as in 0.3.4 | Under 30 firms, none was trimmed from the mean length. A firm above 20 times the median is now left out |
+| Two of a model's last three bills hold a fee of 9 times the tokens' price | 7 | The median of three rows passed the test for a step. Three rows must now be on its new side |
+| A log without tokens, prompts of 10 times the typical length, and true `prices` | 0.16 to 0.21, and 0.95 to 1.02 without `prices` | Open. The logged dollars of a model with stated prices may not be its bills, so they are not used, and nothing else shows the lengths |
+
 ## What no upload can show
 
 | Limit | One history | Another, with the same logs |

@@ -83,3 +83,20 @@ def test_matrix_product_is_the_same_in_any_order_of_summation():
     left, right, order = rng.normal(size=(9, 5000)), rng.normal(size=(5000, 7)), rng.permutation(5000)
     assert np.array_equal(multiply_matrices(left, right), multiply_matrices(left[:, order], right[order]))
     np.testing.assert_allclose(multiply_matrices(left, right), left @ right, atol=1e-3)
+
+
+@pytest.mark.xfail(
+    strict=True, reason="Grades hardly lower a tiny prior variance, so one model stays the first choice."
+)
+def test_untried_model_with_all_traffic_gets_grades_if_the_other_firms_are_alike():
+    quality = dict(zip("abcdef", [0.4, 0.5, 0.6, 0.8, 0.6, 0.55], strict=True))
+    covariance = np.cov(np.random.default_rng(8).normal(0, 0.01, (8, 6)).T) + 0.0014
+    planner = create_planner(list(quality.values()), tuple(quality), firm_covariance=covariance, quality_margins=0.01)
+    for model in "abc":
+        add_grades(planner, model, quality[model], count=200)
+    grade_counts = Counter()
+    for _ in range(10):
+        grade_counts += (batch_counts := Counter(planner.choose_models()))
+        for model, count in batch_counts.items():
+            add_grades(planner, model, 0.3 if model == "d" else quality[model], count)
+    assert grade_counts["d"] >= 20

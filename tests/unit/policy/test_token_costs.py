@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from fedrouter import ModelSpec, RoutingTable, build_table, create_blend
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.pricing import Prices, TokenUsage, compute_call_cost
 from fedrouter.policy.derivation import derive_table_data
@@ -115,6 +116,57 @@ def test_blend_follows_the_latest_bills_but_no_single_fee(table, new_row_count, 
     rows = create_log(10) + create_log(11, factor, models=["a"], row_count=new_row_count)
     blended = blend_log(table, rows.replace_columns(timestamp=np.arange(len(rows)) + 1))
     assert get_costs(blended) == pytest.approx(LIST_COSTS * [expected, 1, 1, 1], rel=0.05)
+
+
+def test_two_fees_among_the_latest_three_bills_are_no_new_price(table):
+    rows = create_log(10) + create_log(11, 10, models=["a"], row_count=2)
+    blended = blend_log(table, rows.replace_columns(timestamp=np.arange(len(rows)) + 1))
+    assert get_costs(blended) == pytest.approx(LIST_COSTS, rel=0.1)
+
+
+@pytest.mark.parametrize("factor", [3, 0.3])
+def test_blend_does_not_undo_other_list_prices_in_the_pool_of_build_table(factor):
+    logs = [create_log(seed) for seed in range(4)]
+    summaries = [replace(summarize_rows(log, models=POOL), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
+    pool = [ModelSpec("a", input_price=factor, output_price=4 * factor), *POOL[1:]]
+    table = build_table(summaries, pool, previous=build_table(summaries, POOL))
+    expected_costs = LIST_COSTS * [factor, 1, 1, 1]
+    assert get_costs(blend_log(table, logs[0])) == pytest.approx(expected_costs, rel=0.05)
+    assert get_costs(build_table(summaries, pool, previous=table)) == pytest.approx(expected_costs, rel=0.05)
+    # A firm that pays half has its discount again with the first bills at the new price.
+    old_rows, new_rows = create_log(10, 0.5), create_log(11, factor / 2, models=["a"], row_count=50)
+    routed_rows = new_rows.replace_columns(table_version=table.version)
+    for log in (old_rows + new_rows, old_rows + routed_rows, routed_rows):
+        blended = blend_log(table, log.replace_columns(timestamp=np.arange(len(log)) + 1))
+        assert get_costs(blended)[0] == pytest.approx(expected_costs[0] / 2, rel=0.05)
+
+
+def test_input_tokens_of_one_firm_in_another_unit_do_not_set_the_typical_length():
+    logs = [create_log(seed) for seed in range(5)]
+    logs[0] = logs[0].replace_columns(input_tokens=logs[0].input_tokens * 1000)
+    assert get_costs(build_from_logs(logs), None) == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+def test_prices_may_be_numpy_scalars_and_a_field_of_another_type_is_refused(table):
+    prices = [ModelSpec("a", input_price=np.float64(0.5), output_price=np.int64(2))]
+    assert get_costs(blend_log(table, create_log(10), prices=prices))[0] == pytest.approx(LIST_COSTS[0] / 2, rel=0.05)
+    with pytest.raises(InvalidInputError, match="type=object"):
+        create_blend(create_log(10), table, prices=[ModelSpec("a", input_price=object(), output_price=1)])
+
+
+def test_prices_may_state_that_a_free_model_is_free():
+    pool, log = [ModelSpec("a", input_price=0, output_price=0), *POOL[1:]], create_log(0, [0, 1, 1, 1])
+    table = build_from_logs([log, create_log(1, [0, 1, 1, 1])], pool)
+    assert get_costs(blend_log(table, log, prices=pool)) == pytest.approx(LIST_COSTS * [0, 1, 1, 1], rel=0.05)
+    with pytest.raises(InvalidInputError, match="both list prices above 0"):
+        create_blend(log, table, prices=POOL)
+
+
+@pytest.mark.xfail(strict=True, reason="The dollars of a model with stated prices do not count toward its lengths.")
+def test_true_prices_keep_the_typical_cost_of_a_log_without_token_counts(table):
+    log = create_log(10, length_factors=4).replace_columns(input_tokens=-1, cached_tokens=-1, output_tokens=-1)
+    mean_bills = [log.cost[log.model == name].mean() for name in NAMES]
+    assert get_costs(blend_log(table, log, prices=POOL), None) == pytest.approx(mean_bills, rel=0.1)
 
 
 def test_entered_price_keeps_the_firms_discount(table):

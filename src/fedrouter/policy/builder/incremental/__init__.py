@@ -92,6 +92,11 @@ class IncrementalUpdate:
         self._residuals = TableResiduals(evidence, table, self.is_sequential, executor)
         self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, is_updated, executor)
         self.changes = tuple(self._analysis.changes)
+        # A summary from before a declared change holds bills at the replaced list prices.
+        declared_versions = {change.model: change.since_version for change in self.changes if change.is_declared}
+        self._billed_changes = tuple(
+            change for change in self._billed_changes if change.since_version >= declared_versions.get(change.model, 0)
+        )
         pool_changes = table.header.list_pool_changes()
         self._retired_changes = tuple(change for change in table.header.model_changes if change not in pool_changes)
         changed_models = [change.model for change in self.changes if change.detected_version == version]

@@ -120,7 +120,7 @@ class _ModelHistory:
         old = next((model for model in previous_pool if model.name == new.name), new)
         prices = [(old.input_price, new.input_price), (old.output_price, new.output_price)]
         ratios = [new_price / old_price if old_price and new_price else 1.0 for old_price, new_price in prices]
-        if ratios == [1, 1] or arrays.has_token_costs[self._model]:
+        if ratios == [1, 1]:
             return 0.0
         parts = arrays.typical_input_tokens[-1] * arrays.input_token_costs[self._model], arrays.costs[-1, self._model]
         step = float(np.log(np.average(ratios, weights=np.add(parts, 1e-30))))
@@ -134,7 +134,8 @@ class _ModelHistory:
             since_version = int(self._periods[period])
         change = self._describe_change(since_version, self._version, np.full(self.shifts.shape[1], step), True)
         self._record_change(change)
-        return step
+        # Token costs are at the new prices already. Only a blend needs their change, to tell outdated bills.
+        return 0.0 if arrays.has_token_costs[self._model] else step
 
     def compare_with_earlier_periods(self, candidates: list[int]) -> None:
         """Estimate the recorded changes, and add further ones until none is significant."""
@@ -248,7 +249,7 @@ class _ModelHistory:
         for index, change in reversed(list(enumerate(self.changes))):
             first_period, period = periods[index : index + 2]
             if change.is_declared:
-                self.shifts[:period] -= np.log1p(change.size)
+                self.shifts[:period] -= np.log1p(change.size) * (not self._table.arrays.has_token_costs[self._model])
             elif first_period < period < len(self._periods):
                 is_in_table = change.detected_version != self._version
                 arguments = self._model, first_period, period, self.shifts

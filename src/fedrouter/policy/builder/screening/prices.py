@@ -62,7 +62,9 @@ def separate_input_costs(
         return InputCosts(token_costs, zeros, zeros, design.costs, list_prices)
     firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
     # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
-    mean_tokens = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count]).mean()
+    lengths = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count])
+    # A small federation has no suspects, and one firm's counts in another unit would set its typical length.
+    mean_tokens = lengths[lengths <= _MAX_LENGTH_RATIO * np.median(lengths)].mean()
     ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
     typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
     cached_shares = _estimate_cached_shares(design, evidence, counts * ratios)

@@ -112,6 +112,7 @@ def _fit_bills(table: TableData, rows: Predictions, details: RowDetails) -> Floa
     changes = {change.model: change for change in table.header.model_changes if change.is_billed}
     factors, order = np.full((2, len(table.header.models)), np.nan), np.lexsort((details.table_versions, columns[0]))
     order = order[rows.observed_costs[order] > 0]
+    declared_changes = {change.model: change for change in table.header.model_changes if change.is_declared}
     for index in np.unique(rows.models[order]).tolist():
         model, indices = table.header.models[index], order[rows.models[order] == index]
         # The table follows a change in the firms' bills, so the rows that follow it are compared with the new price.
@@ -120,6 +121,11 @@ def _fit_bills(table: TableData, rows: Predictions, details: RowDetails) -> Floa
         is_later = details.table_versions[indices] >= since_version
         bills = rows.observed_costs[indices] / np.where(is_later, level, 1)
         if paid := fit_paid_factors(model, BilledRows._make([*(column[indices] for column in columns), bills])):
+            # Bills from before a declared change were at other list prices. A step in them shows that later ones exist.
+            if declared := declared_changes.get(model.name):
+                has_step = (paid.step * paid.step > 1 + declared.size) == (declared.size > 0)
+                if not has_step and details.table_versions[indices[0]] < declared.since_version:
+                    continue
             # An unrouted row has no version, so only its bill shows on which side of the change it is.
             is_shown = any((value * value > level) == (level > 1) for value in (paid.output_factor, paid.step))
             is_unrouted = not (is_later[-1] or details.table_versions[indices[-1]])
