@@ -117,10 +117,12 @@ class _Firm:
         try:
             self._wait_for_upload()
             version, node = self._admin.get_status().latest_table.version, self._nodes[0]
-            wait_until(
-                lambda: send_request(node, "GET", "/readyz", None).json()["table_version"] >= version,
-                RECOVERY_TIMEOUT_SECONDS,
-            )
+
+            def has_latest_version():
+                response = send_request(node, "GET", "/readyz", None)
+                return bool(response.content) and response.json()["table_version"] >= version
+
+            wait_until(has_latest_version, RECOVERY_TIMEOUT_SECONDS)
         except TimeoutError:
             self._record_anomaly(f"no progress after the last fault: {traceback.format_exc()}")
 
