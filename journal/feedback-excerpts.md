@@ -42,9 +42,36 @@ different documents from being one query. A last word holds hashes of the names,
 
 ## Cost
 
-The filter and both records take 11.4 of a node's 52 µs per legal query (22%), and 24 of 77 µs on RouterBench (32%), on a machine with two runnable processes per core. The
-filter alone took 1% and 5%, so the target of 10% is missed. The excerpt already shares the embedder's filter pass. The rest is Python for each row (formatting, slicing, writing
-the context), and a second search for the question above 1,024 bytes. One kernel from the filtered bytes and the embedder's ranges to the contexts is the next step.
+The filter alone took 1% of a node's CPU time per legal query, and 5% on RouterBench. With both records written in Python, row by row, that became 11.4 of 52 µs (22%)
+and 24 of 77 µs (32%). The node filtered only once. Its largest cost on RouterBench was a second question search, with its own arrays, for each of the 17% of texts above
+an excerpt's size. `Router` and the gateway did filter twice.
+
+µs of CPU per text beyond the unfiltered embedding (6.1 and 13.0 µs in batches of 32), as the median and range of 7 runs:
+
+| Variant | Legal | RouterBench | Legal, one text per call | RouterBench, one text per call |
+|---|---|---|---|---|
+| The filter without records | 0.9 (0.7 to 1.1) | 3.0 (2.3 to 3.2) | 2.8 | 7.0 |
+| Records in Python | 7.5 (6.8 to 8.5) | 17.9 (16.0 to 18.6) | 23.6 | 51.0 |
+| Only the excerpt kernel, on the embedder's search | 5.0 (4.3 to 5.6) | 8.8 (7.9 to 9.5) | 20.7 | 36.8 |
+| Only the kernel that writes contexts | 6.6 (5.6 to 7.7) | 16.3 (15.1 to 18.1) | 24.0 | 51.7 |
+| **Both kernels** | 4.3 (3.6 to 5.0) | 7.7 (6.8 to 8.4) | 20.7 | 36.3 |
+| The excerpt kernel, no contexts, filtering twice | 6.3 (5.3 to 7.0) | 12.4 (11.2 to 13.7) | 25.0 | 42.5 |
+| **The same, filtering once**, as `Router` and the gateway now do | 3.3 (2.8 to 3.7) | 6.6 (5.7 to 7.4) | 14.6 | 26.4 |
+
+The variants alternated after every batch, on a machine with two to three runnable processes per core. Alternating whole passes gave ranges wider than the gains.
+
+Three runs of `benchmarks.privacy.rate`, with one load generator, give medians of 10.4%, 10.3% and 10.8% on legal queries, and 11.1%, 14.8% and 11.6% on RouterBench. Single
+repetitions ranged from 4% to 21%. So the target of 10% is still missed. What remains is mostly two passes over every byte: the filter, and the digest (1.2 and 1.7 µs), which
+cannot share the filter's pass because it also reads what sampling drops. The filter's word splitter without its store of start offsets would save at most 0.1 to 0.3 µs, so it is unchanged.
+
+The embedder's search was not reusable as it was, because the excerpt's search had differed in two ways:
+
+- Its fingerprint counts sequences of 8 words, and the embedder's 16. The question kernel now counts both from one split.
+- It stripped and sampled the filtered text again. A long text for which that could matter, such as one that ends with a removed name, is searched again, in one call per batch.
+  None of 8,192 texts of either kind was.
+
+Packed contexts, token counts and vectors were compared with the Python version's on 71,457 cases, and none differed. They covered RouterBench, legal queries, generated texts
+in four scripts, some above 100 KB, an allowlist with unspaced words, no allowlist, and a node that is still compiling.
 
 ## What went wrong
 
