@@ -117,4 +117,4 @@ Eight firms with 800 to 1,200 rows and six models, generated without the simulat
 
 **Second opinion,** from a model that did not write these arguments. The pairs do have equal logs, but none is inherent: the firm knows its contract, and the log's writer knew the tokens.
 One fix also only moved its error. Without list prices, a discount of all of a model's sources had passed its test, and a discount on another model had failed. The uploads are equal, and the
-two have changed places, so `test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one` keeps that history as a strict `xfail`.
+two had only changed places. The builder has since returned to the first side, and `test_discount_on_another_model_counts_only_where_it_applies` keeps the other as a strict `xfail`.
