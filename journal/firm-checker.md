@@ -65,6 +65,19 @@ Five bugs were planted together in a copy of the product, at 30 requests a secon
 - A kill was timed at its end, so the calls that it had cut seemed to precede it.
 - An upload that exits 75 may have completed its round, and the repeat then waited for a round that nobody opened.
 
+## Runs
+
+All ran on one 32-core virtual machine whose load average was 60 to 200.
+
+| Run | Completed calls | Result |
+|---|---|---|
+| Full load on the replicated store: 285 requests a second during the faults, up to 1,682 open streams, prompts up to 400 KB. A gateway lost its disk during a coordinator outage, and then the primary did | 34,337, with 7,508 grades | No call's cost and no grade was lost, and no budget exceeded. 33 audit records were lost, all within 5 s. The run failed for 3 follow-ups that left their model: a new table put its cost 2.3 to 6.7 above another's, more than the cache saved. The pool has had list prices since, and this run was not repeated |
+| 22 random faults at 30 requests a second, before the disk probe existed | | Budgets, bills, grades, blocks, keys and erasures held. The machine's disk stalled for up to 19 s, which caused 1,470 refusals and moved one tool exchange. One upload crashed because the source tree was changed under it |
+| 8 faults on the replicated store, with a firm budget that ran out | | No violation |
+| A store from a backup, and then an empty one | | Versions, blocks, keys, erasures, audit records and the ledger survived. A repeat after the last fixes timed out at a load average of 200 |
+
+Erasing one matter whose requests continue took 15 to 131 s in these runs, also after the fix. How much of that is the machine's load was not measured.
+
 ## Not covered
 
 - A real power loss, full disks and clock steps in a firm; a partition between the store's own servers; two faults at once, except with the coordinator.

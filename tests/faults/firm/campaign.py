@@ -102,7 +102,10 @@ def add_keys(operations, users, team, *options):
 
 
 def create_load_settings(cluster, operations, budgets, arguments):
-    budget_option, models = f"--monthly-budget={budgets[f'user:{_LIMITED_USERS[0]}']}", list(cluster.settings.models)
+    budget_option, models = (
+        f"--monthly-budget={budgets[f'user:{_LIMITED_USERS[0]}']}",
+        [entry.partition("=")[0] for entry in cluster.settings.models],
+    )
     limited_keys = add_keys(operations, _LIMITED_USERS[:_LIMITED_TEAM_SIZE], _LIMITED_TEAM, budget_option)
     return LoadSettings(
         history_directory=str(operations.directory / "history"), seed=arguments.seed, gateways=cluster.gateways,
@@ -154,8 +157,10 @@ def run_campaign(arguments):
         embedder = create_embedder_settings(world, simulation["base_url"])
         write_gateway_config(config_path, models, embedder, provider["base_url"], budgets, arguments)
         write_log(directory, world, simulation["embedding_space"])
+        # Without list prices, a table can put one model's cost above another's by more than the prompt cache saves.
+        pool = tuple(f"{model}={PRICES['input_price']}/{PRICES['output_price']}" for model in models)
         settings = ClusterSettings(
-            models=models, worker_count=arguments.workers, replicated=arguments.replicated, gateway_count=2,
+            models=pool, worker_count=arguments.workers, replicated=arguments.replicated, gateway_count=2,
             embedding_space=simulation["embedding_space"], dimension=embedder.dimension,
             gateway_config=str(config_path),
         )  # fmt: skip
