@@ -11,6 +11,6 @@
 | A crash at every step, however many | `test_crash_at_each_step_from_accept_to_publish` again runs until no step is left. `test_crash_at_each_step_of_a_lease_renewal` forces the steps of a slow build |
 | Faults before the first upload or erasure | `test_fault_during_the_first_upload_and_the_first_erasure` and `test_erasure_follows_a_first_upload_without_a_receipt` |
 
-`--short-rounds` is not in CI. No client can upload to rounds that are all shorter than its attempt, so that campaign's progress depends on the machine's speed.
+`--short-rounds` was at first not in CI, and now is. It fails on an overloaded machine. No client can upload to rounds that are all shorter than its attempt, so that campaign's progress depends on the machine's speed.
 
 **Cost.** None in the product, which passed all of them unchanged.
