@@ -13,3 +13,11 @@ Numba's compiler lock is inherited without its thread.
 takes Numba's lock. A fork during `route_text` showed no fault.
 
 **Test.** `tests/unit/router/test_fork.py`.
+
+## The lock of a cached property
+
+In one closed-loop campaign, one of two forked plug-in workers answered nothing from a table's activation on, while it still accepted
+connections. No stack was recorded. We first blamed the dynamic loader's lock in `threadpool_limits`: 0 of 20 forks hung, because that
+library reads `/proc/self/maps`. Forking beside a thread that applies blends hung 1 of 150 children, in `Blend.digest`. Python 3.11's
+`cached_property` holds one lock per class. A worker reads a blend only if the prepared table is missing, so it can run for long before it
+hangs. That fits the campaign, but does not prove its cause. Every cached property that a node uses is now without a lock.

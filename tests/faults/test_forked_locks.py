@@ -4,8 +4,10 @@ import fcntl
 import multiprocessing
 import os
 import signal
+import threading
 
 from fedrouter.formats.files import lock_directory
+from fedrouter.policy.table.blend import Blend
 
 
 def test_child_forked_during_a_directory_lock_does_not_keep_it(tmp_path):
@@ -19,3 +21,24 @@ def test_child_forked_during_a_directory_lock_does_not_keep_it(tmp_path):
         os.close(descriptor)
         child.kill()
         child.join()
+
+
+def test_child_forked_while_a_thread_computes_a_blends_digest_can_compute_one(monkeypatch):
+    has_started, may_finish = threading.Event(), threading.Event()
+
+    def encode_blend(blend):
+        if threading.current_thread() is thread:
+            has_started.set()
+            may_finish.wait()
+        return b""
+
+    monkeypatch.setattr(Blend, "to_bytes", encode_blend)
+    (thread := threading.Thread(target=lambda: object.__new__(Blend).digest)).start()
+    assert has_started.wait(30)
+    child = multiprocessing.get_context("fork").Process(target=lambda: object.__new__(Blend).digest)
+    child.start()
+    may_finish.set()
+    child.join(30)
+    exit_code = child.exitcode
+    child.kill()
+    assert exit_code == 0

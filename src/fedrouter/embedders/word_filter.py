@@ -7,7 +7,6 @@ import re
 import unicodedata
 import zlib
 from collections.abc import Sequence
-from functools import cached_property
 from pathlib import Path
 
 import numpy as np
@@ -23,6 +22,7 @@ from fedrouter.embedders.words import (
     join_texts,
 )
 from fedrouter.errors import InvalidInputError
+from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import is_compiling
 
 DEFAULT_ALLOWLIST_PATH = Path(__file__).parent / "allowlist" / "english.txt"

@@ -8,13 +8,13 @@ import itertools
 import re
 import threading
 from collections.abc import Sequence
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 from numpy import uint64
 
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
 # Spaces, punctuation, currency signs and mathematical operators. An invisible character is part of its word.

@@ -42,6 +42,7 @@ from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.costs import Tariff, create_tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
+from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.feedback.decryption import TokenDecryptor
@@ -200,7 +201,7 @@ class TextRouter:
         _logger.warning("embedder failed", extra={"cause": str(error)})
         self.circuits.record_failure(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic())
 
-    @functools.cached_property
+    @cached_property
     def _decryptor(self) -> TokenDecryptor:
         return TokenDecryptor(self.node.settings)
 

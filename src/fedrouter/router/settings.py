@@ -4,7 +4,6 @@ import socket
 from collections.abc import Collection
 from contextlib import suppress
 from dataclasses import dataclass, field
-from functools import cached_property
 from numbers import Real
 from pathlib import Path
 from typing import Literal
@@ -16,6 +15,7 @@ from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import Name
 from fedrouter.formats.files import BLEND_FILE_NAME
+from fedrouter.numerics.caching import cached_property
 
 
 class RateWithFeedback(float):

@@ -1,6 +1,5 @@
 """`RouterClient`: the blocking client."""
 
-import functools
 import os
 import select
 import socket
@@ -15,6 +14,7 @@ from numpy.typing import ArrayLike
 
 from fedrouter.errors import RetryLaterError, check_type
 from fedrouter.formats.erasure_log import ErasureEntry
+from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.decision import BatchDecision, Decision
 from fedrouter.router.client import wire
 from fedrouter.router.client.failover import Call
@@ -122,7 +122,7 @@ class RouterClient(NodePool):
     version answered within `timeout_seconds`.
     """
 
-    @functools.cached_property
+    @cached_property
     def _connections_by_node(self) -> dict[Node, list[_Connection]]:
         return {node: [] for node in self.nodes}
 

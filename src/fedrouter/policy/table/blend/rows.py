@@ -2,7 +2,6 @@
 
 from collections.abc import Collection
 from dataclasses import dataclass, field, replace
-from functools import cached_property
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -15,6 +14,7 @@ from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
 from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
+from fedrouter.numerics.caching import cached_property
 
 
 class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
