@@ -51,3 +51,8 @@ A lost machine's lease counts as spent. Take a worker whose last heartbeat is at
 The store holds the same bytes in both, and returning the lease breaks the budget in the second. A second model agrees, as long as completions continue during an outage.
 
 Release 0.3.4 kept a snapshot of the spend in a file, so that a lone gateway could start with a budget on a full disk, and run to its end. Now it runs to the end of its lease, and then answers 503.
+
+## A snapshot that a stalled disk refused
+
+After a disk stall of 7 s, an idle writer's log kept entries that the store already had. The refused snapshot had counted as written, so
+erased labels could also have stayed until the next call. Any write to the volatile file now makes another snapshot due.

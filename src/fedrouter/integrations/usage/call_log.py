@@ -115,6 +115,7 @@ class CallLog:
             "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
         )
         self._position, self.durable_sequence = -1, 0
+        self.needs_snapshot = False  # The disk may lack the last one. The caller resets this.
 
     def append_entry(self, item: _Item) -> None:
         """The entries of one event loop iteration wake the log's thread once."""
@@ -184,6 +185,7 @@ class CallLog:
     def _write_volatile_file(self, items: list[list[_Item]]) -> None:
         """Memory-backed storage cannot stall, so any thread may write there."""
         snapshot, entries = _split_group(items)
+        self.needs_snapshot = True
         with self._volatile_mutex, contextlib.suppress(OSError):
             if (file := self._volatile_file) and snapshot and file.last_sequence <= snapshot[-1].sequence:
                 file.replace_entries(snapshot + entries)

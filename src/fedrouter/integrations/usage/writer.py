@@ -103,8 +103,10 @@ class Writer:
         self._log.submit_entries()  # An event loop may have ended before it did.
         with self.mutex:
             state = self._sequence, self._shipped_sequence, erased_set
-            if self.is_offline or self._has_dropped_entries or state == self._snapshot_state:
+            is_current = state == self._snapshot_state and not self._log.needs_snapshot
+            if self.is_offline or self._has_dropped_entries or is_current:
                 return
+            self._log.needs_snapshot = False
             entries = [*self._pending_entries, *self.open_entries.values()]
             if erased_set:
                 entries = [
