@@ -1,6 +1,7 @@
 """Makes one process's decisions: from the node's active table, under its controls, recorded and counted."""
 
 import functools
+import itertools
 import logging
 import operator
 import threading
@@ -22,13 +23,14 @@ from fedrouter.policy.table.routing_table import DecisionBuffers, RoutingTable, 
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.audit.writer import AuditWriter
-from fedrouter.router.context import pack_context, set_token_counts
+from fedrouter.router.context import MAX_CONTEXT_SIZE, pack_context, set_token_counts
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 from fedrouter.router.feedback.files import has_recent_feedback
 from fedrouter.router.feedback.keys import KeyWriter, choose_key
 from fedrouter.router.messages import TableInfo
-from fedrouter.router.options import RouteOptions, SharedOptions
+from fedrouter.router.options import SharedOptions
+from fedrouter.router.queries import Outcome, Query
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import (
@@ -41,7 +43,7 @@ from fedrouter.router.state.file_watcher import FileWatcher, Snapshot
 from fedrouter.router.state.identity import load_identity
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
 from fedrouter.router.state.table_loader import TableLoader
-from fedrouter.router.text_records import TextRecord, create_text_contexts
+from fedrouter.router.text_records import TextRecord, create_text_contexts, write_text_records
 
 _LOAD_RETRY_SECONDS = 0.25
 # After a refused write. A load balancer then sends requests again, and they show whether the disk has space.
@@ -77,6 +79,7 @@ class DecisionEngine:
 
     token_encoder: TokenEncoder
     _buffers: DecisionBuffers
+    _embeddings: NDArray[np.float32]
     _count_decisions: Callable[[Array, int], None]
 
     def __init__(self, settings: NodeSettings, state: SharedState, loader: TableLoader, counters: Array) -> None:
@@ -101,8 +104,11 @@ class DecisionEngine:
         self._node_mask = self._retired_mask = 0
         self._is_space_ambiguous = False
         self._parameters_by_key: dict[Any, bytes] = {}
-        self._query_parameters = np.zeros(1, PARAMETER_DTYPE)
-        self._query_parameter_bytes = self._query_parameters.view(np.uint8).data
+        self._parameters = np.zeros(MAX_TOKEN_ROW_COUNT, PARAMETER_DTYPE)
+        self._contexts = np.empty((MAX_TOKEN_ROW_COUNT, MAX_CONTEXT_SIZE), np.uint8)
+        # A memoryview is several times faster than NumPy for single rows.
+        self._parameter_bytes, self._context_bytes = self._parameters.view(np.uint8).data, self._contexts.ravel().data
+        self._token_counts = self._parameters["input_tokens"].data
 
     def get_table(self) -> RoutingTable:
         """Return the active table, or raise RetryLaterError.
@@ -176,18 +182,29 @@ class DecisionEngine:
         table.decide_into(embeddings, parameters, row_count, buffers)
         return self._record_decisions(table, parameters, contexts, buffers.decisions, buffers.queries, row_count)
 
-    def route_query(
-        self, table: RoutingTable, embedding: NDArray[np.float32] | None, options: RouteOptions,
-        text_records: Sequence[TextRecord] = (),
-    ) -> Decision:  # fmt: skip
-        """Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before replying."""
-        parameters, (content, context) = self._query_parameters, self.pack_options(table, options)
-        self._query_parameter_bytes[:] = set_token_counts(content, options)
-        if embedding is None:
-            parameters["ignores_embedding"], embedding = 1, np.zeros(table.embedding_space.dimension, np.float32)
-        contexts = create_text_contexts(context, text_records) if text_records else _convert_context(context)
-        rows = self.decide_rows(table, embedding[None], parameters, contexts, 1)
-        return table.create_decision(rows.decisions, self.token_encoder.encode_id(rows))
+    def route_queries(self, table: RoutingTable, queries: Sequence[Query]) -> list[Outcome]:
+        """A query with a text must have been embedded by `embedder`. Call `flush_decision` before replying."""
+        if len(queries) > MAX_TOKEN_ROW_COUNT:
+            starts = range(0, len(queries), MAX_TOKEN_ROW_COUNT)
+            groups = (self.route_queries(table, queries[start : start + MAX_TOKEN_ROW_COUNT]) for start in starts)
+            return list(itertools.chain.from_iterable(groups))
+        errors: dict[int, FedRouterError] = {}
+        records_by_row, row_count = {}, 0
+        for index, query in enumerate(queries):
+            try:
+                self._write_query(table, query, row_count)
+            except FedRouterError as error:
+                errors[index] = error
+                continue
+            if query.text_record is not None:
+                records_by_row[row_count] = query.text_record
+            row_count += 1
+        if records_by_row:
+            write_text_records(self._contexts, list(records_by_row), list(records_by_row.values()))
+        outcomes = self._decide_queries(table, row_count) if row_count else []
+        for index, query_error in errors.items():
+            outcomes.insert(index, query_error)
+        return outcomes
 
     def route_batch(
         self, table: RoutingTable, embeddings: NDArray[np.float32], options: SharedOptions,
@@ -230,7 +247,7 @@ class DecisionEngine:
         self._run_audit_step(lambda: self.audit_writer.log.flush_records(first_sequence), row_count)
 
     def flush_decision(self, decision: Decision) -> Decision:
-        self.flush_records(parse_decision_id(str(decision.decision_id))[1], 1)
+        self.flush_records(_get_sequence(decision), 1)
         return decision
 
     def flush_batch(self, batch: BatchDecision) -> None:
@@ -238,8 +255,9 @@ class DecisionEngine:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
 
     async def flush_decision_async(self, decision: Decision) -> Decision:
-        await self.audit_writer.log.wait_until_finished(parse_decision_id(str(decision.decision_id))[1])
-        return self.flush_decision(decision)
+        await self.audit_writer.log.wait_until_finished(sequence := _get_sequence(decision))
+        self.flush_records(sequence, 1)
+        return decision
 
     async def flush_batch_async(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
@@ -250,6 +268,30 @@ class DecisionEngine:
         self.audit_writer.close()
         self._key_writer.close()
         self._watcher.close()
+
+    def _write_query(self, table: RoutingTable, query: Query, row: int) -> None:
+        if query.text is not None:
+            self.get_embedder()
+        elif query.embedding is not None and not callable(query.options):
+            self.check_vector_options(query.options)
+        self._embeddings[row] = 0 if query.embedding is None else table.convert_embeddings(query.embedding, 1)
+        options = query.options(table) if callable(query.options) else query.options
+        parameters, context = self.pack_options(table, options)
+        offset = row * len(parameters)
+        self._parameter_bytes[offset : offset + len(parameters)] = set_token_counts(parameters, options)
+        self._context_bytes[row * MAX_CONTEXT_SIZE : row * MAX_CONTEXT_SIZE + len(context)] = context
+        if options.input_tokens is None:
+            self._token_counts[row] = query.estimated_tokens
+        if query.embedding is None:
+            self._parameters["ignores_embedding"][row] = 1
+
+    def _decide_queries(self, table: RoutingTable, row_count: int) -> list[Outcome]:
+        try:
+            rows = self.decide_rows(table, self._embeddings, self._parameters, self._contexts, row_count)
+        except FedRouterError as error:
+            return [error] * row_count
+        decision_ids = self.token_encoder.list_ids(rows, row_count)
+        return list(map(table.create_outcome, rows.decisions[:row_count].tolist(), decision_ids))
 
     def _run_audit_step(self, step: Callable[[], bool], row_count: int) -> None:
         """`step` returns False for a failed write, to which `on_audit_failure` applies. A stalled disk raises."""
@@ -315,6 +357,7 @@ class DecisionEngine:
         model_indices = assign_model_counters(self._counters, table.models)
         self._count_decisions = functools.partial(load_decision_counting(), self._counters, model_indices)
         self._buffers = table.allocate_buffers(MAX_TOKEN_ROW_COUNT)
+        self._embeddings = np.empty(self._buffers.queries.shape, np.float32)
         unknown_models = sorted(set(self._settings.allowed_models or ()) - set(table.models))
         if unknown_models:
             _logger.warning("allowed models are not in the table's pool", extra={"models": unknown_models})
@@ -329,6 +372,12 @@ class DecisionEngine:
         self._run_audit_step(lambda: self.audit_writer.append_records(table, rows, row_count), row_count)
         self._count_decisions(decisions, row_count)
         return rows
+
+
+def _get_sequence(decision: Decision) -> int:
+    """`parse_decision_id` would check the whole token, which takes longer than a decision."""
+    decision_id = decision.decision_id or ""
+    return int(decision_id[decision_id.index("-") + 1 : decision_id.index(".")])
 
 
 def _report_stall(counters: Array, is_stalled: bool) -> None:

@@ -37,6 +37,7 @@ from fedrouter.router.feedback.group_commit import FeedbackQueue
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
 from fedrouter.router.messages import Feedback, FeedbackKeywords, FeedbackReceipt, create_feedback
 from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
+from fedrouter.router.queries import Outcome, Query, QueryCollector, embed_queries, get_decision
 from fedrouter.router.serving.warm_up import compile_missing_kernels
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_RETENTION_DAYS,
@@ -141,7 +142,7 @@ class Router:
             self._loader, self._counters = TableLoader(self._settings), counters
         self._feedback_log = FeedbackLog(self._settings, self._loader)
         self._start_feedback_queue()
-        self._mutex = threading.Lock()
+        self._mutex, self._collector = threading.Lock(), QueryCollector()
         self._is_closed = False
         self._member: _NodeMember | None = None
         with convert_os_errors():
@@ -203,28 +204,46 @@ class Router:
     def route(
         self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        return self.flush_decision(self._route_vector(embedding, create_options(cost_weight, keywords)))
+        query = _create_vector_query(embedding, create_options(cost_weight, keywords))
+        return self.flush_decision(self._decide_query(query))
 
     async def route_async(
         self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
-        """`route` for an event loop, which keeps running during the flush. Concurrent calls share one."""
-        return await self.flush_decision_async(self._route_vector(embedding, create_options(cost_weight, keywords)))
+        """`route` for an event loop, which keeps running during the flush. Concurrent calls share the work."""
+        # Another task could change the caller's buffer before the group is decided.
+        embedding = embedding.copy() if isinstance(embedding, np.ndarray | list) else embedding
+        decision = await self.decide_async(_create_vector_query(embedding, create_options(cost_weight, keywords)))
+        return await self._latest_engine.flush_decision_async(decision)
+
+    def decide_queries(self, queries: Sequence[Query]) -> list[Outcome]:
+        """Decide all with one table. Call `flush_decision` before acting on a result.
+
+        Texts are embedded outside the mutex, and again if a table with another embedder has come into force meanwhile.
+        """
+        embedder, text_queries = None, [query for query in queries if query.text is not None]
+        try:
+            while True:
+                with self._mutex:
+                    engine = self._get_engine()
+                    table = engine.get_table()
+                    if not text_queries or engine.embedder is None or engine.embedder is embedder:
+                        return engine.route_queries(table, queries)
+                    embedder = engine.embedder
+                embed_queries(embedder, text_queries)
+        except FedRouterError as error:
+            return [error] * len(queries)
+
+    def decide_async(self, query: Query) -> "asyncio.Future[Decision]":
+        """`decide_queries` for all queries of this iteration of the event loop. A text needs an inline embedder."""
+        return self._collector.add_query(query, self.decide_queries)
 
     def route_with_table_options(
         self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions],
         text_records: Sequence[TextRecord] = (),
     ) -> Decision:  # fmt: skip
-        """Call `get_options` with the table that makes the decision. It must not call this Router.
-
-        `text_records` has one entry if `embedding` is that of a text.
-        Without `embedding`, the cooperative-wide estimates decide. Call `flush_decision` before acting on the result.
-        """
-        with self._mutex:
-            engine = self._get_engine()
-            table = engine.get_table()
-            embedding = None if embedding is None else table.convert_embeddings(embedding, axis_count=1)
-            return engine.route_query(table, embedding, get_options(table), text_records)
+        """`decide_queries` for one Query. `text_records` has one entry if `embedding` is that of a text."""
+        return self._decide_query(Query(get_options, None, embedding, next(iter(text_records), None)))
 
     def flush_decision(self, decision: Decision) -> Decision:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
@@ -235,15 +254,16 @@ class Router:
 
     def route_text(self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]) -> Decision:
         """Route with the federation's embedder. By default, `input_tokens` is estimated from the length of `text`."""
-        return self.flush_decision(self._route_text(check_text(text), create_options(cost_weight, keywords)))
+        return self.flush_decision(self._decide_query(Query(create_options(cost_weight, keywords), check_text(text))))
 
     async def route_text_async(
         self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         """`route_text` for an event loop. An embedder that is no lookup table runs in a thread."""
-        route_text = functools.partial(self._route_text, check_text(text), create_options(cost_weight, keywords))
+        query = Query(create_options(cost_weight, keywords), check_text(text))
         is_inline = (embedder := self.embedder) is None or embedder.is_inline
-        return await self.flush_decision_async(route_text() if is_inline else await asyncio.to_thread(route_text))
+        decision = await (self.decide_async(query) if is_inline else asyncio.to_thread(self._decide_query, query))
+        return await self._latest_engine.flush_decision_async(decision)
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,
@@ -297,25 +317,8 @@ class Router:
     def __exit__(self, *exception: object) -> None:
         self.close()
 
-    def _route_vector(self, embedding: ArrayLike, options: RouteOptions) -> Decision:
-        if embedding is None:
-            raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
-        with self._mutex:
-            engine = self._get_engine()
-            table = engine.get_table()
-            engine.check_vector_options(options)
-            return engine.route_query(table, table.convert_embeddings(embedding, axis_count=1), options)
-
-    def _route_text(self, text: str, options: RouteOptions) -> Decision:
-        def route_row(
-            engine: DecisionEngine, table: RoutingTable, embeddings: Array, token_counts: list[int],
-            text_records: list[TextRecord],
-        ) -> Decision:  # fmt: skip
-            input_tokens = token_counts[0] if options.input_tokens is None else options.input_tokens
-            text_options = msgspec.structs.replace(options, input_tokens=input_tokens)
-            return engine.route_query(table, embeddings[0], text_options, text_records)
-
-        return self._route_texts([text], route_row)
+    def _decide_query(self, query: Query) -> Decision:
+        return get_decision(self.decide_queries([query])[0])
 
     def _route_texts(
         self,
@@ -361,6 +364,12 @@ class Router:
     def _leave_node(self) -> None:
         self._member = None
         self._finalizer()
+
+
+def _create_vector_query(embedding: ArrayLike, options: RouteOptions) -> Query:
+    if embedding is None:
+        raise InvalidInputError("embedding is None, expected an array of numbers", "invalid_embedding")
+    return Query(options, None, embedding)
 
 
 def _route_rows(

@@ -58,7 +58,7 @@ def test_token_decrypts_to_its_decision(first_sequence, labels, repeat_count, di
 
 
 def test_changed_id_and_other_key_are_refused():
-    decision_id = get_encoder(6).encode_id(create_rows(5, [("Acme", None)], 6))
+    decision_id = get_encoder(6).list_ids(create_rows(5, [("Acme", None)], 6), 1)[0]
     stream_id, sequence, token = parse_decision_id(decision_id)
     assert decrypt_token([bytes(32), KEY], stream_id, sequence, token).client == "Acme"
     assert decrypt_token([bytes(32)], stream_id, sequence, token) is None
@@ -70,6 +70,6 @@ def test_changed_id_and_other_key_are_refused():
 
 
 def test_whole_and_short_id_are_one_query_id():
-    decision_id = get_encoder(6).encode_id(create_rows(5, [(None, None)], 6))
+    decision_id = get_encoder(6).list_ids(create_rows(5, [(None, None)], 6), 1)[0]
     assert hash_identifier("query_id", decision_id) == hash_identifier("query_id", f"{STREAM_ID}-5")
     assert hash_identifier("query_id", "request-5.1") != hash_identifier("query_id", "request-5.2")

@@ -317,11 +317,11 @@ class RoutingTable:
         """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
         return [self.models[index] for shift in _RANK_SHIFTS if (index := ranking >> shift & NO_MODEL) != NO_MODEL]
 
-    def create_decision(self, decisions: NDArray[Any], decision_id: str | None = None) -> Decision:
-        """Convert the first DECISION_DTYPE record, or raise its error."""
-        status, flags, region, ranking, quality, cost = decisions.item(0)
+    def create_outcome(self, record: tuple[Any, ...], decision_id: str | None = None) -> Decision | FedRouterError:
+        """Convert the fields of a DECISION_DTYPE record."""
+        status, flags, region, ranking, quality, cost = record
         if status:
-            raise create_status_error(status)
+            return create_status_error(status)
         models = self.get_ranked_models(ranking)
         return Decision(
             models.pop(0), models, self.version, region, quality, cost, decision_id,
@@ -391,7 +391,9 @@ class RoutingTable:
             mask = fields[5].to_bytes(kernels.MASK_SIZE, "little")
             kernels.PARAMETER_STRUCT.pack_into(record, 0, *fields[:5], mask, *fields[6:])
             self.decide_into(embeddings, parameters, 1, buffers)
-            return self.create_decision(buffers.decisions)
+            if isinstance(outcome := self.create_outcome(buffers.decisions.item(0)), FedRouterError):
+                raise outcome
+            return outcome
         finally:
             self._idle_buffers.append((buffers, parameters, record))
 

@@ -193,9 +193,11 @@ class TokenEncoder:
         self._apply_masks(self._encrypt_blocks(self._blocks[:size]))
         return pybase64.b64encode(self._masks[:size], b"-_")
 
-    def encode_id(self, rows: DecisionRows) -> str:
-        """Return the ID of the first row."""
-        return f"{self.stream_id}-{rows.first_sequence}.{self.encode_tokens(rows, 0, 1).decode()}"
+    def list_ids(self, rows: DecisionRows, row_count: int) -> list[str]:
+        """Return the IDs of the first `row_count` rows, at most MAX_TOKEN_ROW_COUNT."""
+        tokens, start = self.encode_tokens(rows, 0, row_count).decode(), 0
+        ends = enumerate(self.token_ends[:row_count].tolist(), rows.first_sequence)
+        return [f"{self.stream_id}-{sequence}.{tokens[start : (start := end)]}" for sequence, end in ends]
 
     def encode_ids(self, rows: DecisionRows) -> Iterator[bytes | memoryview]:
         """Yield the parts of a JSON array with the IDs of all rows."""

@@ -18,11 +18,11 @@ from fedrouter.http.server.messages import RequestHead, convert_exception, encod
 from fedrouter.policy.table.routing_table import RoutingTable, create_status_error
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT
+from fedrouter.router.queries import Query, embed_queries, get_decision
 from fedrouter.router.serving.decision_encoding import DecisionEncoder
 from fedrouter.router.serving.load_shedding import LoadShedder
 from fedrouter.router.serving.request_decoding import QueryDecoder, RouteRequest, decode_embedding, decode_route_request
 from fedrouter.router.state.counters import RequestCounters
-from fedrouter.router.text_records import create_text_records
 
 # Longer queues gain nothing, and their bodies would leave the CPU's cache before they are decoded.
 _MAX_QUEUE_LENGTH = MAX_TOKEN_ROW_COUNT
@@ -203,21 +203,14 @@ class QueryQueue:
             return self._confirm_replies(replies).content
         embedder, request = None, decode_route_request(body)
         request.check_version(table.version)
+        query = Query(request, request.query)
         if request.query is None:
-            engine.check_vector_options(request)
-            embeddings = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")[
-                None
-            ]
+            query.embedding = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")
         # While a thread embeds, a table with another embedder may come into force.
         while request.query is not None and embedder is not engine.get_embedder():
-            embedder, embeddings = engine.get_embedder(), np.empty((1, table.embedding_space.dimension), np.float32)
-            embed_text = functools.partial(embedder.embed_into, [request.query], embeddings)
-            (token_count,) = embed_text() if embedder.is_inline else await asyncio.to_thread(embed_text)
-            if request.input_tokens is None:
-                request = msgspec.structs.replace(request, input_tokens=token_count)
+            await asyncio.to_thread(embed_queries, embedder := engine.get_embedder(), [query])
             table = engine.get_table()
-        text_records = create_text_records([request.query], embedder) if request.query and embedder else ()
-        decision = engine.route_query(table, embeddings[0], request, text_records)
+        decision = get_decision(engine.route_queries(table, [query])[0])
         return encode_json_reply(await engine.flush_decision_async(decision))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
