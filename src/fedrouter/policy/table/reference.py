@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.arrays import Floats, get_exact_product_dtype
+from fedrouter.numerics.arrays import Array, Floats, get_exact_product_dtype
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
 from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS
 from fedrouter.policy.table.pricing import get_cache_savings
@@ -69,24 +69,26 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
 
 
 def compute_estimates(
-    table: TableData, embeddings: NDArray[np.float32], input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
-    cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS,
+    table: TableData, embeddings: Array, input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
+    cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS, models: NDArray[np.intp] | None = None,
 ) -> Estimates:  # fmt: skip
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
 
     `cached_tokens` count up to that length. If unknown, they are the region's usual share of it.
     A query for which `is_unfamiliar` holds gets the cooperative-wide estimates, whatever its embedding.
+    With `models` [n], the estimates are [n, 1], of that model alone. `embeddings` of dtype int8 are already quantized.
     """
     arrays = table.arrays
     dtype = get_exact_product_dtype(embeddings.shape[1])
-    queries = quantize_embeddings(embeddings).astype(dtype)
+    queries = (embeddings if embeddings.dtype == np.int8 else quantize_embeddings(embeddings)).astype(dtype)
     inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries), dtype=np.float64)
     region_scores = queries @ arrays.region_vectors.T.astype(dtype)
     regions = region_scores.argmax(axis=1)
     features = (queries @ arrays.feature_vectors.T.astype(dtype)) * inverse_norms[:, None]
     features = np.where(np.reshape(is_unfamiliar, (-1, 1)), arrays.feature_means[-1], features.astype(np.float32))
-    is_unfamiliar = is_unfamiliar | (region_scores.max(axis=1) * inverse_norms < arrays.min_region_scores[regions])
-    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, has_curvatures=True)
+    best_scores = region_scores[np.arange(len(regions)), regions]
+    is_unfamiliar = is_unfamiliar | (best_scores * inverse_norms < arrays.min_region_scores[regions])
+    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, models)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
@@ -107,27 +109,30 @@ def _evaluate_regions(
     features: NDArray[np.float32],
     input_tokens: ArrayLike,
     cached_tokens: ArrayLike,
-    *,
-    has_curvatures: bool,
+    models: NDArray[np.intp] | None = None,
+    has_curvatures: bool = True,
 ) -> Estimates:
+    def select(values: Array, *indices: Any) -> Array:
+        return np.asarray(values[indices] if models is None else values[(*indices, models)][:, None])
+
     arrays = table.arrays
     rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
     offsets = features - arrays.feature_means[rows]
     groups = arrays.slope_groups[rows]
-    quality_scores = arrays.quality_scores[rows]
+    quality_scores = select(arrays.quality_scores, rows)
     cost_scores = np.zeros_like(quality_scores)
     positions = np.zeros((len(rows), arrays.curvature_directions.shape[2]), np.float32)
     for feature_index in range(offsets.shape[1]):
-        quality_scores += offsets[:, feature_index, None] * arrays.quality_slopes[groups, feature_index]
-        cost_scores += offsets[:, feature_index, None] * arrays.cost_slopes[groups, feature_index]
+        quality_scores += offsets[:, feature_index, None] * select(arrays.quality_slopes, groups, feature_index)
+        cost_scores += offsets[:, feature_index, None] * select(arrays.cost_slopes, groups, feature_index)
         positions += offsets[:, feature_index, None] * arrays.curvature_directions[groups, feature_index]
     if has_curvatures:
         for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
-            quality_scores += (position * position - 1)[:, None] * arrays.quality_curvatures[groups, index]
+            quality_scores += (position * position - 1)[:, None] * select(arrays.quality_curvatures, groups, index)
     costs, token_costs = table.compute_current_costs()
     factors, lengths = apply_cost_link(cost_scores), np.asarray(input_tokens, np.float32).reshape(-1, 1)
-    typical_lengths = arrays.typical_input_tokens[rows, None] * np.where(arrays.has_assumed_split, factors, 1)
-    quality, output_cost = apply_quality_link(quality_scores), costs[rows] * factors
+    typical_lengths = arrays.typical_input_tokens[rows, None] * np.where(select(arrays.has_assumed_split), factors, 1)
+    quality, output_cost = apply_quality_link(quality_scores), select(costs, rows) * factors
     lengths, cached_tokens = np.where(lengths > 0, lengths, typical_lengths), np.reshape(cached_tokens, (-1, 1))
     cached_lengths = np.where(
         cached_tokens == UNKNOWN_CACHED_TOKENS,
@@ -135,8 +140,9 @@ def _evaluate_regions(
         np.minimum(cached_tokens.astype(np.float32), lengths),
     )
     # This is `Prices.compute_base_cost`, in an order that gives earlier tables the same rounding as before.
-    cost = output_cost + (lengths - cached_lengths * get_cache_savings(table.header.models)) * token_costs
-    return Estimates(regions, is_unfamiliar, quality, cost, arrays.quality_margins[rows], output_cost)
+    paid_lengths = lengths - cached_lengths * select(get_cache_savings(table.header.models))
+    cost = output_cost + paid_lengths * select(token_costs)
+    return Estimates(regions, is_unfamiliar, quality, cost, select(arrays.quality_margins, rows), output_cost)
 
 
 def get_context_sizes(table: TableData) -> NDArray[np.float32]:

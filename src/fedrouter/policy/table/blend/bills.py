@@ -7,7 +7,7 @@ import numpy as np
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.pricing import get_list_prices
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import sum_in_order
+from fedrouter.numerics.linear_systems import sum_pairwise
 
 # Costs that differ more from the expected ones are in another unit, such as cents, and are not used.
 MAX_COST_RATIO = 30
@@ -56,8 +56,8 @@ def fit_paid_factors(model: ModelSpec, rows: BilledRows) -> PaidFactors | None:
     level, mean_share = _compute_mean(ratios), _compute_mean(shares)
     # The ratio is linear in the prompt's share of the list price. Noise shrinks the slope toward 0.
     ratios, shares = ratios / level - 1, shares - mean_share
-    squares, product = sum_in_order(shares * shares) + 1e-9, sum_in_order(shares * ratios)
-    noise_variance = max(float(sum_in_order(ratios * ratios) - product * product / squares), 0) / (len(ratios) - 2)
+    squares, product = sum_pairwise(shares * shares) + 1e-9, sum_pairwise(shares * ratios)
+    noise_variance = max(float(sum_pairwise(ratios * ratios) - product * product / squares), 0) / (len(ratios) - 2)
     slope = product / (squares + noise_variance / _DIFFERENCE_VARIANCE + 1e-4)
     factors = level * np.maximum(1 + slope * np.array([1 - mean_share, -mean_share]), MIN_FACTOR)
     return PaidFactors(factors[0], factors[1], level / _compute_mean(all_ratios[:start]) if start else 1.0)
@@ -85,4 +85,4 @@ def _find_last_change(ratios: Floats) -> int:
 
 
 def _compute_mean(values: Floats) -> float:
-    return float(sum_in_order(values)) / len(values)
+    return float(sum_pairwise(values)) / len(values)

@@ -9,7 +9,7 @@ import numpy as np
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import invert_matrix, sum_in_order
+from fedrouter.numerics.linear_systems import invert_matrix, sum_pairwise
 from fedrouter.policy.table.blend.bills import MAX_COST_RATIO, MIN_FACTOR, BilledRows, fit_paid_factors
 from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows
 from fedrouter.policy.table.blend.rows import RowDetails
@@ -52,7 +52,7 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     typical_lengths = arrays.typical_input_tokens[rows.table_rows].astype(np.float64)
     lengths = np.where(details.input_tokens > 0, details.input_tokens, typical_lengths * length_ratio)
     prior_length = _LENGTH_PRIOR_ROW_COUNT * max(float(arrays.typical_input_tokens[-1]), 1)
-    length_factor = (sum_in_order(lengths) + prior_length) / (sum_in_order(typical_lengths) + prior_length)
+    length_factor = (sum_pairwise(lengths) + prior_length) / (sum_pairwise(typical_lengths) + prior_length)
     arrays = replace(
         table.arrays,
         costs=(arrays.costs * factors[0]).astype(np.float32),
@@ -85,8 +85,8 @@ def _estimate_cached_shares(table: TableData, rows: Predictions, details: RowDet
         return None
     lengths, regions = details.input_tokens[is_known].astype(np.float64), rows.table_rows[is_known]
     cached_lengths, groups = np.minimum(details.cached_tokens_plus_1[is_known] - 1, lengths), table.arrays.slope_groups
-    shares = np.full(len(groups), sum_in_order(cached_lengths) / sum_in_order(lengths))
-    prior_length = _CACHE_PRIOR_ROW_COUNT * sum_in_order(lengths * lengths) / sum_in_order(lengths)
+    shares = np.full(len(groups), sum_pairwise(cached_lengths) / sum_pairwise(lengths))
+    prior_length = _CACHE_PRIOR_ROW_COUNT * sum_pairwise(lengths * lengths) / sum_pairwise(lengths)
     for labels in (groups, np.arange(len(groups))):
         sums, totals = (np.bincount(labels[regions], values, labels.max() + 1) for values in (cached_lengths, lengths))
         shares[:-1] = ((sums[labels] + prior_length * shares) / (totals[labels] + prior_length))[:-1]
@@ -163,7 +163,7 @@ def _fit_dollars(
     token_costs, lengths = table.compute_current_costs()[1][rows.models] * (1 - savings), details.input_tokens * 1.0
     typical_input_costs = (rows.predicted_costs - rows.predicted_output_costs) * (lengths == 0)
     parts = np.array([rows.predicted_output_costs, token_costs * lengths, typical_input_costs])
-    ratios = rows.observed_costs / np.maximum(sum_in_order(parts.T), 1e-30)
+    ratios = rows.observed_costs / np.maximum(sum_pairwise(parts.T), 1e-30)
     for model in np.unique(rows.models[is_used]):
         is_selected = is_used & (rows.models == model)
         is_used[is_selected] = 1 / MAX_COST_RATIO < np.median(ratios[is_selected]) < MAX_COST_RATIO
@@ -181,22 +181,22 @@ def _fit_factors(
     """Fit `costs = model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it."""
     model_factors, factors, model_variance = np.ones(model_count), np.ones(len(parts)), 1.0
     for _ in range(_STEP_COUNT):
-        totals, row_factors = sum_in_order(parts.T * factors), model_factors[models]
+        totals, row_factors = sum_pairwise(parts.T * factors), model_factors[models]
         covariates, errors = parts / totals * row_factors, costs / totals - row_factors
-        dispersion = (sum_in_order(np.square(errors / row_factors)) + 1) / (len(errors) + 1)
-        targets = errors + (row_factors - 1) + sum_in_order(covariates.T * (factors - 1))
+        dispersion = (sum_pairwise(np.square(errors / row_factors)) + 1) / (len(errors) + 1)
+        targets = errors + (row_factors - 1) + sum_pairwise(covariates.T * (factors - 1))
         weights, columns = 1 / (dispersion * row_factors * row_factors), np.vstack([covariates, targets])
         # The models' effects are eliminated from the normal equations.
         sums = np.array([np.bincount(models, weights * values, model_count) for values in columns])
         model_weights = np.bincount(models, weights, model_count)
         precisions = model_weights + 1 / model_variance
-        products = sum_in_order(weights * columns[:-1, None] * columns) - sum_in_order(
+        products = sum_pairwise(weights * columns[:-1, None] * columns) - sum_pairwise(
             sums[:-1, None] * sums / precisions
         )
-        coefficients = sum_in_order(invert_matrix(products[:, :-1] + np.diag(1 / variances)) * products[:, -1])
-        effects = (sums[-1] - sum_in_order(sums[:-1].T * coefficients)) / precisions
-        squares = _PRIOR_MODEL_COUNT * _MODEL_VARIANCE + float(sum_in_order(effects * effects))
-        determined_count = max(float(sum_in_order(model_weights / precisions)) - 1, 0)
+        coefficients = sum_pairwise(invert_matrix(products[:, :-1] + np.diag(1 / variances)) * products[:, -1])
+        effects = (sums[-1] - sum_pairwise(sums[:-1].T * coefficients)) / precisions
+        squares = _PRIOR_MODEL_COUNT * _MODEL_VARIANCE + float(sum_pairwise(effects * effects))
+        determined_count = max(float(sum_pairwise(model_weights / precisions)) - 1, 0)
         model_variance = max(squares / (_PRIOR_MODEL_COUNT + determined_count), _MODEL_VARIANCE)
         model_factors, factors = (np.maximum(1 + values, MIN_FACTOR) for values in (effects, coefficients))
     return model_factors, factors

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableArrays, TableData
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import center_covariance, multiply_matrices, sum_in_order
+from fedrouter.numerics.linear_systems import center_covariance, multiply_matrices, sum_pairwise
 from fedrouter.policy.table.blend.posterior import MIN_SLOPE, Posterior
 from fedrouter.policy.table.reference import Estimates, apply_quality_link, compute_estimates
 
@@ -56,16 +56,16 @@ class Traffic(NamedTuple):
         choices, (query_count, model_count) = values.argmax(axis=2), self.slopes.shape
         gradients = [np.bincount(row, self.slopes[np.arange(query_count), row], model_count) for row in choices]
         bounds = np.take_along_axis(self.bounds, choices[..., None], axis=2)[..., 0]
-        return sum_in_order(bounds) / query_count, np.array(gradients) / query_count
+        return sum_pairwise(bounds) / query_count, np.array(gradients) / query_count
 
     def compute_noise_variances(self, posterior: Posterior) -> Floats:
         """Return the variance [M] of the preference that one grade shows."""
-        return posterior.dispersion / np.maximum(sum_in_order(self.slopes.T) / len(self.slopes), MIN_SLOPE)
+        return posterior.dispersion / np.maximum(sum_pairwise(self.slopes.T) / len(self.slopes), MIN_SLOPE)
 
 
 def estimate_sample(table: TableData, queries: Array, input_tokens: Array) -> Estimates:
     rows = slice(None, None, len(queries) // _QUERY_COUNT + 1)
-    return compute_estimates(table, queries[rows].astype(np.float32), input_tokens[rows])
+    return compute_estimates(table, queries[rows], input_tokens[rows])
 
 
 def add_uncertainty(
@@ -112,11 +112,11 @@ def compute_grade_values(posterior: Posterior, traffic: Traffic) -> Floats:
     # The Student t density of each gap at 0, less the cases in which a third model wins.
     roots = 1 + np.square(bounds.max(axis=2, keepdims=True) - bounds) / (8 * gap_variances)
     densities = (np.arange(model_count) != best_models) / np.square(roots * roots)
-    weights = 0.4 * densities / (1 + sum_in_order(densities)[..., None]) * slopes * best_slopes / np.sqrt(gap_variances)
+    weights = 0.4 * densities / (1 + sum_pairwise(densities)[..., None]) * slopes * best_slopes / np.sqrt(gap_variances)
     pairs = np.bincount((best_models * model_count + np.arange(model_count)).ravel(), weights.ravel(), covariance.size)
     pairs = pairs.reshape(covariance.shape) / best_models.size
-    hessian = np.diag(sum_in_order(pairs + pairs.T)) - pairs - pairs.T
-    gains = sum_in_order(multiply_matrices(covariance, hessian) * covariance) / 2
+    hessian = np.diag(sum_pairwise(pairs + pairs.T)) - pairs - pairs.T
+    gains = sum_pairwise(multiply_matrices(covariance, hessian) * covariance) / 2
     return np.asarray(
         np.maximum(gains, 0) / (_LOOKAHEAD_COUNT * variances + traffic.compute_noise_variances(posterior))
     )
@@ -147,17 +147,17 @@ def _compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Float
     """
     is_tried = posterior.row_counts >= min(_TRIED_ROW_COUNT, posterior.row_counts.max())
     own_utilities, own_gradients = traffic.evaluate_choices(np.where(is_tried, traffic.bounds, -np.inf))
-    own_shares = own_gradients / np.maximum(sum_in_order(own_gradients), 1e-12)[:, None]
+    own_shares = own_gradients / np.maximum(sum_pairwise(own_gradients), 1e-12)[:, None]
     margins, aversions = np.zeros(len(is_tried)), np.full(len(_COST_WEIGHTS), _INITIAL_AVERSION)
     max_margins = _MAX_DEVIATIONS * _compute_deviations(posterior)
     for step in range(_STEP_COUNT):
         utilities, gradients = traffic.evaluate_choices(traffic.bounds - traffic.slopes * margins)
-        risks = sum_in_order(posterior.covariance * (gradients - own_gradients)[:, None])
-        variances = sum_in_order(risks * (gradients - own_gradients))
+        risks = sum_pairwise(posterior.covariance * (gradients - own_gradients)[:, None])
+        variances = sum_pairwise(risks * (gradients - own_gradients))
         allowed_deviations = np.maximum(utilities - own_utilities + _NEGLIGIBLE_LOSS, 1e-6) / _LEAD_DEVIATIONS
         aversions = np.clip(aversions * np.clip(variances / np.square(allowed_deviations), 0.5, 2), *_AVERSION_RANGE)
-        targets = np.maximum(sum_in_order((risks.T - sum_in_order(risks * own_shares)) * aversions), 0)
-        grade_counts = period_row_count * sum_in_order(gradients.T) / max(float(sum_in_order(gradients.ravel())), 1e-12)
+        targets = np.maximum(sum_pairwise((risks.T - sum_pairwise(risks * own_shares)) * aversions), 0)
+        grade_counts = period_row_count * sum_pairwise(gradients.T) / max(float(sum_pairwise(gradients.ravel())), 1e-12)
         targets = targets / (1 + targets / max_margins) - bonuses / (1 + np.square(grade_counts / _AMPLE_GRADE_COUNT))
         margins += (np.maximum(targets, 0) - margins) * 2 / (step + 6)
     return margins

@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Floats
-from fedrouter.numerics.linear_systems import center_covariance, invert_matrix, multiply_matrices, sum_in_order
+from fedrouter.numerics.linear_systems import center_covariance, invert_blockwise, multiply_matrices, sum_pairwise
 from fedrouter.policy.table.reference import apply_cost_link
 
 # Prior variances of a further offset of routed rows in log-odds, and of an offset and a factor on the scale of quality.
@@ -33,7 +33,7 @@ _INVERSION_PENALTY, _MISFIT_VARIANCE = 12.0, 0.03
 _MIN_VARIANCE_RATIO, _MAX_CONFIRMING_DISTANCE = 0.05, 0.1
 # Limits the weight of a row whose predicted quality is near 0 or 1.
 MIN_SLOPE = 0.03
-_MAX_SHIFT, _STEP_COUNT = 4.0, 8
+_MAX_SHIFT, _STEP_COUNT, _BIN_COUNT = 4.0, 8, 64
 
 
 class Prior(NamedTuple):
@@ -61,6 +61,14 @@ class Posterior(NamedTuple):
     reversed_count: int = 0  # The number of rows whose scores seem inverted.
 
 
+class _Bins(NamedTuple):
+    """The rows of one source, grouped by model and predicted quality."""
+
+    means: Grades
+    row_counts: NDArray[np.intp]
+    scatter: float  # The sum of the squared differences between each score and its bin's mean.
+
+
 class _Fit(NamedTuple):
     posterior: Posterior  # Of the T tried models. Its covariance [T + 1, T + 1] has leniency as the last variable.
     scale: float  # The fitted factor on the prior covariance.
@@ -76,12 +84,12 @@ def compute_prior(table: TableData) -> Prior:
         return Prior(_DEFAULT_VARIANCES[0] * kernel, _DEFAULT_VARIANCES[1])
     offsets = arrays.firm_covariance.astype(np.float64)
     covariance = center_covariance(offsets, np.full(model_count, 1 / model_count))
-    variance = max(float(sum_in_order(covariance.diagonal())) / model_count, _MIN_VARIANCES[0])
+    variance = max(float(sum_pairwise(covariance.diagonal())) / model_count, _MIN_VARIANCES[0])
     # The table's level for a model is itself a mean over the firms that tried it.
     level_variances = variance / np.maximum(arrays.firm_counts[-1], 1)
     return Prior(
         (1 - _SHRINKAGE) * covariance + variance * _SHRINKAGE * kernel + np.diag(level_variances),
-        max(float(sum_in_order(offsets.ravel())) / offsets.size, _MIN_VARIANCES[1]),
+        max(float(sum_pairwise(offsets.ravel())) / offsets.size, _MIN_VARIANCES[1]),
     )
 
 
@@ -89,7 +97,7 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     """Each source's scores are reversed if that is more probable. Only tried models enter the matrix inversions."""
     tried, columns = np.unique(grades.models, return_inverse=True)
     tried_covariance, grades = prior.covariance[np.ix_(tried, tried)], grades._replace(models=columns)
-    precision, sources = invert_matrix(tried_covariance), _list_sources(grades)
+    precision, sources = invert_blockwise(tried_covariance), _list_sources(grades)
     fit, scale, log_likelihood, norms = _fit_grades(precision, prior.leniency_variance, grades)
     tail_indices = _DEGREES_OF_FREEDOM + np.array([len(tried), 1])
     max_density = log_likelihood - math.fsum(tail_indices * [math.log1p(x / _DEGREES_OF_FREEDOM) for x in norms]) / 2
@@ -106,7 +114,7 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     loadings = np.column_stack([gains, np.ones(len(gains))])
     explained = np.pad(scale * tried_covariance, (0, 1)) - fit.covariance
     covariance = scale * prior.covariance - multiply_matrices(multiply_matrices(loadings, explained), loadings.T)
-    means, row_counts = sum_in_order(gains * fit.means), np.zeros(len(gains), np.intp)
+    means, row_counts = sum_pairwise(gains * fit.means), np.zeros(len(gains), np.intp)
     row_counts[tried] = fit.row_counts
     limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(prior.covariance.diagonal())
     means -= np.maximum(means - limits, 0) / 2
@@ -124,8 +132,8 @@ def _list_sources(grades: Grades) -> list[NDArray[np.bool_]]:
 
 
 def _compute_covariance(left: Floats, right: Floats) -> float:
-    left, right = (values - sum_in_order(values) / max(len(values), 1) for values in (left, right))
-    return float(sum_in_order(left * right)) / max(len(left), 1)
+    left, right = (values - sum_pairwise(values) / max(len(values), 1) for values in (left, right))
+    return float(sum_pairwise(left * right)) / max(len(left), 1)
 
 
 def _has_placeholders(source: Grades) -> bool:
@@ -139,7 +147,7 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
     sources = [Grades._make(np.asarray(column)[rows] for column in grades) for rows in selections]
     has_placeholders, (gradients, precisions) = list(map(_has_placeholders, sources)), np.zeros((2, len(grades.scores)))
     if all(has_placeholders):
-        covariance = np.pad(invert_matrix(precision), (0, 1))
+        covariance = np.pad(invert_blockwise(precision), (0, 1))
         covariance[count, count] = leniency_variance
         prior = Posterior(np.zeros(count), covariance, np.zeros(count, np.intp), 0.5, gradients, precisions)
         return _Fit(prior, 1, 0, (0, 0))
@@ -152,43 +160,61 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
         sources[index] = Grades._make(np.asarray(column)[is_kept] for column in source)
     # Both priors start wider than is plausible, because a narrow one can be a local optimum.
     values, scale, variance = np.zeros(count + 1 + len(_GRADER_VARIANCES)), max(precision.diagonal().min(), 1), 1.0
+    all_bins, weights = list(map(_bin_grades, sources)), [0.0] * len(sources)
     for _ in range(_STEP_COUNT):
         gram, moments = np.diag(np.r_[np.zeros(count), 1 / variance, 1 / _GRADER_VARIANCES]), np.zeros(len(values))
         gram[:count, :count], log_density, fitted_scale = precision / scale, 0.0, scale
-        leniency, routed_offset, offset, factor = values[count:]
-        for rows, source, has_only_level in zip(selections, sources, has_placeholders, strict=True):
-            shifts = (values[source.models] + leniency + routed_offset * source.is_routed).clip(-_MAX_SHIFT, _MAX_SHIFT)
-            quality = shift_quality(source.predicted_quality, shifts)
-            slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), source.scores - quality
-            residuals = errors - offset - factor * (quality - 0.5)
-            squared_error = sum_in_order(residuals * residuals) + 1
-            weight = (sum_in_order(slopes) + 1) / squared_error
-            covariates = np.array([np.ones_like(slopes), source.is_routed, 1 / slopes, (quality - 0.5) / slopes])
-            products = _sum_products(source.models, count, covariates, shifts + errors / slopes, weight * slopes)
-            if has_only_level:
+        for index, (source, row_counts, scatter) in enumerate(all_bins):
+            covariates, targets, slopes, residuals = _linearize_grades(source, values)
+            squared_error = sum_pairwise(row_counts * residuals * residuals) + scatter + 1
+            weight = float((sum_pairwise(row_counts * slopes) + 1) / squared_error)
+            products = _sum_products(source.models, count, covariates, targets, weight * row_counts * slopes)
+            if has_placeholders[index]:
                 products = np.outer(products[:, count], products[count]) / max(products[count, count], 1e-12)
             else:
-                gradients[rows], precisions[rows], dispersion = weight * residuals, weight * slopes, float(1 / weight)
-                log_density -= len(slopes) / 2 * math.log(squared_error + _MISFIT_VARIANCE * len(slopes))
+                weights[index], dispersion = weight, 1 / weight
+                log_density -= row_counts.sum() / 2 * math.log(squared_error + _MISFIT_VARIANCE * row_counts.sum())
             gram, moments = gram + products[:, :-1], moments + products[:, -1]
-        covariance = invert_matrix(gram)
-        values = sum_in_order(covariance * moments)
+        covariance = invert_blockwise(gram)
+        values = sum_pairwise(covariance * moments)
         # MacKay's update: the squared norm of the preferences over the number of them that the rows determine.
-        determined_count = count - sum_in_order((precision * covariance[:count, :count]).ravel()) / scale
-        norm = sum_in_order(values[:count] * sum_in_order(precision * values[:count]))
+        determined_count = count - sum_pairwise((precision * covariance[:count, :count]).ravel()) / scale
+        norm = sum_pairwise(values[:count] * sum_pairwise(precision * values[:count]))
         scale = max((_DEGREES_OF_FREEDOM + norm) / (_DEGREES_OF_FREEDOM + determined_count), 1)
         squared_leniency = np.square(values[count]) + covariance[count, count]
         variance = (_DEGREES_OF_FREEDOM * leniency_variance + squared_leniency) / (_DEGREES_OF_FREEDOM + 1)
     log_density -= math.fsum(np.square(values[count + 1 :]) / _GRADER_VARIANCES) / 2
+    for rows, source, weight in zip(selections, sources, weights, strict=True):
+        if weight:
+            precisions[rows], gradients[rows] = weight * np.array(_linearize_grades(source, values)[2:])
     row_counts = np.bincount(grades.models[precisions > 0], minlength=count)
     covariance = covariance[: count + 1, : count + 1]
     posterior = Posterior(values[:count], covariance, row_counts, dispersion, gradients, precisions)
     return _Fit(posterior, fitted_scale, log_density, (float(norm), values[count] * values[count] / leniency_variance))
 
 
+def _bin_grades(source: Grades) -> _Bins:
+    keys = source.models * (_BIN_COUNT + 1) + (source.predicted_quality * _BIN_COUNT).astype(np.intp)
+    bins = np.flatnonzero(row_counts := np.bincount(keys))
+    columns = source.predicted_quality, source.scores
+    quality, scores = (np.bincount(keys, values) / np.maximum(row_counts, 1) for values in columns)
+    means = Grades(bins // (_BIN_COUNT + 1), quality[bins], scores[bins], source.is_routed[: len(bins)])
+    return _Bins(means, row_counts[bins], float(sum_pairwise(np.square(source.scores - scores[keys]))))
+
+
+def _linearize_grades(grades: Grades, values: Floats) -> tuple[Floats, Floats, Floats, Floats]:
+    """Return the grader's covariates [4, n], and the targets, slopes and residuals [n] at the coefficients `values`."""
+    leniency, routed_offset, offset, factor = values[-4:]
+    shifts = (values[grades.models] + leniency + routed_offset * grades.is_routed).clip(-_MAX_SHIFT, _MAX_SHIFT)
+    quality = shift_quality(grades.predicted_quality, shifts)
+    slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), grades.scores - quality
+    covariates = np.array([np.ones_like(slopes), grades.is_routed, 1 / slopes, (quality - 0.5) / slopes])
+    return covariates, shifts + errors / slopes, slopes, errors - offset - factor * (quality - 0.5)
+
+
 def _sum_products(models: NDArray[np.intp], count: int, covariates: Floats, targets: Floats, weights: Floats) -> Floats:
     """Return X'W[X, targets], where X has one indicator for each of `count` models, and then `covariates` [C, n]."""
     columns = np.vstack([covariates, targets])
     model_sums = np.array([np.bincount(models, weights * values, count) for values in columns]).T
-    products = np.array([sum_in_order(weights * values * columns) for values in covariates])
+    products = np.array([sum_pairwise(weights * values * columns) for values in covariates])
     return np.block([[np.diag(model_sums[:, 0]), model_sums], [model_sums[:, :-1].T, products]])

@@ -8,9 +8,9 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
-from fedrouter.policy.table.reference import compute_estimates
+from fedrouter.policy.table.reference import Estimates, compute_estimates
 
-_CHUNK_ROW_COUNT = 1024
+_CHUNK_ROW_COUNT = 4096
 
 
 class Predictions(NamedTuple):
@@ -32,17 +32,14 @@ class Predictions(NamedTuple):
 def predict_rows(table: TableData, blend: Blend) -> Predictions:
     indices = {model.name: index for index, model in enumerate(table.header.models)}
     models = np.array([indices.get(name, -1) for name in blend.header.models], np.intp)[blend.model_indices]
-    parts = []
-    for rows in np.array_split(np.arange(len(models)), len(models) // _CHUNK_ROW_COUNT + 1):
-        estimates = compute_estimates(table, blend.queries[rows].astype(np.float32))
-        cells = np.arange(len(rows)), models[rows]
-        is_used = (models[rows] >= 0) & (estimates.margins[cells] < NO_EVIDENCE_MARGIN)
-        table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
-        predicted = estimates.quality[cells], estimates.cost[cells], estimates.output_cost[cells]
-        values = *predicted, blend.quality[rows], blend.costs[rows]
-        columns = rows, table_rows, models[rows], *np.array(values, np.float64)
-        parts.append([column[is_used] for column in columns])
-    return Predictions(*map(np.concatenate, zip(*parts, strict=True)))
+    rows = np.flatnonzero(models >= 0)
+    chunks = np.array_split(rows, len(rows) // _CHUNK_ROW_COUNT + 1)
+    parts = (compute_estimates(table, blend.queries[chunk], models=models[chunk]) for chunk in chunks)
+    estimates = Estimates(*(np.concatenate(column).ravel() for column in zip(*parts, strict=True)))
+    table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
+    values = estimates.quality, estimates.cost, estimates.output_cost, blend.quality[rows], blend.costs[rows]
+    predictions = Predictions(rows, table_rows, models[rows], *np.array(values, np.float64))
+    return predictions.select_rows(estimates.margins < NO_EVIDENCE_MARGIN)
 
 
 def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:

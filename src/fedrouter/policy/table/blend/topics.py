@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import multiply_matrices, sum_in_order
+from fedrouter.numerics.linear_systems import multiply_matrices, sum_pairwise
 from fedrouter.policy.table.blend.posterior import MIN_SLOPE, Posterior
 from fedrouter.policy.table.reference import apply_quality_link
 
@@ -20,7 +20,9 @@ from fedrouter.policy.table.reference import apply_quality_link
 _MAX_REGION_VARIANCE = 0.2
 # Each model with a linear term adds a feature to every decision.
 _MAX_LINEAR_MODEL_COUNT, _MIN_LINEAR_ROW_COUNT = 11, 100
-_SOLVER_STEP_COUNT, _WEIGHT_LEVEL_COUNT = 20, 16
+_SOLVER_STEP_COUNT = 20
+# In float32, a sum of this many products of int8 values is exact.
+_EXACT_ROW_COUNT = 1024
 
 
 def add_preferences(
@@ -47,7 +49,7 @@ def _estimate_variance(excess: float, information: float) -> float:
 
 
 def _sum_all(values: Floats) -> float:
-    return float(sum_in_order(values.ravel()))
+    return float(sum_pairwise(values.ravel()))
 
 
 def _add_linear_term(
@@ -61,22 +63,22 @@ def _add_linear_term(
     inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries, dtype=np.int64))
     gradients, precisions = posterior.gradients.copy(), posterior.precisions
     model_rows = [np.flatnonzero((models == model) & (precisions > 0)) for model in selected]
-    totals = np.array([sum_in_order(precisions[rows]) for rows in model_rows])
+    totals = np.array([sum_pairwise(precisions[rows]) for rows in model_rows])
     moments = [
         _sum_moments(queries[rows], inverse_norms[rows], gradients[rows], precisions[rows]) for rows in model_rows
     ]
     centers, scores, grams = map(np.array, zip(*moments, strict=True))
-    slopes = _solve_slopes(scores, grams, totals / sum_in_order(totals))
+    slopes = _solve_slopes(scores, grams, totals / sum_pairwise(totals))
     if not slopes.any():
         return arrays, gradients
     for rows, center, model_slopes in zip(model_rows, centers, slopes[:-1] + slopes[-1], strict=True):
         products = multiply_matrices(queries[rows].astype(np.float64), model_slopes[:, None])[:, 0]
-        gradients[rows] -= precisions[rows] * (products * inverse_norms[rows] - sum_in_order(model_slopes * center))
+        gradients[rows] -= precisions[rows] * (products * inverse_norms[rows] - sum_pairwise(model_slopes * center))
     # A preference is the mean over its model's rows, so each slope is centered on those.
     loadings = np.vstack([np.eye(len(posterior.means))[selected], np.ones(len(posterior.means))])
-    center = sum_in_order(centers.T * totals) / sum_in_order(totals)
+    center = sum_pairwise(centers.T * totals) / sum_pairwise(totals)
     scores = arrays.quality_scores.copy()
-    scores[:, selected] += sum_in_order((center - centers) * (slopes[:-1] + slopes[-1]))
+    scores[:, selected] += sum_pairwise((center - centers) * (slopes[:-1] + slopes[-1]))
     return _append_features(replace(arrays, quality_scores=scores), slopes, loadings, center), gradients
 
 
@@ -84,20 +86,22 @@ def _sum_moments(
     queries: NDArray[np.int8], inverse_norms: Floats, gradients: Floats, precisions: Floats
 ) -> tuple[Floats, Floats, Floats]:
     """Return the mean of the unit queries, and around it the gradient [D] and the information [D, D] of a slope."""
-    weights, total = np.sqrt(precisions) * inverse_norms, sum_in_order(precisions)
+    weights, total = np.sqrt(precisions) * inverse_norms, sum_pairwise(precisions)
+    unit, factors = weights.max(), np.array([precisions, gradients]) / np.sqrt(precisions)
+    rows, factor_unit = np.rint(queries * (weights / unit).astype(np.float32)[:, None]), np.abs(factors).max() / 2**20
     # These integers have exact sums of products, in any order.
-    rows = np.rint(queries * (weights * (_WEIGHT_LEVEL_COUNT / weights.max()))[:, None])
-    unit, factors = weights.max() / _WEIGHT_LEVEL_COUNT, np.array([precisions, gradients]) / np.sqrt(precisions)
-    factor_unit = np.abs(factors).max() / 2**20
+    gram = sum(
+        (chunk.T @ chunk).astype(np.float64) for chunk in np.array_split(rows, len(rows) // _EXACT_ROW_COUNT + 1)
+    )
     sums, score = np.rint(factors / factor_unit) @ rows * (unit * factor_unit)
     center = sums / total
-    return center, score - sum_in_order(gradients) * center, rows.T @ rows * (unit * unit) - np.outer(sums, center)
+    return center, score - sum_pairwise(gradients) * center, gram * (unit * unit) - np.outer(sums, center)
 
 
 def _solve_slopes(scores: Floats, grams: Floats, shares: Floats) -> Floats:
     """Return the ridge estimates [T + 1, D] by conjugate gradients. The last is the slope that all models share."""
-    score, gram = sum_in_order(scores.T), sum_in_order(np.moveaxis(grams, 0, -1))
-    traces, squares = sum_in_order(grams.diagonal(0, 1, 2)), np.array([_sum_all(entry * entry) for entry in grams])
+    score, gram = sum_pairwise(scores.T), sum_pairwise(np.moveaxis(grams, 0, -1))
+    traces, squares = sum_pairwise(grams.diagonal(0, 1, 2)), np.array([_sum_all(entry * entry) for entry in grams])
     excess = _sum_all(np.square(scores - shares[:, None] * score)) - _sum_all(traces * (1 - shares))
     own_variance = _estimate_variance(excess, _sum_all(squares * np.square(1 - shares)))
     excess = _sum_all(score * score) - _sum_all(traces + own_variance * squares)
@@ -109,8 +113,8 @@ def _solve_slopes(scores: Floats, grams: Floats, shares: Floats) -> Floats:
         if norm < 1e-9:
             break
         slopes = deviations * direction
-        products = sum_in_order(grams * (slopes[:-1] + slopes[-1])[:, None])
-        image = direction + deviations * np.vstack([products, sum_in_order(products.T)])
+        products = sum_pairwise(grams * (slopes[:-1] + slopes[-1])[:, None])
+        image = direction + deviations * np.vstack([products, sum_pairwise(products.T)])
         step = norm / _sum_all(direction * image)
         values, residuals, last_norm = values + step * direction, residuals - step * image, norm
         norm = _sum_all(residuals * residuals)
@@ -131,7 +135,7 @@ def _append_features(arrays: TableArrays, vectors: Floats, loadings: Floats, cen
     return replace(
         arrays,
         feature_vectors=append(arrays.feature_vectors[None], vectors)[0],
-        feature_means=append(arrays.feature_means, sum_in_order(vectors * center)),
+        feature_means=append(arrays.feature_means, sum_pairwise(vectors * center)),
         quality_slopes=append(arrays.quality_slopes, loadings),
         cost_slopes=append(arrays.cost_slopes, 0),
         curvature_directions=append(arrays.curvature_directions, 0),
@@ -146,8 +150,8 @@ def _fit_cell_effects(
     cells = topics * shape[1] + models
     sums = np.array([np.bincount(cells, values, min_variances.size) for values in (gradients, precisions)], np.float64)
     scores, precisions = sums.reshape(2, *shape)
-    shares = precisions / np.maximum(sum_in_order(precisions)[:, None], 1e-12)
-    scores, precisions = scores - shares * sum_in_order(scores)[:, None], np.maximum(precisions * (1 - shares), 0)
+    shares = precisions / np.maximum(sum_pairwise(precisions)[:, None], 1e-12)
+    scores, precisions = scores - shares * sum_pairwise(scores)[:, None], np.maximum(precisions * (1 - shares), 0)
     variance = _estimate_variance(_sum_all(scores * scores - precisions), _sum_all(precisions * precisions))
     variances = np.maximum(variance, min_variances.astype(np.float64))
     return np.asarray(variances * scores / (1 + variances * precisions))
