@@ -33,7 +33,9 @@ _INVERSION_PENALTY, _MISFIT_VARIANCE = 12.0, 0.03
 _MIN_VARIANCE_RATIO, _MAX_CONFIRMING_DISTANCE = 0.05, 0.1
 # Limits the weight of a row whose predicted quality is near 0 or 1.
 MIN_SLOPE = 0.03
-_MAX_SHIFT, _STEP_COUNT, _BIN_COUNT = 4.0, 8, 64
+_MAX_SHIFT, _BIN_COUNT = 4.0, 64
+# Fisher scoring diverges on scores far from the table's unless its steps are limited.
+_MAX_STEP_COUNT, _MAX_STEP, _TOLERANCE = 24, 1.0, 0.002
 
 
 class Prior(NamedTuple):
@@ -161,14 +163,16 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
     # Both priors start wider than is plausible, because a narrow one can be a local optimum.
     values, scale, variance = np.zeros(count + 1 + len(_GRADER_VARIANCES)), max(precision.diagonal().min(), 1), 1.0
     all_bins, weights = list(map(_bin_grades, sources)), [0.0] * len(sources)
-    for _ in range(_STEP_COUNT):
+    for _ in range(_MAX_STEP_COUNT):
         gram, moments = np.diag(np.r_[np.zeros(count), 1 / variance, 1 / _GRADER_VARIANCES]), np.zeros(len(values))
         gram[:count, :count], log_density, fitted_scale = precision / scale, 0.0, scale
         for index, (source, row_counts, scatter) in enumerate(all_bins):
-            covariates, targets, slopes, residuals = _linearize_grades(source, values)
+            covariates, targets, slopes, residuals, gain = _linearize_grades(source, values)
             squared_error = sum_pairwise(row_counts * residuals * residuals) + scatter + 1
             weight = float((sum_pairwise(row_counts * slopes) + 1) / squared_error)
-            products = _sum_products(source.models, count, covariates, targets, weight * row_counts * slopes)
+            products = _sum_products(
+                source.models, count, covariates, targets, gain * gain * weight * row_counts * slopes
+            )
             if has_placeholders[index]:
                 products = np.outer(products[:, count], products[count]) / max(products[count, count], 1e-12)
             else:
@@ -176,17 +180,21 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
                 log_density -= row_counts.sum() / 2 * math.log(squared_error + _MISFIT_VARIANCE * row_counts.sum())
             gram, moments = gram + products[:, :-1], moments + products[:, -1]
         covariance = invert_blockwise(gram)
-        values = sum_pairwise(covariance * moments)
+        step = sum_pairwise(covariance * moments) - values
+        values = values + step / max(np.abs(step).max() / _MAX_STEP, 1)
         # MacKay's update: the squared norm of the preferences over the number of them that the rows determine.
         determined_count = count - sum_pairwise((precision * covariance[:count, :count]).ravel()) / scale
         norm = sum_pairwise(values[:count] * sum_pairwise(precision * values[:count]))
         scale = max((_DEGREES_OF_FREEDOM + norm) / (_DEGREES_OF_FREEDOM + determined_count), 1)
         squared_leniency = np.square(values[count]) + covariance[count, count]
         variance = (_DEGREES_OF_FREEDOM * leniency_variance + squared_leniency) / (_DEGREES_OF_FREEDOM + 1)
+        if max(np.abs(step).max(), abs(scale / fitted_scale - 1) / 10) < _TOLERANCE:
+            break
     log_density -= math.fsum(np.square(values[count + 1 :]) / _GRADER_VARIANCES) / 2
     for rows, source, weight in zip(selections, sources, weights, strict=True):
         if weight:
-            precisions[rows], gradients[rows] = weight * np.array(_linearize_grades(source, values)[2:])
+            *_, slopes, residuals, gain = _linearize_grades(source, values)
+            gradients[rows], precisions[rows] = gain * weight * residuals, gain * gain * weight * slopes
     row_counts = np.bincount(grades.models[precisions > 0], minlength=count)
     covariance = covariance[: count + 1, : count + 1]
     posterior = Posterior(values[:count], covariance, row_counts, dispersion, gradients, precisions)
@@ -202,14 +210,15 @@ def _bin_grades(source: Grades) -> _Bins:
     return _Bins(means, row_counts[bins], float(sum_pairwise(np.square(source.scores - scores[keys]))))
 
 
-def _linearize_grades(grades: Grades, values: Floats) -> tuple[Floats, Floats, Floats, Floats]:
-    """Return the grader's covariates [4, n], and the targets, slopes and residuals [n] at the coefficients `values`."""
+def _linearize_grades(grades: Grades, values: Floats) -> tuple[Floats, Floats, Floats, Floats, float]:
+    """Return the grader's covariates [4, n], the targets, slopes and residuals [n], and the gain of the grader."""
     leniency, routed_offset, offset, factor = values[-4:]
     shifts = (values[grades.models] + leniency + routed_offset * grades.is_routed).clip(-_MAX_SHIFT, _MAX_SHIFT)
-    quality = shift_quality(grades.predicted_quality, shifts)
+    quality, gain = shift_quality(grades.predicted_quality, shifts), max(1 + factor, 1)
     slopes, errors = np.maximum(quality * (1 - quality), MIN_SLOPE), grades.scores - quality
-    covariates = np.array([np.ones_like(slopes), grades.is_routed, 1 / slopes, (quality - 0.5) / slopes])
-    return covariates, shifts + errors / slopes, slopes, errors - offset - factor * (quality - 0.5)
+    units = 1 / (gain * slopes)
+    covariates = np.array([np.ones_like(slopes), grades.is_routed, units, (quality - 0.5) * units])
+    return covariates, shifts + errors * units, slopes, errors - offset - factor * (quality - 0.5), gain
 
 
 def _sum_products(models: NDArray[np.intp], count: int, covariates: Floats, targets: Floats, weights: Floats) -> Floats:
