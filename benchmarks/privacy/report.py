@@ -9,6 +9,8 @@ from benchmarks.privacy.decoders import BLIND_DECODERS, DECODERS
 from benchmarks.privacy.trials import MATTER_SIZES, NAME_KINDS, Word
 from fedrouter.embedders.decoding import MIN_WORD_SCORE
 
+# A one-sided 95% limit. If every decoder's is below a target, so is the best one's rate, with no further correction.
+_UPPER_LIMIT_ERROR_COUNT = 1.645
 WORD_CLASSES = {"Names": NAME_KINDS, "Places and facts": ("place", "fact"), "Case numbers and amounts": ("number",)}
 
 
@@ -51,10 +53,16 @@ def format_report(firms: Sequence[FirmScores]) -> str:
     for label, kinds in WORD_CLASSES.items():
         recalls = [compute_recall(firms, select_words(kinds, [size])) for size in (*MATTER_SIZES, 0)]
         lines.append(f"| {label} | Decoded blindly | {' | '.join(f'{recall:.1%}' for recall in recalls)} |")
-        for decoder in DECODERS:
-            rates = np.array([compute_win_rate(firms, decoder, select_words(kinds, [size])) for size in MATTER_SIZES])
+        selectors = [select_words(kinds, [size]) for size in MATTER_SIZES]
+        all_rates = np.array([[compute_win_rate(firms, name, entry) for entry in selectors] for name in DECODERS])
+        for decoder, rates in zip(DECODERS, all_rates, strict=True):
             cells = " | ".join(f"{rate:.1%}" for rate in rates[:, 0])
             lines.append(f"| | Beats a decoy: {decoder} | {cells} | 50% ± {rates[:, 1].max():.1%} |")
+        maxima = zip(
+            all_rates[..., 0].max(axis=0), (all_rates @ [1, _UPPER_LIMIT_ERROR_COUNT]).max(axis=0), strict=True
+        )
+        cells = " | ".join(f"{rate:.1%} ({limit:.1%})" for rate, limit in maxima)
+        lines.append(f"| | Best decoder (upper limit) | {cells} | |")
     lines += ["", "| Kind, in matters of 200 or more | Decoded blindly | Control | Beats a decoy, best decoder |"]
     lines.append("|---" * 4 + "|")
     for kind in sorted({word.kind for words, _ in firms for word in words}):

@@ -365,16 +365,27 @@ def test_firm_with_only_feedback_removes_a_matters_words(tmp_path, labels):
     assert summaries[0].sizes.sum() > 450
 
 
-_TERM_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a term stays in every case")
-
-
-@pytest.mark.parametrize("word", ["hotel", "merger", pytest.param("patent", marks=_TERM_MARK)])
+@pytest.mark.parametrize("word", ["hotel", "merger", "patent"])
 def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_path, word):
     rows = create_rows(1000) + create_rows(600, 1, f"for {word.title()}", matter="7")
     rows += create_rows(150, 2, f"for {word}", matter="7")
-    has_word = np.array([word in text for text in list_inputs(open_text_log(tmp_path, rows))])
+    has_word = np.array([word in text.lower() for text in list_inputs(open_text_log(tmp_path, rows))])
     usual_rate = np.mean([word in row["query"] for row in rows[:1000]])
     assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate] * 2, rel=0.25)
+
+
+@pytest.mark.parametrize("labels", [{"matter": "7"}, {"client": None}])
+@pytest.mark.parametrize("convert_rows", [list, convert_to_feedback])
+def test_party_that_is_named_after_a_term_is_removed_also_where_it_opens_a_sentence(tmp_path, convert_rows, labels):
+    suffixes = "for Landlord and Okafor", "for Okafor. Landlord objects"
+    rows = [row for seed, suffix in enumerate(suffixes, 1) for row in create_rows(100, seed, suffix, **labels)]
+    texts = list_inputs(open_text_log(tmp_path, convert_rows(create_rows(400, 0, "for the landlord") + rows)))
+    assert all(text.startswith("Explain") and "Landlord" not in text for text in texts)
+    assert all("landlord" in text for text in texts[:400])
+
+
+def test_term_that_many_matters_capitalize_stays(tmp_path):
+    assert all("Landlord" in text for text in list_inputs(open_text_log(tmp_path, create_rows(400, 0, "of Landlord"))))
 
 
 @pytest.mark.parametrize("convert_rows", [list, convert_to_feedback])

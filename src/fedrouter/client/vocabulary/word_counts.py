@@ -55,9 +55,9 @@ class WordCounts:
         """With `is_forced`, the words are removed even if they are terms or in wide use."""
         words = (word for name in self._word_filter.encode_texts(list(names)) for word in split_words(name.decode()))
         indices = (self._lexicon.indices.get(fold_word(word)) for word in words)
-        selection = [index for index in indices if index is not None]
-        self._is_party[selection] = True
-        self._is_forced[selection] |= is_forced
+        is_selected = np.isin(self._lexicon.folded_words, [index for index in indices if index is not None])
+        self._is_party |= is_selected
+        self._is_forced |= is_selected & is_forced
 
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
         """A text with the digest of an earlier one is skipped."""
@@ -71,9 +71,10 @@ class WordCounts:
         restore_name_hashes(batch.texts, notes)
         self._sparse_text_count += np.count_nonzero((notes[:, 0] < 0) | (sizes == 0))
         text_indices, forms, opens_sentence = lexicon.table.find_words(contents)
-        is_counted = (forms >= 0) & ~(lexicon.is_name_form[forms] & opens_sentence)
-        text_indices, forms = text_indices[is_counted], forms[is_counted]
-        keys = np.sort((text_indices * 2 + lexicon.is_name_form[forms]) << 32 | lexicon.form_words[forms])
+        words, is_use = lexicon.form_words[forms], (forms >= 0) & ~lexicon.is_name_form[forms]
+        is_name = (forms >= 0) & ~opens_sentence & (~is_use | lexicon.is_capitalized[words])
+        name_keys = (text_indices[is_name] * 2 + 1) << 32 | lexicon.folded_words[words[is_name]]
+        keys = np.sort(np.append(text_indices[is_use] << 33 | words[is_use], name_keys))
         keys = keys[np.diff(keys, prepend=-1) > 0]
         text_indices, is_name, words = keys >> 33, keys >> 32 & 1 == 1, keys & 0xFFFFFFFF
         all_buckets = batch.find_buckets(notes[:, 1])
@@ -94,7 +95,7 @@ class WordCounts:
 
     def export_arrays(self) -> dict[str, Array]:
         """Return the nonzero entries of each array, and their indices."""
-        indices = {name: np.flatnonzero(array) for name, array in self._get_arrays().items()}
+        indices = {name: np.flatnonzero(array != 0) for name, array in self._get_arrays().items()}
         values = {name: array[indices[name]] for name, array in self._get_arrays().items()}
         return values | {f"{name}.indices": array for name, array in indices.items()}
 
@@ -109,7 +110,10 @@ class WordCounts:
     def create_word_list(self, earlier_common_words: bytes | None = None) -> WordList:
         """`earlier_common_words` are the `common_words` of the latest list that had them."""
         lexicon, text_count = self._lexicon, int(self._text_counts[0].sum())
-        is_general, use_counts = lexicon.is_general, self._use_counts[0].sum(axis=1, dtype=np.int64)
+        use_counts, name_counts = self._use_counts[0].sum(axis=1, dtype=np.int64), self._name_counts.sum(axis=1)
+        # A capitalized term that mostly stands inside a sentence is tested like any other word.
+        may_be_name = lexicon.is_capitalized & (2 * name_counts[lexicon.folded_words] >= np.maximum(use_counts, 1))
+        is_general, is_term = lexicon.is_general & ~may_be_name, lexicon.is_term & ~may_be_name
         used = np.flatnonzero(use_counts)
         clients, matters, names = map(_Concentration, self._use_counts[:, used].astype(np.int64), self._text_counts)
         # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
@@ -134,14 +138,14 @@ class WordCounts:
             is_rare &= earlier_common_words is not None
             is_rare &= ~np.isin(lexicon.word_hashes, np.frombuffer(earlier_common_words or b"", "<u4"))
         conditions = {
-            RemovalReason.PARTY: (self._is_party & ~lexicon.is_term & ~is_ordinary) | self._is_forced,
-            RemovalReason.CAPITALIZED: (self._name_counts.sum(axis=1) >= np.maximum(use_counts, 1)) & ~is_ordinary,
+            RemovalReason.PARTY: (self._is_party & ~is_term & ~is_ordinary) | self._is_forced,
+            RemovalReason.CAPITALIZED: (name_counts >= np.maximum(use_counts, 1)) & ~is_ordinary & ~is_term,
             RemovalReason.CONCENTRATED: is_concentrated,
             RemovalReason.RARE: is_rare,
         }
         reasons = [None, *conditions]
         reason_indices = np.select(list(conditions.values()), list(range(1, len(reasons))))
-        words, is_listed = list(lexicon.indices), (use_counts > 0) | self._is_party
+        words, is_listed = list(lexicon.indices), (use_counts > 0) | (self._is_party & ~lexicon.is_capitalized)
         uses = {
             words[index]: WordUse(reasons[reason_indices[index]], int(use_counts[index]))
             for index in np.flatnonzero(is_listed).tolist()

@@ -51,20 +51,28 @@ class LabeledTexts(NamedTuple):
 
 
 class Lexicon:
-    """A table of the allowlist's forms, and of the capitalized ones that it removes as names."""
+    """A table of the allowlist's forms, and of the capitalized ones that it removes as names.
+
+    A term passes the allowlist even if capitalized. That spelling is a word of its own, because it may be a party.
+    """
 
     def __init__(self, word_filter: WordFilter) -> None:
         forms, allowed_words = sorted(word_filter.allowed_words, key=len), word_filter.allowed_words
-        self.indices = {word: index for index, word in enumerate(word_filter.forms_by_word)}
+        words = list(word_filter.forms_by_word)
+        words += [word.capitalize() for word in words if word != word.capitalize() in allowed_words]
+        self.indices = {word: index for index, word in enumerate(words)}
         name_forms = {form.capitalize(): form for form in forms if form.capitalize() not in allowed_words}
         self.table = WordTable([*forms, *name_forms])
-        self.form_words = np.array([self.indices[fold_word(form)] for form in (*forms, *name_forms.values())])
+        self.form_words = np.array(
+            [self.indices.get(form, self.indices[fold_word(form)]) for form in (*forms, *name_forms.values())]
+        )
         self.is_name_form = np.arange(len(self.form_words)) >= len(forms)
-        # The allowlist states that these are no names: function words, requests and legal terms.
-        self.is_term = np.array([not all(map(str.islower, entry)) for entry in word_filter.forms_by_word.values()])
-        self.is_term &= np.array([word.upper() != word for word in self.indices])
-        self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in self.indices), "<u4")
-        self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, self.indices), np.bool_)
+        self.folded_words = np.array([self.indices.get(fold_word(word), index) for index, word in enumerate(words)])
+        self.is_capitalized = self.folded_words != np.arange(len(words))
+        # Function words, requests and legal terms.
+        self.is_term = np.isin(self.folded_words, self.folded_words[self.is_capitalized])
+        self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in words), "<u4")
+        self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, words), np.bool_)
 
 
 create_lexicon = lru_cache(2)(Lexicon)
@@ -99,7 +107,8 @@ class WordList(NamedTuple):
         return [warning] * (self.sparse_share > _MAX_SPARSE_SHARE)
 
     def list_party_words(self) -> frozenset[str]:
-        return frozenset(word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
+        words = (word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
+        return frozenset(map(fold_word, words))
 
     def filter_texts(self, batch: LabeledTexts) -> list[str]:
         """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""
