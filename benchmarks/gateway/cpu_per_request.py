@@ -1,6 +1,6 @@
-"""The CPU time of a chat request in a gateway, by firm store, with and without a budget.
+"""The rate and CPU time of 1 KB requests on one core, with a budget and 4,000 keys, by firm store and for nginx.
 
-Usage: python -m benchmarks.gateway.cpu_per_request [--other-source SRC ...]. It needs Linux and PostgreSQL.
+Usage: python -m benchmarks.gateway.cpu_per_request [--other-source SRC ...]. It needs Linux, nginx and PostgreSQL.
 
 The time is that of all the gateway's processes and threads, without the PostgreSQL server. Every request has labels,
 and `turns` continues a conversation, so that the gateway looks it up.
@@ -8,8 +8,6 @@ and `turns` continues a conversation, so that the gateway looks it up.
 
 import argparse
 import contextlib
-import functools
-import itertools
 import os
 import tempfile
 import time
@@ -17,48 +15,31 @@ from collections import defaultdict
 from pathlib import Path
 
 import httpx
-import psutil
 
-from benchmarks.gateway.load import Call, encode_request, measure_throughput
-from benchmarks.gateway.overhead import format_samples, sample_texts, start_federation
+from benchmarks.gateway.load import Call, measure_throughput
+from benchmarks.gateway.overhead import format_samples, get_cpu_seconds, start_federation, start_nginx
+from benchmarks.gateway.stores import start_gateways
+from benchmarks.gateway.traffic import create_short_requests
 from benchmarks.gateway.upstream import LAST_WORD
-from tests.support.cluster import wait_until
-from tests.support.gateway import format_toml, run_gateway
-from tests.support.postgres import run_postgres_server
+from benchmarks.pinning import pin_cpus
 
 # Name -> messages in a request, and connections.
-WORKLOADS = {"1 caller": (1, 1), "128 callers": (1, 128), "128 callers, turns": (3, 128)}
+WORKLOADS = {"1 caller": (1, 1), "16 callers": (1, 16), "128 callers": (1, 128), "128 callers, turns": (3, 128)}
+# More than a gateway answers in a second, so that no prompt repeats.
+_REQUESTS_PER_SECOND = 8000
 
 
-def create_call(gateway, message_count):
-    requests = []
-    for seed in range(2000):
-        texts = sample_texts(message_count, 1000 // message_count, seed)
-        messages = [{"role": ("user", "assistant")[index % 2], "content": text} for index, text in enumerate(texts)]
-        labels = {"client": f"client {seed % 50}", "matter": f"matter {seed % 200}"}
-        body = {"model": "auto", "messages": messages, "fedrouter": labels}
-        requests.append(encode_request("/v1/chat/completions", gateway.token, body))
-    return Call(httpx.URL(gateway.url).port, requests, [LAST_WORD.encode(), b'"decision_id"'])
+def create_call(proxy, requests):
+    expected_parts = [LAST_WORD.encode(), *[b'"decision_id"'] * hasattr(proxy, "data_directory")]
+    return Call(httpx.URL(proxy.url).port, requests, expected_parts)
 
 
-def get_cpu_seconds(gateway):
-    process = psutil.Process(gateway.process.pid)
-    return sum(sum(entry.cpu_times()[:2]) for entry in (process, *process.children(recursive=True)))
-
-
-def is_idle(gateway):
-    """A new gateway compiles its kernels in the background."""
-    start_seconds = get_cpu_seconds(gateway)
-    time.sleep(1)
-    return get_cpu_seconds(gateway) - start_seconds < 0.05
-
-
-def measure_cpu_microseconds(gateway, call, seconds, connection_count):
-    """The pause lets the gateway move its last records into the store."""
-    start_cpu_seconds, start_time = get_cpu_seconds(gateway), time.perf_counter()
-    request_count = measure_throughput(call, seconds, connection_count) * (time.perf_counter() - start_time)
+def measure_closed_loop(proxy, call, seconds, connection_count):
+    """The pause lets a gateway move its last records into the store."""
+    start_cpu_seconds, start_time = get_cpu_seconds(proxy.process.pid), time.perf_counter()
+    request_count = (rate := measure_throughput(call, seconds, connection_count)) * (time.perf_counter() - start_time)
     time.sleep(1.2)
-    return 1e6 * (get_cpu_seconds(gateway) - start_cpu_seconds) / request_count
+    return {"req/s": rate, "cpu_us": 1e6 * (get_cpu_seconds(proxy.process.pid) - start_cpu_seconds) / request_count}
 
 
 def main():
@@ -69,42 +50,23 @@ def main():
     parser.add_argument("--repeats", type=int, default=3)
     arguments, cpus = parser.parse_args(), sorted(os.sched_getaffinity(0))
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
-        _, federation, config = start_federation(stack, directory := Path(name), cpus[:-1])
-        postgres = stack.enter_context(run_postgres_server(Path(stack.enter_context(tempfile.TemporaryDirectory()))))
-        for upstream in config["upstreams"].values():
-            upstream |= {"input_price": 1, "output_price": 4}
-        variants = [
-            ("SQLite", None),
-            ("PostgreSQL", None),
-            *((path.parent.name, path) for path in arguments.other_source),
-        ]
-        gateways = {}
-        for (label, source), budget in itertools.product(variants, ({}, {"monthly_budget": 1e6})):
-            settings = config | budget | ({"store_url": postgres.create_database()} if label == "PostgreSQL" else {})
-            (path := directory / f"gateway-{len(gateways)}").mkdir()
-            environment = source and {"PYTHONPATH": str(source)}
-            context = run_gateway(path, federation, format_toml(settings), environment=environment)
-            gateways[label + ", budget" * bool(budget)] = stack.enter_context(context)
-        for gateway in gateways.values():
-            wait_until(functools.partial(is_idle, gateway), timeout_seconds=300)
-            for process in psutil.Process(gateway.process.pid).children():
-                for thread in process.threads():
-                    os.sched_setaffinity(thread.id, cpus[-1:])
-        print("CPU µs per request: median (range)")
-        for workload in arguments.workloads:
-            message_count, connection_count = WORKLOADS[workload]
-            calls, samples = (
-                {label: create_call(gateway, message_count) for label, gateway in gateways.items()},
-                defaultdict(list),
-            )
-            for call in calls.values():
-                measure_throughput(call, 0.5, connection_count)
-            for _, (label, gateway) in itertools.product(range(arguments.repeats), gateways.items()):
-                samples[label].append(
-                    measure_cpu_microseconds(gateway, calls[label], arguments.seconds, connection_count)
-                )
-            for label, values in samples.items():
-                print(f"{workload:20} {label:24} {format_samples(values)}", flush=True)
+        port, federation, config = start_federation(stack, directory := Path(name), cpus[1:-1])
+        with pin_cpus(cpus[-1:]):
+            proxies = {"nginx": start_nginx(stack, directory, port)}
+        proxies |= start_gateways(stack, directory, federation, config, cpus[-1:], cpus[1:-1], arguments.other_source)
+        stack.enter_context(pin_cpus(cpus[:1]))
+        print("median (range)")
+        for index, workload in enumerate(arguments.workloads):
+            (message_count, connection_count), samples = WORKLOADS[workload], defaultdict(lambda: defaultdict(list))
+            for repeat in range(arguments.repeats + 1):
+                seconds = arguments.seconds if repeat else 1
+                requests = create_short_requests(round(seconds * _REQUESTS_PER_SECOND), (index, repeat), message_count)
+                for label, proxy in proxies.items():
+                    figures = measure_closed_loop(proxy, create_call(proxy, requests), seconds, connection_count)
+                    for key, value in figures.items() if repeat else ():  # The first run warms up.
+                        samples[label][key].append(value)
+            for label, figures in samples.items():
+                print(workload, label, *(f"{key}={format_samples(v)}" for key, v in figures.items()), flush=True)
 
 
 if __name__ == "__main__":

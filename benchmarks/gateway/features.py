@@ -5,7 +5,6 @@ Usage: python -m benchmarks.gateway.features. It needs Linux. With keys, each re
 
 import argparse
 import contextlib
-import functools
 import itertools
 import os
 import tempfile
@@ -14,9 +13,9 @@ from pathlib import Path
 
 import httpx
 
-from benchmarks.gateway.cpu_per_request import is_idle, measure_cpu_microseconds
+from benchmarks.gateway.cpu_per_request import measure_closed_loop
 from benchmarks.gateway.load import Call, encode_request, measure_throughput
-from benchmarks.gateway.overhead import format_samples, sample_texts, start_federation
+from benchmarks.gateway.overhead import format_samples, sample_texts, start_federation, wait_until_idle
 from benchmarks.gateway.upstream import LAST_WORD
 from benchmarks.pinning import pin_cpus
 from fedrouter.firm_store.core import FirmStore
@@ -72,11 +71,11 @@ def main():
                 gateways[label] = stack.enter_context(run_gateway(directory / f"gateway-{index}", federation, text))
             calls[label] = create_call(gateways[label], VARIANTS[label][1])
         for label, gateway in gateways.items():
-            wait_until(functools.partial(is_idle, gateway), timeout_seconds=300)
+            wait_until_idle(gateway.process.pid)
             measure_throughput(calls[label], 1, CONNECTION_COUNT)
         for _, label in itertools.product(range(arguments.repeats), gateways):
             samples[label].append(
-                measure_cpu_microseconds(gateways[label], calls[label], arguments.seconds, CONNECTION_COUNT)
+                measure_closed_loop(gateways[label], calls[label], arguments.seconds, CONNECTION_COUNT)["cpu_us"]
             )
         print("CPU µs per request: median (range)")
         for label, values in samples.items():

@@ -20,11 +20,13 @@ _HEADER_LINES = (
 _request_numbers = itertools.count()
 
 
+def encode_head(path, token):
+    """Return the head up to its content-length line."""
+    return f"POST {path} HTTP/1.1\r\n{_HEADER_LINES}authorization: Bearer {token}\r\n".encode()
+
+
 def encode_request(path, token, fields):
-    """Return the head up to its content-length line, and the body."""
-    body = json.dumps(fields).encode()
-    head = f"POST {path} HTTP/1.1\r\n{_HEADER_LINES}authorization: Bearer {token}\r\n"
-    return head.encode(), body
+    return encode_head(path, token), json.dumps(fields).encode()
 
 
 class Call(NamedTuple):

@@ -16,14 +16,15 @@ import tempfile
 import time
 from collections import defaultdict
 from pathlib import Path
-from pydoc_data.topics import topics
 from types import SimpleNamespace
 
 import httpx
 import numpy as np
+import psutil
 import pyarrow.parquet
 
 from benchmarks.gateway.load import Call, encode_request, measure_latencies, measure_throughput
+from benchmarks.gateway.traffic import CORPUS
 from benchmarks.gateway.upstream import LAST_WORD
 from benchmarks.pinning import pin_cpus
 from fedrouter.cluster.ports import allocate_port
@@ -40,12 +41,11 @@ from tests.support.gateway import (
 )
 
 FIRM_COUNT = 40
-_CORPUS = " ".join(" ".join(topics.values()).split())
 # Name -> message count, bytes per message, and whether the answer streams.
 WORKLOADS = {"1 KB": (1, 1_000, False), "300 KB": (1, 300_000, False), "stream": (1, 1_000, True)}
 WORKLOADS["100 x 1 KB"] = 100, 1_000, False
 _NGINX_CONFIG = """
-daemon off; master_process off; pid nginx.pid; error_log stderr; events {{}}
+daemon off; master_process off; pid nginx.pid; error_log stderr; events {{ worker_connections 16384; }}
 http {{
     access_log off;
     client_body_temp_path .; proxy_temp_path .; fastcgi_temp_path .; uwsgi_temp_path .; scgi_temp_path .;
@@ -67,7 +67,24 @@ def start_nginx(stack, directory, upstream_port):
     process = stack.enter_context(subprocess.Popen(["nginx", "-p", directory, "-c", "nginx.conf", "-e", "stderr"]))
     stack.callback(process.terminate)
     wait_until((directory / "nginx.pid").exists)
-    return SimpleNamespace(url=f"http://127.0.0.1:{port}", token="key")
+    return SimpleNamespace(url=f"http://127.0.0.1:{port}", token="key", process=process)
+
+
+def get_cpu_seconds(pid):
+    """Return the CPU time of a process and its children."""
+    processes = psutil.Process(pid), *psutil.Process(pid).children(recursive=True)
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
+def wait_until_idle(pid):
+    """After its installation, a gateway compiles its kernels in the background, and meanwhile runs their sources."""
+
+    def is_idle():
+        start_seconds = get_cpu_seconds(pid)
+        time.sleep(1)
+        return get_cpu_seconds(pid) - start_seconds < 0.1
+
+    wait_until(is_idle, timeout_seconds=300)
 
 
 def start_idle_polling(stack, cpus):
@@ -80,8 +97,8 @@ def start_idle_polling(stack, cpus):
 
 
 def sample_texts(count, length, seed):
-    starts = np.random.default_rng(seed).integers(len(_CORPUS) - length, size=count)
-    return [_CORPUS[start : start + length] for start in starts]
+    starts = np.random.default_rng(seed).integers(len(CORPUS) - length, size=count)
+    return [CORPUS[start : start + length] for start in starts]
 
 
 def write_text_log(path, world, firm_index, row_count=5000):
@@ -126,6 +143,7 @@ def start_servers(stack, directory, arguments, cpus):
             environment = {"PYTHONPATH": str(source)} if source else None
             gateway = run_gateway(directory / name, federation, config_text, environment=environment)
             proxies[name] = stack.enter_context(gateway)
+            wait_until_idle(proxies[name].process.pid)
         variants = [(program.parents[1].name, program, {}) for program in arguments.litellm]
         variants += [(f"{name}+plugin", program, plugin_settings) for name, program, _ in variants[:1]]
         for name, program, settings in variants:
