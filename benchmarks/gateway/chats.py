@@ -42,8 +42,9 @@ class Caller(asyncio.Protocol):
     """`delays` gets the µs for which the oldest event of each read was under way."""
 
     def __init__(self, delays):
-        self._parser, self._chunks, self._delays = httptools.HttpResponseParser(self), [], delays
-        self.on_body, self._reply = self._chunks.append, None
+        self._chunks, self._delays, self._reply = [], delays, None
+        self.on_body = self._chunks.append
+        self._parser = httptools.HttpResponseParser(self)
 
     def connection_made(self, transport):
         self.transport = transport

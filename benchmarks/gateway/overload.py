@@ -31,8 +31,9 @@ _MAX_CONNECTION_COUNT = 8000
 
 class _Caller(asyncio.Protocol):
     def __init__(self):
-        self._parser, self._chunks = httptools.HttpResponseParser(self), []
+        self._chunks = []
         self.on_body = self._chunks.append
+        self._parser = httptools.HttpResponseParser(self)
 
     def connection_made(self, transport):
         self.transport = transport

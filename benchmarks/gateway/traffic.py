@@ -67,13 +67,14 @@ def create_labels(matter_index):
 
 
 def create_short_requests(request_count, seed, message_count=1):
-    """Return the head and the body of requests with 1 KB of text."""
+    """Return the head and the body of requests with 0.5 to 1.5 KB of text."""
     random, secrets, requests = np.random.default_rng(seed), generate_keys()[1], []
     for key_index, matter_index in zip(
         draw_zipf(random, KEY_COUNT, request_count), draw_zipf(random, MATTER_COUNT, request_count), strict=True
     ):
+        length = random.integers(500, 1500) // message_count
         messages = [
-            {"role": ("user", "assistant")[index % 2], "content": draw_text(random, 1000 // message_count)}
+            {"role": ("user", "assistant")[index % 2], "content": draw_text(random, length)}
             for index in range(message_count)
         ]
         body = {"model": "auto", "messages": messages, "fedrouter": create_labels(matter_index)}
