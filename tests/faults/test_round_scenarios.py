@@ -6,7 +6,6 @@ import itertools
 import json
 import os
 import re
-import select
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -22,6 +21,7 @@ from fedrouter.formats.table import decode_table
 from tests.faults.federation import DIMENSION, Federation
 from tests.faults.processes import create_trigger_environment, step_clocks
 from tests.support.cluster import wait_until
+from tests.support.sockets import list_readable_sockets
 
 STORES = [pytest.param(False, id="sqlite"), pytest.param(True, id="replicated", marks=pytest.mark.replicated)]
 
@@ -42,7 +42,7 @@ def test_stalled_firms_delay_neither_the_others_nor_the_end_of_the_round(create_
         outcome = federation.admin.wait_for_round(report.round_id)
         assert (outcome.state, outcome.upload_count, outcome.coverage) == ("published", 320, 0.8)
         assert outcome.sealed_ms >= outcome.deadline_ms
-        assert select.select(connections, [], [], 0)[0] == [], "the round must end while the bodies are still stalled"
+        assert list_readable_sockets(connections, 0) == [], "the round must end while the bodies are still stalled"
         for connection, remainder in stalled_uploads:
             connection.sendall(remainder)
             response = http.client.HTTPResponse(connection)

@@ -1,11 +1,12 @@
 """A corporate forward proxy on loopback: it tunnels authenticated CONNECT requests to one allowed port."""
 
 import base64
-import select
 import socket
 import threading
 from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+from tests.support.sockets import list_readable_sockets
 
 USER_INFO = "firm:proxy-password"
 
@@ -21,7 +22,7 @@ class _Handler(BaseHTTPRequestHandler):
             self.send_response(200)
             self.end_headers()
             peers = {self.connection: upstream, upstream: self.connection}
-            while content := (source := select.select(list(peers), [], [])[0][0]).recv(65536):
+            while content := (source := list_readable_sockets(peers)[0]).recv(65536):
                 proxy.tunneled_bytes += content
                 peers[source].sendall(content)
 

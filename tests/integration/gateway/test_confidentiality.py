@@ -3,7 +3,6 @@
 import contextlib
 import json
 import re
-import select
 import socket
 import socketserver
 import threading
@@ -24,6 +23,7 @@ from tests.support.embedder import get_test_model_directory
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_federation, run_gateway
 from tests.support.logs import MARKER, create_text_frame
 from tests.support.mock_upstream import reply_with_json, run_mock_upstream
+from tests.support.sockets import list_readable_sockets
 
 ERASED, EXCLUDED, KEPT = CLIENTS = "Erased Ltd", "Excluded Ltd", "Kept Ltd"
 
@@ -38,7 +38,7 @@ def record_requests(url):
             streams.append(stream := bytearray())
             with contextlib.suppress(OSError), socket.create_connection(("127.0.0.1", urlsplit(url).port)) as target:
                 peers = {self.request: target, target: self.request}
-                while content := (source := select.select(list(peers), [], [])[0][0]).recv(1 << 16):
+                while content := (source := list_readable_sockets(peers)[0]).recv(1 << 16):
                     stream += content if source is self.request else b""
                     peers[source].sendall(content)
 

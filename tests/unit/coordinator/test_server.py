@@ -4,7 +4,6 @@ import asyncio
 import base64
 import contextlib
 import functools
-import select
 import shutil
 import socket
 import sqlite3
@@ -47,6 +46,7 @@ from tests.support.coordinator import (
     poll_table,
     run_coordinator,
 )
+from tests.support.sockets import list_readable_sockets
 
 
 @pytest.fixture
@@ -218,8 +218,8 @@ def test_workers_share_the_limit_of_concurrent_uploads(tmp_path):
         connections = [stack.enter_context(connect_to(coordinator.url)) for _ in range(40)]
         for connection in connections:
             connection.sendall(head)
-        wait_until(lambda: len(select.select(connections, [], [], 0)[0]) >= 8, timeout_seconds=30)
-        replies = [connection.recv(12) for connection in select.select(connections, [], [], 0)[0]]
+        wait_until(lambda: len(list_readable_sockets(connections, 0)) >= 8, timeout_seconds=30)
+        replies = [connection.recv(12) for connection in list_readable_sockets(connections, 0)]
         assert replies == [b"HTTP/1.1 429"] * 8
         stack.close()
         with CoordinatorConnection(firm) as member:
