@@ -1,0 +1,159 @@
+"""A firm's machine: `client run`, `router serve` and an application's open-loop load, through all rounds."""
+
+import asyncio
+import itertools
+import json
+import subprocess
+import time
+from functools import partial
+from pathlib import Path
+
+import msgspec
+import numpy as np
+import pyarrow.compute
+import pyarrow.parquet
+
+import fedrouter
+from benchmarks.federation.plan import FEDROUTER, ROUND_NAMES
+from benchmarks.federation.sampling import SampledProcess
+from fedrouter.client.evaluation.blend_sample import create_blend
+from fedrouter.errors import FedRouterError
+from fedrouter.router.serving.warm_up import SERVER_KERNELS
+from fedrouter.simulation.demo.firm_tasks import DemoFirm, score_own_router
+from fedrouter.simulation.legal import LegalWorld, attach_embeddings
+from fedrouter.simulation.scoring import (
+    FRONTIER_COST_WEIGHTS,
+    TEST_QUERY_COUNT,
+    compare_scores,
+    get_model_indices,
+    score_choices,
+)
+
+LOAD_STREAM, LOAD_TEXT_COUNT = 50, 20_000
+FINAL_LOAD_SECONDS = 10
+DIMENSION = CLUSTER_COUNT = 256
+BYTES_PER_TOKEN = 4
+
+
+def compile_kernels(directory):
+    """Run a small job, because a new installation compiles its kernels once."""
+    world = LegalWorld(1, 3, 6000, 6000)
+    logs = [world.get_firm(index).write_log(directory / str(index)) for index in range(world.firm_count)]
+    models = [model.name for model in world.model_specs]
+    summarize_log = partial(fedrouter.summarize_log, models=models, embedder="default")
+    summaries = [summarize_log(log, firm_id=log.name, state_directory=log.with_suffix(".state")) for log in logs]
+    create_blend(logs[0], fedrouter.build_table(summaries, world.model_specs), embedder="default")
+    for load_kernel in SERVER_KERNELS:
+        load_kernel()
+
+
+def measure_limit(path):
+    """Return the CPU seconds to decode the file, add each token's vector, and multiply the rows by the centroids."""
+    start_time, row_count, token_count = time.process_time(), 0, 0
+    for batch in pyarrow.parquet.ParquetFile(path).iter_batches(use_threads=False):
+        row_count += len(batch)
+        token_count += pyarrow.compute.sum(pyarrow.compute.binary_length(batch["query"])).as_py() / BYTES_PER_TOKEN
+    read_seconds, matrix = time.process_time() - start_time, np.ones((1024, 1024), np.float32)
+    start_time = time.process_time()
+    for _ in range(20):
+        matrix @ matrix
+    flop_rate = 20 * 2 * len(matrix) ** 3 / (time.process_time() - start_time)
+    return read_seconds + 2 * DIMENSION * (token_count + row_count * CLUSTER_COUNT) / flop_rate, flop_rate
+
+
+def generate_logs(plan, firm_index, directory):
+    simulation, start_time = plan.world.get_firm(firm_index), time.monotonic()
+    compile_kernels(directory / "warm-up")
+    compile_seconds = time.monotonic() - start_time
+    paths = [next(simulation.write_log(directory / name, index).iterdir()) for index, name in enumerate(("log", "new"))]
+    limits, flop_rates = zip(*map(measure_limit, paths), strict=True)
+    record = {"limits": [*limits, 0], "flop_rate": max(flop_rates), "compile_seconds": compile_seconds}
+    (directory / "machine.json").write_text(json.dumps(record))
+
+
+async def send_load(client, texts, rate, rng, samples):
+    """Append each request's scheduled time, its latency, and its table version or 0 for a failure."""
+
+    async def route_text(text, scheduled_time):
+        try:
+            version = (await client.route_text(text)).table_version
+        except FedRouterError as error:
+            print(error, flush=True)
+            version = 0
+        samples.append((scheduled_time, time.time() - scheduled_time, version))
+
+    scheduled_time, tasks = time.time(), set()
+    for text in itertools.cycle(texts):
+        scheduled_time += rng.exponential(1 / rate)
+        await asyncio.sleep(max(0.0, scheduled_time - time.time()))
+        tasks.add(task := asyncio.create_task(route_text(text, scheduled_time)))
+        task.add_done_callback(tasks.discard)
+
+
+async def wait_until(predicate):
+    while not predicate():
+        await asyncio.sleep(0.5)
+
+
+def list_blends(client):
+    return [event for event in client.list_events("blend_refreshed") if event["blend_digest"]]
+
+
+async def follow_rounds(plan, firm, node, client, url):
+    """Return the load's samples, and the score of the node's last table and blend."""
+    simulation, samples = firm.simulation, []
+    texts, queries = (
+        simulation.sample_queries(LOAD_TEXT_COUNT, LOAD_STREAM),
+        simulation.sample_queries(TEST_QUERY_COUNT),
+    )
+    rate, rng = plan.decision_rate * simulation.row_count / sum(plan.row_counts), np.random.default_rng(firm.index)
+    await wait_until(lambda: node.list_events("table activated"))
+    async with fedrouter.AsyncRouterClient([url], token=(firm.node_directory / "token").read_text().strip()) as router:
+        load = asyncio.create_task(send_load(router, texts.texts, rate, rng, samples))
+        await wait_until(lambda: list_blends(client))
+        for path in (firm.directory / "new").iterdir():
+            path.rename(firm.log_directory / path.name)
+        await wait_until(lambda: len(list_blends(client)) >= len(ROUND_NAMES))
+        await asyncio.sleep(FINAL_LOAD_SECONDS)
+        load.cancel()
+        choices = [
+            get_model_indices(
+                (await router.route_text_batch(queries.texts, w, input_tokens=queries.input_tokens)).models
+            )
+            for w in FRONTIER_COST_WEIGHTS
+        ]
+    return samples, score_choices(np.stack(choices), attach_embeddings(queries))
+
+
+def run_firm(plan, firm_index, directory, output_directory, port):
+    firm, output = DemoFirm(plan.world, firm_index, None, directory), Path(output_directory, f"firm-{firm_index}")
+    node_arguments = ["--credentials", plan.get_credentials_path("node", firm_index)]
+    node_arguments += ["--data-directory", firm.node_directory]
+    client_arguments = [firm.log_directory, "--credentials", plan.get_credentials_path("firm", firm_index)]
+    client_arguments += ["--state-directory", firm.state_directory, "--data-directory", firm.node_directory]
+    firm.node_directory.mkdir(exist_ok=True)
+    with (
+        SampledProcess(output.with_suffix(".client.log"), "client", "run", *client_arguments) as client,
+        SampledProcess(output.with_suffix(".node.log"), "router", "serve", *node_arguments, f"--port={port}") as node,
+    ):
+        requests, score = asyncio.run(follow_rounds(plan, firm, node, client, f"http://127.0.0.1:{port}"))
+        record = {"uploads": client.list_events("upload_acknowledged"), "blends": list_blends(client)}
+        record["tables"] = node.list_events("table activated")
+    record |= json.loads((directory / "machine.json").read_text()) | {"row_count": firm.simulation.row_count}
+    replay = subprocess.run([*FEDROUTER, "audit", "replay", "--json", *map(str, node_arguments)], capture_output=True)
+    record["replay"] = {"status": replay.returncode, "output": (replay.stdout + replay.stderr).decode()[-1000:]}
+    own_score = score_own_router(firm)
+    comparison = compare_scores(score, own_score)
+    record["regrets"] = score.mean_regret, own_score.mean_regret, comparison.error_bars.item()
+    times, latencies, versions = np.array(requests).reshape(-1, 3).T
+    record["load_start_time"] = times.min().item()
+    np.savez_compressed(
+        output.with_suffix(".npz"),
+        record=np.frombuffer(msgspec.json.encode(record), np.uint8),
+        client=client.samples,
+        node=node.samples[::10],
+        # In this resolution the files of 400 firms take 20 MB.
+        request_seconds=(times - times.min()).astype(np.uint16),
+        request_ms=(1000 * latencies).astype(np.float16),
+        request_versions=versions.astype(np.int64),
+    )
