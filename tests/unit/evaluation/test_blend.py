@@ -16,7 +16,7 @@ from fedrouter.formats.federation import PriceChange
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.migrations.table_views import convert_to_version_2
 from fedrouter.formats.signatures import compute_digest
-from fedrouter.formats.table import ModelChange
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.reference import compute_estimates
 from fedrouter.router.migration.blend_rules import apply_released_rules
@@ -108,6 +108,20 @@ def test_rows_from_before_a_model_changed_do_not_undo_the_change(blend_table):
 def test_own_rows_remove_the_margin_of_a_model_that_rests_on_few_firms(blend_table):
     data = change_table(TABLE, quality_margins=[0.7, 0, 0, 0.7], quality_deviations=0.02)
     assert_allclose(blend_table(create_rows(), data).data.arrays.quality_margins[0], [0, 0, 0, 0.7], atol=0.02)
+
+
+@pytest.mark.parametrize(
+    ("offset", "row_count", "min_share", "max_share"),
+    [(2, 300, 0.8, 1), (9, 15, 0, 0), (9, 29, 0, 0), (-2, 300, 0, 0.01)],
+)
+def test_model_without_evidence_in_the_table_gets_traffic_from_enough_good_rows(
+    blend_table, offset, row_count, min_share, max_share
+):
+    data = change_table(TABLE, quality_margins=[NO_EVIDENCE_MARGIN, 0, 0, 0])
+    rows = create_rows([offset, 0, 0], row_count=3000).query(f"model != 'a' or index < {3 * row_count}")
+    table = blend_table(rows, data)
+    assert min_share <= table.route_batch(np.stack(rows.embedding), 0).models.count("a") / len(rows) <= max_share
+    assert_allclose(get_shifts(table)[1:], 0, atol=0.03)
 
 
 def test_costs_follow_the_firms_discount_and_typical_length(blend_table):

@@ -85,12 +85,10 @@ def test_matrix_product_is_the_same_in_any_order_of_summation():
     np.testing.assert_allclose(multiply_matrices(left, right), left @ right, atol=1e-3)
 
 
-@pytest.mark.xfail(
-    strict=True, reason="Grades hardly lower a tiny prior variance, so one model stays the first choice."
-)
-def test_untried_model_with_all_traffic_gets_grades_if_the_other_firms_are_alike():
+@pytest.mark.parametrize("seed", range(12))
+def test_untried_model_with_all_traffic_gets_grades_if_the_other_firms_are_alike(seed):
     quality = dict(zip("abcdef", [0.4, 0.5, 0.6, 0.8, 0.6, 0.55], strict=True))
-    covariance = np.cov(np.random.default_rng(8).normal(0, 0.01, (8, 6)).T) + 0.0014
+    covariance = np.cov(np.random.default_rng(seed).normal(0, 0.01, (8, 6)).T) + 0.0014
     planner = create_planner(list(quality.values()), tuple(quality), firm_covariance=covariance, quality_margins=0.01)
     for model in "abc":
         add_grades(planner, model, quality[model], count=200)

@@ -162,11 +162,25 @@ def test_prices_may_state_that_a_free_model_is_free():
         create_blend(log, table, prices=POOL)
 
 
-@pytest.mark.xfail(strict=True, reason="The dollars of a model with stated prices do not count toward its lengths.")
-def test_true_prices_keep_the_typical_cost_of_a_log_without_token_counts(table):
-    log = create_log(10, length_factors=4).replace_columns(input_tokens=-1, cached_tokens=-1, output_tokens=-1)
-    mean_bills = [log.cost[log.model == name].mean() for name in NAMES]
-    assert get_costs(blend_log(table, log, prices=POOL), None) == pytest.approx(mean_bills, rel=0.1)
+@pytest.mark.parametrize(
+    ("stated_factors", "logged_factors"),
+    [
+        ([1] * 4, [1] * 4),
+        ([0.5] * 4, [0.5] * 4),
+        ([0.4, 1, 0.7, 0.5], [0.4, 1, 0.7, 0.5]),
+        ([0.4, 1, 0.7, 0.5], [1] * 4),
+    ],
+    ids=["list prices", "one discount", "several discounts", "logged at list prices"],
+)
+def test_true_prices_keep_the_typical_cost_of_a_log_without_token_counts(table, stated_factors, logged_factors):
+    log, bills = (create_log(10, factors, length_factors=4) for factors in (logged_factors, stated_factors))
+    prices = [
+        ModelSpec(model.name, input_price=factor * model.input_price, output_price=factor * model.output_price)
+        for model, factor in zip(POOL, stated_factors, strict=True)
+    ]
+    log = log.replace_columns(input_tokens=-1, cached_tokens=-1, output_tokens=-1)
+    mean_bills = [bills.cost[bills.model == name].mean() for name in NAMES]
+    assert get_costs(blend_log(table, log, prices=prices), None) == pytest.approx(mean_bills, rel=0.1)
 
 
 def test_entered_price_keeps_the_firms_discount(table):

@@ -17,6 +17,9 @@ from fedrouter.policy.table.routing_table import RoutingTable
 BATCH_SIZE = 20
 # A sum over fewer grades of one model cannot be uploaded.
 _GROUP_SIZE = 5
+# About the variance of the mean of 30 grades, in log-odds. A run cannot resolve less, so under a narrower prior it is of
+# use only if that prior is wrong.
+_MIN_PRIOR_VARIANCE = 0.25**2
 _CHUNK_ROW_COUNT = 1024
 
 
@@ -42,7 +45,9 @@ class CalibrationPlanner:
             input_tokens = np.zeros(len(queries))
         if not len(queries):
             raise InvalidInputError("the planner has no query, expected a blend with rows or embeddings")
-        self._prior, self._estimates = compute_prior(data), estimate_sample(data, queries, input_tokens)
+        prior, self._estimates = compute_prior(data), estimate_sample(data, queries, input_tokens)
+        added_variances = np.maximum(_MIN_PRIOR_VARIANCE - prior.covariance.diagonal(), 0)
+        self._prior = prior._replace(covariance=prior.covariance + np.diag(added_variances))
         has_evidence = data.arrays.quality_margins[-1] < NO_EVIDENCE_MARGIN
         self.models = tuple(np.array(table.models, object)[has_evidence])
 

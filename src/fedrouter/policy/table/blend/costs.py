@@ -7,7 +7,7 @@ import msgspec
 import numpy as np
 
 from fedrouter.formats.federation import ModelSpec, PriceChange
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import TableData, get_price_factors
 from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import invert_matrix, sum_pairwise
 from fedrouter.policy.table.blend.bills import MAX_COST_RATIO, MIN_FACTOR, BilledRows, fit_paid_factors
@@ -16,13 +16,13 @@ from fedrouter.policy.table.blend.rows import RowDetails
 from fedrouter.policy.table.pricing import get_cache_savings
 
 # Prior variances of relative differences from the table: of one model's costs, and of each factor that all share.
-_MODEL_VARIANCE, _SHARED_VARIANCES = 0.03**2, np.array([0.3, 0.3, 0.7]) ** 2
+_MODEL_VARIANCE, _SHARED_VARIANCES = 0.03**2, np.array([0.7, 0.3, 0.7]) ** 2
 _ASSUMED_SPLIT_VARIANCES = np.array([0.5, 2.0, 0.7]) ** 2
 # The prior of the models' variance counts as this many models, so enough rows can show a firm's discounts.
 _PRIOR_MODEL_COUNT = 4
 # The table's typical length, and the share of cached tokens in similar queries, weigh as much as these many rows.
 _LENGTH_PRIOR_ROW_COUNT, _CACHE_PRIOR_ROW_COUNT = 10, 30
-_STEP_COUNT = 8
+_STEP_COUNT, _MIN_SPREAD_RATIO = 8, 1.2
 
 
 def correct_costs(table: TableData, rows: Predictions, details: RowDetails, prices: Sequence[ModelSpec]) -> TableData:
@@ -38,7 +38,9 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     table = TableData(table.header, replace(arrays, cached_shares=cached_shares))
 
     dollar_rows = rows.select_rows(~has_tokens)
-    factors, length_ratio = _fit_dollars(table, dollar_rows, details.select_rows(~has_tokens), has_own_price)
+    stated_factors = get_price_factors(apply_prices(table, prices)) / np.maximum(get_price_factors(table), 1e-30)
+    dollar_details = details.select_rows(~has_tokens)
+    factors, length_ratio = _fit_dollars(table, dollar_rows, dollar_details, has_own_price, stated_factors)
     if has_tokens.any():
         token_factors = np.nan_to_num(_fit_bills(table, token_rows, token_details), nan=1)
         token_factors[:, has_own_price] = 1
@@ -144,18 +146,20 @@ def _fit_answer_lengths(table: TableData, rows: Predictions, details: RowDetails
     table = TableData(msgspec.structs.replace(table.header, model_changes=changes), table.arrays)
     is_used = find_current_rows(table, "cost", rows, details) & (rows.predicted_output_costs > 0)
     costs, parts = (details.output_tokens * prices[rows.models])[is_used], rows.predicted_output_costs[None, is_used]
-    model_factors, (factor,) = _fit_factors(rows.models[is_used], costs, parts, len(pool), _SHARED_VARIANCES[:1])
+    model_factors, (factor,) = _fit_factors(
+        rows.models[is_used], costs, parts, np.zeros(len(pool), bool), _SHARED_VARIANCES[:1]
+    )
     return np.asarray(model_factors * factor)
 
 
 def _fit_dollars(
-    table: TableData, rows: Predictions, details: RowDetails, has_own_price: Array
+    table: TableData, rows: Predictions, details: RowDetails, has_own_price: Array, stated_factors: Floats
 ) -> tuple[Floats, float]:
     """Return [2, M], the factors on answers and prompts, and the length of prompts without a count over the table's."""
     arrays, pool = table.arrays, table.header.models
     change_times = np.array([model.price_changes[-1].effective_time_ms if model.price_changes else 0 for model in pool])
     # A cost of 0 usually stands for an unknown one. A row without a time may precede the latest price change.
-    is_used = (rows.observed_costs > 0) & (rows.predicted_costs > 0) & ~has_own_price[rows.models]
+    is_used = (rows.observed_costs > 0) & (rows.predicted_costs > 0)
     is_used &= details.times_ms.astype(np.int64) >= change_times[rows.models]
     is_used &= find_current_rows(table, "cost", rows, details)
 
@@ -163,22 +167,40 @@ def _fit_dollars(
     token_costs, lengths = table.compute_current_costs()[1][rows.models] * (1 - savings), details.input_tokens * 1.0
     typical_input_costs = (rows.predicted_costs - rows.predicted_output_costs) * (lengths == 0)
     parts = np.array([rows.predicted_output_costs, token_costs * lengths, typical_input_costs])
-    ratios = rows.observed_costs / np.maximum(sum_pairwise(parts.T), 1e-30)
-    for model in np.unique(rows.models[is_used]):
-        is_selected = is_used & (rows.models == model)
-        is_used[is_selected] = 1 / MAX_COST_RATIO < np.median(ratios[is_selected]) < MAX_COST_RATIO
+    # The dollars of a model with stated prices are its bills, unless the list prices explain the models' far better.
+    stated_parts = parts * stated_factors[[0, 1, 1]][:, rows.models]
+    listed, billed = (_compute_median_ratios(rows, entry, is_used, len(pool)) for entry in (parts, stated_parts))
+    is_compared = (listed > 0) & (billed > 0)
+    spreads = [
+        entry.max(initial=0, where=is_compared) / entry.min(initial=np.inf, where=is_compared)
+        for entry in (listed, billed)
+    ]
+    parts, ratios = (parts, listed) if spreads[0] * _MIN_SPREAD_RATIO < spreads[1] else (stated_parts, billed)
+    is_used &= ratios[rows.models] > 0
     variances = _ASSUMED_SPLIT_VARIANCES if arrays.has_assumed_split.all() else _SHARED_VARIANCES
     model_factors, (output_factor, input_factor, unknown_length_factor) = _fit_factors(
-        rows.models[is_used], rows.observed_costs[is_used], parts[:, is_used], len(pool), variances
+        rows.models[is_used], rows.observed_costs[is_used], parts[:, is_used], has_own_price, variances
     )
     price_factors = np.where(has_own_price, 1, model_factors * input_factor)
     return np.outer([output_factor / input_factor, 1], price_factors), unknown_length_factor / input_factor
 
 
+def _compute_median_ratios(rows: Predictions, parts: Floats, is_used: Array, model_count: int) -> Floats:
+    """Return each model's median [M] of a cost over the sum of its `parts`, or 0 without costs in the right unit."""
+    ratios, medians = rows.observed_costs / np.maximum(sum_pairwise(parts.T), 1e-30), np.zeros(model_count)
+    for model in np.unique(rows.models[is_used]):
+        medians[model] = np.median(ratios[is_used & (rows.models == model)])
+    return np.where((medians > 1 / MAX_COST_RATIO) & (medians < MAX_COST_RATIO), medians, 0)
+
+
 def _fit_factors(
-    models: Array, costs: Floats, parts: Floats, model_count: int, variances: Floats
+    models: Array, costs: Floats, parts: Floats, is_fixed: Array, variances: Floats
 ) -> tuple[Floats, Floats]:
-    """Fit `costs = model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it."""
+    """Fit `costs = model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it.
+
+    A model for which `is_fixed` [M] holds keeps a factor of 1.
+    """
+    model_count = len(is_fixed)
     model_factors, factors, model_variance = np.ones(model_count), np.ones(len(parts)), 1.0
     for _ in range(_STEP_COUNT):
         totals, row_factors = sum_pairwise(parts.T * factors), model_factors[models]
@@ -189,7 +211,7 @@ def _fit_factors(
         # The models' effects are eliminated from the normal equations.
         sums = np.array([np.bincount(models, weights * values, model_count) for values in columns])
         model_weights = np.bincount(models, weights, model_count)
-        precisions = model_weights + 1 / model_variance
+        precisions = np.where(is_fixed, np.inf, model_weights + 1 / model_variance)
         products = sum_pairwise(weights * columns[:-1, None] * columns) - sum_pairwise(
             sums[:-1, None] * sums / precisions
         )

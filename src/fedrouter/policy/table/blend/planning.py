@@ -29,6 +29,8 @@ _AVERSION_RANGE, _INITIAL_AVERSION, _STEP_COUNT = (0.3, 1000.0), 17.0, 24
 # The table's margin beyond this many standard deviations guards against the errors of other firms. A firm trusts its
 # own rows, and this many of them halve that part.
 _TRUSTED_MARGIN_DEVIATIONS, TRUSTED_ROW_COUNT = 0.3, 30
+# Replaces NO_EVIDENCE_MARGIN from TRUSTED_ROW_COUNT rows on.
+_UNKNOWN_MODEL_MARGIN = 0.5
 # One grade seldom changes a choice, so its value is the mean over this many.
 _LOOKAHEAD_COUNT = 30
 # The share of a posterior deviation by which the choices' boundaries are smoothed.
@@ -130,11 +132,12 @@ def _compute_deviations(posterior: Posterior) -> Floats:
 
 def _reduce_margins(arrays: TableArrays, region_counts: NDArray[np.intp]) -> Floats:
     """Lower the margins of each model by the firm's rows of that model, and those in each region by its rows there."""
-    margins = arrays.quality_margins.astype(np.float64)
+    margins, model_counts = arrays.quality_margins.astype(np.float64), region_counts.sum(axis=0)
+    margins[(margins >= NO_EVIDENCE_MARGIN) & (model_counts >= TRUSTED_ROW_COUNT)] = _UNKNOWN_MODEL_MARGIN
     excess = np.maximum(margins - _TRUSTED_MARGIN_DEVIATIONS * arrays.quality_deviations, 0)
     excess *= margins < NO_EVIDENCE_MARGIN
     model_excess = np.minimum(excess, np.median(excess, axis=0))
-    for part, row_counts in ((model_excess, region_counts.sum(axis=0)), (excess - model_excess, region_counts)):
+    for part, row_counts in ((model_excess, model_counts), (excess - model_excess, region_counts)):
         margins -= part * row_counts / (row_counts + TRUSTED_ROW_COUNT)
     return margins
 

@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import TableData
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.numerics.linear_systems import center_covariance, invert_blockwise, multiply_matrices, sum_pairwise
 from fedrouter.policy.table.reference import apply_cost_link
@@ -20,6 +20,8 @@ from fedrouter.policy.table.reference import apply_cost_link
 _GRADER_VARIANCES = np.array([0.2, 0.03, 0.1]) ** 2
 # Of a preference and of leniency: for a table that does not state how firms differ, and the least for one that does.
 _DEFAULT_VARIANCES, _MIN_VARIANCES = (0.1**2, 0.5**2), (0.02**2, 0.15**2)
+# Of the level of a model on which the table has no evidence.
+_UNKNOWN_LEVEL_VARIANCE = 2.0**2
 # A covariance that is fitted to few firms has directions with almost no variance, in which no row would count. So this
 # share of it is replaced by one that knows only the models' families.
 _SHRINKAGE = 0.25
@@ -82,13 +84,14 @@ def compute_prior(table: TableData) -> Prior:
     arrays, model_count = table.arrays, len(table.header.models)
     families = np.array([model.family or f" {model.name}" for model in table.header.models])
     kernel = (np.eye(model_count) + (families == families[:, None])) / 2
+    level_variances = _UNKNOWN_LEVEL_VARIANCE * (arrays.quality_margins[-1] >= NO_EVIDENCE_MARGIN)
     if not arrays.firm_covariance.any():
-        return Prior(_DEFAULT_VARIANCES[0] * kernel, _DEFAULT_VARIANCES[1])
+        return Prior(_DEFAULT_VARIANCES[0] * kernel + np.diag(level_variances), _DEFAULT_VARIANCES[1])
     offsets = arrays.firm_covariance.astype(np.float64)
     covariance = center_covariance(offsets, np.full(model_count, 1 / model_count))
     variance = max(float(sum_pairwise(covariance.diagonal())) / model_count, _MIN_VARIANCES[0])
     # The table's level for a model is itself a mean over the firms that tried it.
-    level_variances = variance / np.maximum(arrays.firm_counts[-1], 1)
+    level_variances += variance / np.maximum(arrays.firm_counts[-1], 1)
     return Prior(
         (1 - _SHRINKAGE) * covariance + variance * _SHRINKAGE * kernel + np.diag(level_variances),
         max(float(sum_pairwise(offsets.ravel())) / offsets.size, _MIN_VARIANCES[1]),

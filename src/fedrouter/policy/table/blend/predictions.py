@@ -5,7 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import TableData
 from fedrouter.numerics.arrays import Floats
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
 from fedrouter.policy.table.reference import Estimates, compute_estimates
@@ -14,7 +14,7 @@ _CHUNK_ROW_COUNT = 4096
 
 
 class Predictions(NamedTuple):
-    """One entry for each row of a blend whose model the table has evidence on."""
+    """One entry for each row of a blend whose model is in the table's pool."""
 
     blend_rows: NDArray[np.intp]
     table_rows: NDArray[np.intp]  # Into the [K + 1, ...] arrays.
@@ -38,8 +38,7 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
     estimates = Estimates(*(np.concatenate(column).ravel() for column in zip(*parts, strict=True)))
     table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
     values = estimates.quality, estimates.cost, estimates.output_cost, blend.quality[rows], blend.costs[rows]
-    predictions = Predictions(rows, table_rows, models[rows], *np.array(values, np.float64))
-    return predictions.select_rows(estimates.margins < NO_EVIDENCE_MARGIN)
+    return Predictions(rows, table_rows, models[rows], *np.array(values, np.float64))
 
 
 def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
