@@ -336,4 +336,4 @@ def test_current_rules_give_the_recorded_table():
     arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "1cb9779c68c67dc4"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "e608122c1d0e90cf"

@@ -17,8 +17,8 @@ from fedrouter.policy.table.routing_table import RoutingTable
 BATCH_SIZE = 20
 # A sum over fewer grades of one model cannot be uploaded.
 _GROUP_SIZE = 5
-# About the variance of the mean of 30 grades, in log-odds. A run cannot resolve less, so under a narrower prior it is of
-# use only if that prior is wrong.
+# About the variance of the mean of 30 grades, in log-odds. A run cannot resolve less, so under a narrower prior it is
+# of use only if that prior is wrong.
 _MIN_PRIOR_VARIANCE = 0.25**2
 _CHUNK_ROW_COUNT = 1024
 
