@@ -1,8 +1,10 @@
 """Token IDs for a static model: from the `tokenizers` library, and the same ones from a kernel for BERT's WordPiece.
 
-The kernel has no Unicode rules of its own. It reads a table that is filled from the library as characters occur.
+The kernel cuts a text into *spans* at ASCII spaces and punctuation, and most spans are one token. For the others it has
+no Unicode rules of its own. It reads a table that is filled from the library as characters occur.
 """
 
+import re
 import unicodedata
 from pathlib import Path
 
@@ -10,6 +12,15 @@ import numpy as np
 from numpy import uint64
 from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
+from fedrouter.embedders.word_hashes import (
+    BLOCK_SIZE,
+    HASH_FACTOR,
+    PADDING_SIZE,
+    hash_short_words,
+    hash_word,
+    is_alphanumeric,
+    list_word_starts,
+)
 from fedrouter.embedders.words import read_code_point
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
@@ -23,10 +34,12 @@ _UNSEEN, _UNSUPPORTED, _IGNORED, _ISOLATED, _LETTER = range(5)
 _KIND_BITS, _CODE_POINT_BITS = 3, 20
 # A token's entry: the low bits of its hash, and below them its ID. The high bits of the hash select the slot.
 _ID_BITS, _SLOT_BITS = 18, 17
-_HASH_FACTOR, _WORD_SEED, _SUFFIX_SEED = 0x9E3779B97F4A7C15, 0, 1 << 32
+_WORD_SEED, _SUFFIX_SEED = 0, 1 << 32
 _MAX_WORD_LENGTH, _LENGTH_SLOT_COUNT = 100, 1 << 16
 # The rows of the kernel's scratch array.
-_CODE_POINTS, _WORD_HASHES, _WORD_ENDS = range(3)
+_CODE_POINTS, _WORD_HASHES, _WORD_ENDS, _SPAN_STARTS, _SPAN_IDS = range(5)
+_SPAN_SLOT_BITS = 16
+_SPAN_PATTERN = re.compile(f"[0-9A-Za-z]{{1,{BLOCK_SIZE}}}|[!-~]")
 
 
 class StaticTokenizer:
@@ -47,7 +60,12 @@ class StaticTokenizer:
         )
         if self.has_kernel:
             self._characters = np.zeros(0x110000, np.uint64)
-            self._tables = self._characters, *_create_token_tables(tokenizer.get_vocab(False)), self.vocabulary_size
+            vocabulary = tokenizer.get_vocab(False)
+            tokens = sorted(filter(None, vocabulary), key=vocabulary.__getitem__)
+            self._tables = (
+                self._characters, *_create_token_tables(tokens, vocabulary), _create_span_table(tokens, vocabulary),
+                self.vocabulary_size, ord(self._normalizer.normalize_str("A")) ^ ord("A"),
+            )  # fmt: skip
 
     def tokenize_text(self, text: str) -> list[int]:
         """Return the library's token IDs."""
@@ -66,8 +84,9 @@ class StaticTokenizer:
         Return all token IDs, and the index [n + 1] at which those of each range start.
         """
         token_ids, starts = np.empty(len(content), np.uint32), np.zeros(len(ranges) + 1, np.int64)
-        kernel, scratch, index = load_token_kernel(), np.empty((3, max_size + 1), np.uint64), 0
-        while (index := kernel(content, ranges, index, *self._tables, scratch, token_ids, starts)) < len(ranges):
+        scratch = np.empty((3, max_size + PADDING_SIZE), np.uint8), np.empty((5, max_size + 1), np.uint64)
+        kernel, index = load_token_kernel(), 0
+        while (index := kernel(content, ranges, index, *self._tables, *scratch, token_ids, starts)) < len(ranges):
             text = content[ranges[index, 0] : ranges[index, 1]].decode()
             if unseen_characters := [character for character in set(text) if not self._characters[ord(character)]]:
                 for character in unseen_characters:
@@ -104,15 +123,28 @@ class StaticTokenizer:
 
 def _compute_hash(word: str, value: int) -> int:
     for character in word:
-        value = (value ^ ord(character)) * _HASH_FACTOR % 2**64
+        value = (value ^ ord(character)) * HASH_FACTOR % 2**64
     return value
 
 
-def _create_token_tables(vocabulary: dict[str, int]) -> tuple[Array, Array]:
+def _create_span_table(tokens: list[str], vocabulary: dict[str, int]) -> Array:
+    """Return a hash table of the `tokens` that can be a span. Of those that hash to a pair of slots, two get one."""
+    spans = list(filter(_SPAN_PATTERN.fullmatch, tokens))
+    hashes, table = hash_short_words(list(map(str.encode, spans))), np.zeros(1 << _SPAN_SLOT_BITS, np.uint64)
+    slots = hashes >> uint64(64 - _SPAN_SLOT_BITS) & ~uint64(1)
+    entries = (hashes << uint64(_ID_BITS)) + np.array(list(map(vocabulary.get, spans)), np.uint64)
+    for offset in range(2):
+        used_slots, indices = np.unique(slots, return_index=True)
+        table[used_slots + uint64(offset)] = entries[indices]
+        slots, entries = np.delete(slots, indices), np.delete(entries, indices)
+    return table
+
+
+def _create_token_tables(tokens: list[str], vocabulary: dict[str, int]) -> tuple[Array, Array]:
     """Return a hash table of the tokens with linear probing, and the longest token's length by first code point."""
     entries, max_lengths = {}, bytearray(_LENGTH_SLOT_COUNT)
     # Frequent tokens have low IDs, so they get their own slots.
-    for token in sorted(filter(None, vocabulary), key=vocabulary.__getitem__):
+    for token in tokens:
         piece = token.removeprefix("##") or token
         token_hash = _compute_hash(piece, _WORD_SEED if piece == token else _SUFFIX_SEED)
         slot, first = token_hash >> (64 - _SLOT_BITS), ord(piece[0]) % _LENGTH_SLOT_COUNT
@@ -157,7 +189,7 @@ def _split_words(content: bytes, index: int, end: int, characters: Array, scratc
             is_continued = is_letter & was_letter
             word_count += is_in_word - is_continued
             code_point = form & (1 << _CODE_POINT_BITS) - 1
-            word_hash = ((word_hash & (uint64(0) - is_continued)) ^ uint64(code_point)) * uint64(_HASH_FACTOR)
+            word_hash = ((word_hash & (uint64(0) - is_continued)) ^ uint64(code_point)) * uint64(HASH_FACTOR)
             was_letter, is_in_word = is_letter, uint64(code_point != 0)
             scratch[_CODE_POINTS, length] = code_point
             length += is_in_word
@@ -168,44 +200,85 @@ def _split_words(content: bytes, index: int, end: int, characters: Array, scratc
     return int(np.int64(word_count + is_in_word))
 
 
+@compile_inline
+def _split_spans(content: bytes, start: int, end: int, case_bit: int, text_rows: Array, starts: Array) -> int:
+    """Fill `text_rows[0]` with the masked text, and `starts`. Return the span count."""
+    masked, is_joining, is_start, size = text_rows[0], text_rows[1], text_rows[2], end - start
+    for index in range(size):
+        byte = np.uint8(content[uint64(start + index)])
+        is_space = (byte == 0x20) | (byte == 0x0A) | (byte == 0x0D) | (byte == 0x09)
+        folded = np.uint8(byte | np.uint8(case_bit)) if np.uint8(byte - np.uint8(0x41)) < 26 else byte
+        masked[index] = np.uint8(0) if is_space else max(folded, np.uint8(1))
+        # Control characters and all beyond ASCII join their neighbors, in a span that the table lacks.
+        is_joining[index] = (is_alphanumeric(byte) | (byte < 0x20) | (byte >= 0x7F)) ^ (is_space & (byte != 0x20))
+    is_start[0] = masked[0] != 0
+    for index in range(size - 1):
+        following = uint64(index + 1)
+        is_start[following] = (masked[following] != 0) & ((is_joining[index] & is_joining[following]) == 0)
+    return list_word_starts(masked, size, is_start, starts)
+
+
+@compile_inline
+def _append_tokens(
+    word_count: int, tokens: Array, max_lengths: Array, vocabulary_size: int, scratch: Array, token_ids: Array,
+    count: int,
+) -> int:  # fmt: skip
+    """Write the tokens of the words in `scratch` from `token_ids[count]` on, and return the new count."""
+    for word in range(word_count):
+        word_hash = scratch[_WORD_HASHES, word]
+        token_id = _find_token(tokens, word_hash)
+        if token_id >= 0:
+            token_ids[uint64(count)] = token_id
+            count += 1
+            continue
+        start, end = np.int64(scratch[_WORD_ENDS, word - 1]) if word else 0, np.int64(scratch[_WORD_ENDS, word])
+        first_count, piece_end = count, start
+        while start < end and end - start <= _MAX_WORD_LENGTH:
+            piece_hash = uint64(_SUFFIX_SEED * (count > first_count))
+            max_length = max_lengths[scratch[_CODE_POINTS, start] % uint64(_LENGTH_SLOT_COUNT)]
+            for last in range(start, min(end, start + max_length)):
+                piece_hash = (piece_hash ^ scratch[_CODE_POINTS, uint64(last)]) * uint64(HASH_FACTOR)
+                token_id = _find_token(tokens, piece_hash)
+                if token_id >= 0:
+                    token_ids[uint64(count)], piece_end = token_id, last + 1
+            if piece_end == start:
+                break
+            count, start = count + 1, piece_end
+        if start < end:
+            token_ids[first_count] = vocabulary_size + np.int64(word_hash >> uint64(40)) % UNKNOWN_ID_COUNT
+            count = first_count + 1
+    return count
+
+
 @define_kernel(
-    bytes, (np.int64, 2), int, (np.uint64, 1), (np.uint64, 1), (np.uint8, 1), int, (np.uint64, 2), (np.uint32, 1),
-    (np.int64, 1), nogil=True,
+    bytes, (np.int64, 2), int, (np.uint64, 1), (np.uint64, 1), (np.uint8, 1), (np.uint64, 1), int, int, (np.uint8, 2),
+    (np.uint64, 2), (np.uint32, 1), (np.int64, 1), nogil=True,
 )  # fmt: skip
 def load_token_kernel(
-    content: bytes, ranges: Array, first_range: int, characters: Array, tokens: Array, max_lengths: Array,
-    vocabulary_size: int, scratch: Array, token_ids: Array, starts: Array,
+    content: bytes, ranges: Array, first_range: int, characters: Array, tokens: Array, max_lengths: Array, spans: Array,
+    vocabulary_size: int, case_bit: int, text_rows: Array, scratch: Array, token_ids: Array, starts: Array,
 ) -> int:  # fmt: skip
     """Return the index of the first range that is too long or has an unseen or unsupported character, or else n."""
+    masked, span_starts, span_ids = text_rows[0], scratch[_SPAN_STARTS], scratch[_SPAN_IDS]
     for index in range(first_range, len(ranges)):
-        if ranges[index, 1] - ranges[index, 0] >= scratch.shape[1]:
+        start, end, count = ranges[index, 0], ranges[index, 1], starts[index]
+        if end - start >= scratch.shape[1]:
             return index
-        word_count = _split_words(content, ranges[index, 0], ranges[index, 1], characters, scratch)
-        if word_count < 0:
-            return index
-        count = starts[index]
-        for word in range(word_count):
-            word_hash = scratch[_WORD_HASHES, word]
-            token_id = _find_token(tokens, word_hash)
-            if token_id >= 0:
-                token_ids[uint64(count)] = token_id
+        span_count = _split_spans(content, start, end, case_bit, text_rows, span_starts)
+        for span in range(span_count):
+            span_ids[span] = hash_word(masked, span_starts[span], span_starts[uint64(span + 1)])
+        for span in range(span_count):  # In this short loop without a branch, the cache misses overlap.
+            slot, key = span_ids[span] >> uint64(64 - _SPAN_SLOT_BITS), span_ids[span] << uint64(_ID_BITS)
+            span_ids[span] = min(spans[slot] ^ key, spans[slot ^ uint64(1)] ^ key)
+        for span in range(span_count):
+            if span_ids[span] < uint64(1 << _ID_BITS):
+                token_ids[uint64(count)] = span_ids[span]
                 count += 1
                 continue
-            start, end = np.int64(scratch[_WORD_ENDS, word - 1]) if word else 0, np.int64(scratch[_WORD_ENDS, word])
-            first_count, piece_end = count, start
-            while start < end and end - start <= _MAX_WORD_LENGTH:
-                piece_hash = uint64(_SUFFIX_SEED * (count > first_count))
-                max_length = max_lengths[scratch[_CODE_POINTS, start] % uint64(_LENGTH_SLOT_COUNT)]
-                for last in range(start, min(end, start + max_length)):
-                    piece_hash = (piece_hash ^ scratch[_CODE_POINTS, uint64(last)]) * uint64(_HASH_FACTOR)
-                    token_id = _find_token(tokens, piece_hash)
-                    if token_id >= 0:
-                        token_ids[uint64(count)], piece_end = token_id, last + 1
-                if piece_end == start:
-                    break
-                count, start = count + 1, piece_end
-            if start < end:
-                token_ids[first_count] = vocabulary_size + np.int64(word_hash >> uint64(40)) % UNKNOWN_ID_COUNT
-                count = first_count + 1
+            first, after = start + np.int64(span_starts[span]), start + np.int64(span_starts[span + 1])
+            word_count = _split_words(content, first, after, characters, scratch)
+            if word_count < 0:
+                return index
+            count = _append_tokens(word_count, tokens, max_lengths, vocabulary_size, scratch, token_ids, count)
         starts[index + 1] = count
     return len(ranges)

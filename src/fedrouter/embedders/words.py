@@ -6,13 +6,13 @@ that every Python version finds the same words. The definition is part of every 
 
 import itertools
 import re
-import threading
 from collections.abc import Sequence
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy import uint64
 
+from fedrouter.embedders.word_hashes import HASH_FACTOR, PADDING_SIZE, hash_word, is_alphanumeric, list_word_starts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import compile_inline, define_kernel
@@ -32,25 +32,13 @@ NUMBER_PLACEHOLDER = "0"
 DIGIT_SEPARATORS = ",."
 
 _ZERO, _NINE, _CAPITAL_A, _CAPITAL_Z, _SPACE, _COMMA, _PERIOD = f"09AZ {DIGIT_SEPARATORS}".encode()
-_HASH_FACTOR = 0x9E3779B97F4A7C15
 # The last entry stands for all code points above the Basic Multilingual Plane.
 _IS_WORD_CHARACTER = np.ones(0x10001, np.uint8)
 for _first, _last in _SEPARATOR_RANGES:
     _IS_WORD_CHARACTER[_first : _last + 1] = 0
 _IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
-# The rows of the kernel's scratch array.
-_HASHES, _STARTS, _ENDS = range(3)
-_BLOCK_WORD_COUNT = 256
 MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
 _NO_FLAGS = np.zeros(0, np.bool_)
-
-
-class _Scratch(threading.local):
-    def __init__(self) -> None:
-        self.array = np.empty((3, _BLOCK_WORD_COUNT + 1), np.uint64)
-
-
-_scratch = _Scratch()
 
 
 class Occurrences(NamedTuple):
@@ -86,9 +74,7 @@ class WordTable:
         """Remove the words outside the table. `is_removed` may have a flag for each occurrence of the other words."""
         content, sizes = join_texts(texts)
         output, notes = np.empty(len(content), np.uint8), np.empty((len(texts), 3), np.int64)
-        size = load_filter_kernel()(
-            content, sizes, _IS_WORD_CHARACTER, self._slots, is_removed, _scratch.array, output, notes
-        )
+        size = load_filter_kernel()(content, sizes, self._slots, is_removed, *_allocate_scratch(texts), output, notes)
         return FilteredTexts(output[:size].tobytes(), sizes, notes)
 
     def find_words(self, texts: Sequence[bytes]) -> Occurrences:
@@ -105,10 +91,14 @@ class WordTable:
     def _find_slots(self, texts: Sequence[bytes], is_inserting: bool) -> tuple[Array, Array]:
         content, sizes = join_texts(texts)
         output = np.empty(len(content) // 2 + len(texts), np.uint32)
-        count = load_slot_kernel()(
-            content, sizes, _IS_WORD_CHARACTER, self._slots, is_inserting, _scratch.array, output
-        )
+        count = load_slot_kernel()(content, sizes, self._slots, is_inserting, *_allocate_scratch(texts), output)
         return output[:count].copy(), sizes
+
+
+def _allocate_scratch(texts: Sequence[bytes]) -> tuple[Array, Array, Array]:
+    """Return the kernels' `is_word_character`, `text_rows` and `word_rows`."""
+    size = max(map(len, texts), default=0)
+    return _IS_WORD_CHARACTER, np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, size // 2 + 2), np.uint64)
 
 
 def join_texts(texts: Sequence[bytes]) -> tuple[bytes, Array]:
@@ -140,24 +130,25 @@ def read_code_point(content: bytes, index: int, end: int) -> tuple[int, int]:
 
 
 @compile_inline
-def _split_words(content: bytes, index: int, end: int, is_word_character: Array, scratch: Array) -> tuple[int, int]:
-    """Fill `scratch` with at most _BLOCK_WORD_COUNT words. Return their count, and the index at which to continue."""
-    word_count = word_hash = is_in_word = uint64(0)
-    start = uint64(index)
-    while index < end and word_count < _BLOCK_WORD_COUNT:
-        offset = uint64(index)
-        code_point, index = read_code_point(content, index, end)
-        # The ends of words are unpredictable, so they cause no branch. Later writes replace those of a partial word.
-        scratch[_HASHES, word_count], scratch[_STARTS, word_count], scratch[_ENDS, word_count] = (
-            word_hash, start, offset
-        )  # fmt: skip
-        was_in_word, is_in_word = is_in_word, uint64(is_word_character[uint64(min(code_point, 0x10000))])
-        word_count += was_in_word & ~is_in_word
-        mask = uint64(0) - is_in_word
-        word_hash = (word_hash + uint64(code_point)) * uint64(_HASH_FACTOR) & mask
-        start = (start & mask) | (uint64(index) & ~mask)
-    scratch[_HASHES, word_count], scratch[_STARTS, word_count], scratch[_ENDS, word_count] = word_hash, start, index
-    return int(np.int64(word_count + is_in_word)), index
+def _split_words(
+    content: bytes, start: int, end: int, is_word_character: Array, masked: Array, is_start: Array, starts: Array
+) -> int:
+    """Fill `masked` and `starts` for the text from `start` to `end`, and return its word count."""
+    size, all_bits = end - start, np.uint8(0)
+    for index in range(size):
+        byte = np.uint8(content[uint64(start + index)])
+        masked[index] = byte if is_alphanumeric(byte) | (byte >= 0x80) else np.uint8(0)
+        all_bits = np.uint8(all_bits | byte)
+    for index in range(size if all_bits >= 0x80 else 0):
+        if masked[index] >= 0xC0:
+            code_point, after = read_code_point(content, start + index, end)
+            if not is_word_character[uint64(min(code_point, 0x10000))]:
+                for offset in range(index, after - start):
+                    masked[offset] = 0
+    is_start[0] = masked[0] != 0
+    for index in range(size - 1):
+        is_start[uint64(index + 1)] = (masked[index] == 0) & (masked[uint64(index + 1)] != 0)
+    return list_word_starts(masked, size, is_start, starts)
 
 
 @compile_inline
@@ -168,13 +159,28 @@ def copy_bytes(output: Array, position: int, content: bytes | Array, start: int,
 
 
 @compile_inline
-def _find_slot(slots: Array, word_hash: int) -> tuple[int, int]:
-    """Return the word's slot, which is empty if the table lacks it, and its entry: 31 other bits of its hash."""
-    bits, slot_mask = (word_hash ^ word_hash >> uint64(32)) * uint64(_HASH_FACTOR), uint64(len(slots) - 1)
-    slot, entry = bits >> uint64(40) & slot_mask, np.uint32(bits >> uint64(8) | uint64(1))
+def _split_hash(slots: Array, word_hash: Any) -> tuple[Any, Any]:
+    """Return the word's first slot, and its entry: 31 other bits of its hash."""
+    return word_hash >> uint64(40) & uint64(len(slots) - 1), np.uint32(word_hash >> uint64(8) | uint64(1))
+
+
+@compile_inline
+def _find_slot(slots: Array, word_hash: Any) -> tuple[int, int]:
+    """Return the word's slot, which is empty if the table lacks it, and its entry."""
+    slot, entry = _split_hash(slots, word_hash)
     while (slots[slot] != entry) & (slots[slot] != 0):
-        slot = (slot + uint64(1)) & slot_mask
-    return slot, entry  # type: ignore[return-value]
+        slot = (slot + uint64(1)) & uint64(len(slots) - 1)
+    return slot, entry
+
+
+@compile_inline
+def _hash_name(content: bytes, index: int, end: int) -> int:
+    """Return an odd value of 32 bits. Ledgers and feedback hold parts of it, so it must not change."""
+    value = uint64(0)
+    while index < end:
+        code_point, index = read_code_point(content, index, end)
+        value = (value + uint64(code_point)) * uint64(HASH_FACTOR)
+    return int(np.int64((value ^ value >> uint64(32)) * uint64(HASH_FACTOR) >> uint64(8) & uint64(0xFFFFFFFF))) | 1
 
 
 @compile_inline
@@ -184,71 +190,81 @@ def _opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
     return previous < text_start or _IS_SENTENCE_END[content[previous]]
 
 
-@define_kernel(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), int, (np.uint64, 2), (np.uint32, 1), nogil=True)
+_SCRATCH_TYPES = (np.uint8, 1), (np.uint8, 2), (np.uint64, 2)
+
+
+@define_kernel(bytes, (np.int64, 1), (np.uint32, 1), int, *_SCRATCH_TYPES, (np.uint32, 1), nogil=True)
 def load_slot_kernel(
-    content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_inserting: int, scratch: Array,
-    output: Array,
+    content: bytes, sizes: Array, slots: Array, is_inserting: int, is_word_character: Array, text_rows: Array,
+    word_rows: Array, output: Array,
 ) -> int:  # fmt: skip
     """Write an entry for each word but the unknown numbers, and each text's count to `sizes`. Return the sum.
 
     An entry is twice the word's slot, which may be empty, plus 1 if the word opens a sentence.
     """
-    index, count = 0, 0
+    masked, starts, end, count = text_rows[0], word_rows[0], 0, 0
     for row in range(len(sizes)):
-        start, end, first_count = index, index + sizes[row], count
-        while index < end:
-            word_count, index = _split_words(content, index, end, is_word_character, scratch)
-            for word in range(word_count):
-                slot, entry = _find_slot(slots, scratch[_HASHES, word])
-                if is_inserting:
-                    slots[slot] = entry
-                word_start = int(np.int64(scratch[_STARTS, word]))
-                output[count] = 2 * np.int64(slot) + _opens_sentence(content, word_start, start)
-                count += slots[slot] != 0 or not _ZERO <= content[word_start] <= _NINE
+        start, end, first_count = end, end + sizes[row], count
+        for word in range(_split_words(content, start, end, is_word_character, masked, text_rows[1], starts)):
+            slot, entry = _find_slot(slots, hash_word(masked, starts[word], starts[uint64(word + 1)]))
+            if is_inserting:
+                slots[slot] = entry
+            word_start = start + int(np.int64(starts[word]))
+            output[count] = 2 * np.int64(slot) + _opens_sentence(content, word_start, start)
+            count += slots[slot] != 0 or not _ZERO <= content[word_start] <= _NINE
         sizes[row] = count - first_count
     return count
 
 
 @define_kernel(
-    *(bytes, (np.int64, 1), (np.uint8, 1), (np.uint32, 1), (np.bool_, 1), (np.uint64, 2), (np.uint8, 1), (np.int64, 2)),
-    nogil=True,
+    bytes, (np.int64, 1), (np.uint32, 1), (np.bool_, 1), *_SCRATCH_TYPES, (np.uint8, 1), (np.int64, 2), nogil=True
 )
 def load_filter_kernel(
-    content: bytes, sizes: Array, is_word_character: Array, slots: Array, is_removed: Array, scratch: Array,
-    output: Array, notes: Array,
+    content: bytes, sizes: Array, slots: Array, is_removed: Array, is_word_character: Array, text_rows: Array,
+    word_rows: Array, output: Array, notes: Array,
 ) -> int:  # fmt: skip
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
-    index, position, known_count = 0, 0, 0
+    masked, starts, hashes, candidates = text_rows[0], word_rows[0], word_rows[1], word_rows[2]
+    end, position, flag_index = 0, 0, 0
     for row in range(len(sizes)):
-        text_start, end, pending, first_position, number_end = index, index + sizes[row], index, position, -2
-        has_word, first_known_count, unknown_count, name_hash, name_bits = False, known_count, 0, 0, 0
-        while index < end:
-            word_count, index = _split_words(content, index, end, is_word_character, scratch)
-            for word in range(word_count):
-                slot, entry = _find_slot(slots, scratch[_HASHES, word])
-                if slots[slot]:
-                    known_count += 1
-                    if known_count > len(is_removed) or not is_removed[known_count - 1]:
-                        has_word = True
-                        continue
-                start = int(np.int64(scratch[_STARTS, word]))
-                is_number = _ZERO <= content[start] <= _NINE
-                if not (slots[slot] or is_number):
-                    unknown_count += 1
-                    if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
-                        name_hash = max(name_hash, int(np.int64(entry)))
-                        name_bits |= 1 << (int(np.int64(entry)) >> 1) % NAME_BIT_COUNT
-                if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
-                    position -= 1
-                else:
-                    position = copy_bytes(output, position, content, pending, start)
-                pending = int(np.int64(scratch[_ENDS, word]))
-                if is_number:
-                    output[position] = _ZERO
-                    position, number_end = position + 1, pending
-                elif pending < end and content[pending] == _SPACE:
-                    pending += position == first_position or output[position - 1] <= _SPACE
-        position = copy_bytes(output, position, content, pending, end) if has_word else first_position
-        sizes[row], notes[row, 0] = position - first_position, known_count - first_known_count - unknown_count
+        text_start, end, pending, first_position, number_end = end, end + sizes[row], end, position, -2
+        kept_count = known_count = _split_words(content, pending, end, is_word_character, masked, text_rows[1], starts)
+        candidate_count = unknown_count = name_hash = name_bits = 0
+        for word in range(known_count):
+            hashes[word] = hash_word(masked, starts[word], starts[uint64(word + 1)])
+        # Most words are in their first slot and stay. In this short loop without a branch, the cache misses overlap.
+        for word in range(known_count):
+            slot, entry = _split_hash(slots, hashes[word])
+            candidates[uint64(candidate_count)] = word
+            candidate_count += (slots[slot] != entry) | (len(is_removed) > 0)
+        for candidate in range(candidate_count):
+            word = int(np.int64(candidates[candidate]))
+            slot, _ = _find_slot(slots, hashes[word])
+            if slots[slot]:
+                flag_index += 1
+                if flag_index > len(is_removed) or not is_removed[flag_index - 1]:
+                    continue
+            start = word_end = text_start + int(np.int64(starts[word]))
+            while masked[uint64(word_end - text_start)]:
+                word_end += 1
+            is_number = _ZERO <= content[start] <= _NINE
+            kept_count, known_count = kept_count - 1, known_count - (slots[slot] == 0)
+            if not (slots[slot] or is_number):
+                unknown_count += 1
+                if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
+                    word_hash = _hash_name(content, start, word_end)
+                    name_hash, name_bits = max(name_hash, word_hash), name_bits | 1 << (word_hash >> 1) % NAME_BIT_COUNT
+            if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
+                position -= 1
+            else:
+                position = copy_bytes(output, position, content, pending, start)
+            pending = word_end
+            if is_number:
+                output[position] = _ZERO
+                position, number_end = position + 1, pending
+            elif pending < end and content[pending] == _SPACE:
+                pending += position == first_position or output[position - 1] <= _SPACE
+        position = copy_bytes(output, position, content, pending, end) if kept_count else first_position
+        sizes[row], notes[row, 0] = position - first_position, known_count - unknown_count
         notes[row, 1], notes[row, 2] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0, name_bits
     return position

@@ -7,6 +7,7 @@ from hypothesis import strategies as st
 
 from fedrouter.embedders import EmbedderError, EmbedderSettings, create_embedder, load_embedder, resolve_embedder
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist
+from fedrouter.embedders.words import WordTable
 from fedrouter.errors import InvalidInputError
 from tests.support.logs import serve_embeddings
 from tests.support.prompts import PREAMBLES, create_document
@@ -111,6 +112,19 @@ def test_notes_count_the_lost_words_and_hash_the_names():
     assert surpluses == [0, 2, 2, 0] == [FILTER._compute_notes(text)[0] for text in texts]
     assert name_hashes[0] == name_hashes[1] != name_hashes[2] != name_hashes[3] == 0
     assert FILTER.filter_into_bytes(["the Ivanov or Okafor"]).notes[0, 2] == name_bits[1] + name_bits[2]
+
+
+def test_name_hashes_keep_the_values_that_ledgers_hold():
+    notes = read_allowlist(DEFAULT_ALLOWLIST_PATH).filter_into_bytes(["ask Gallagher and Ñandú"]).notes
+    assert notes.tolist() == [[0, 113, 2199023255560]]
+
+
+@pytest.mark.parametrize("size", [7, 8, 9, 15, 16, 17, 32, 33])
+def test_word_is_found_by_all_of_its_bytes_and_no_others(size):
+    word = b"a" * size
+    others = [word[:-1], word + b"a", *(word[:index] + b"b" + word[index + 1 :] for index in range(size))]
+    texts = [word, word + b"." * 40, word + "—".encode(), *others]
+    assert WordTable([word.decode()]).find_words(texts).word_indices.tolist() == [0] * 3 + [-1] * len(others)
 
 
 def test_own_allowlist_names_another_space(tmp_path):
