@@ -21,6 +21,7 @@ import fedrouter
 from benchmarks.year.loop import Run, load_table, route_period, score_period, stack_results
 from benchmarks.year.report import CHANGE_PERIOD, summarize_round
 from fedrouter.client.log_source import LogBatch
+from fedrouter.client.segments import SegmentListing
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.families import FAMILIES
@@ -45,8 +46,8 @@ class StreamedLog:
     period: int = 0
     row_count: int | None = None
 
-    def list_segments(self, *_, **__) -> list[bytes]:
-        return [bytes([period]) for period in range(self.period + 1)]
+    def list_segments(self, models, _embedding_space) -> SegmentListing:
+        return SegmentListing([bytes([period]) for period in range(self.period + 1)], models)
 
     def read_segments(self, _models, _embedding_space, segment_indices) -> Iterator[tuple[int, LogBatch]]:
         if any(period in segment_indices for period in range(self.period)):

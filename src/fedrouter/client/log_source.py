@@ -1,6 +1,6 @@
 """Validated evaluation rows, as log readers produce them and the summarizer consumes them."""
 
-from collections.abc import Callable, Container, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol, runtime_checkable
 
@@ -8,6 +8,7 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from fedrouter.client.segments import SegmentListing, SegmentSelection
 from fedrouter.client.settings import ReleaseSettings, RowIdentity
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
@@ -95,35 +96,12 @@ class LogSource(Protocol):
 class SegmentedLogSource(LogSource, Protocol):
     """A log made of segments, such as files or row groups, so that a later round reads only those that changed."""
 
-    def list_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
-    ) -> Iterable[bytes]:
-        """Return one fingerprint per segment, in log order. Equal fingerprints imply equal usable rows.
-
-        With `in_background`, the caller reads the segments meanwhile, and needs most of the cores for that.
-        """
-        ...
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> SegmentListing: ...
 
     def read_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int]
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection
     ) -> Iterator[tuple[int, LogBatch]]:
-        """Yield (segment index, batch) for `segment_indices` of the latest `list_segments` call, in log order.
-
-        Testing an index may wait for its fingerprint, so test each one only when its turn comes.
-        """
-        ...
-
-
-@runtime_checkable
-class MutableLogSource(SegmentedLogSource, Protocol):
-    """A log that other processes can change while it is read."""
-
-    def find_changed_segments(self) -> set[int]:
-        """Return the indices of the segments that may have changed since the latest `list_segments` call."""
-        ...
-
-    def has_replaced_file(self) -> bool:
-        """Return whether rows may have moved to a segment that the latest `list_segments` call did not list."""
+        """Yield (segment index, batch) for the `selection` from the latest `list_segments` call, in log order."""
         ...
 
 

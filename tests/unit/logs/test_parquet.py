@@ -10,6 +10,8 @@ import pytest
 
 from fedrouter.client.logs import open_log, parquet_reader
 from fedrouter.client.logs.columns import FieldRequest
+from fedrouter.client.logs.readers import list_segments
+from fedrouter.client.segments import SegmentRecord
 from fedrouter.errors import EmbeddingSpaceError, FedRouterError, InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from tests.support.logs import MODELS, create_frame, read_log
@@ -96,7 +98,7 @@ def test_damaged_footer_gives_the_same_rows_or_a_product_error(tmp_path):
     for offset, mask in itertools.product(range(len(content) - 8 - footer_size, len(content) - 8), (2, 16)):
         path.write_bytes(content[:offset] + bytes([content[offset] ^ mask]) + content[offset + 1 :])
         try:
-            list(open_log(path).list_segments(MODELS, EmbeddingSpace(dimension=8)))
+            open_log(path).list_segments(MODELS, EmbeddingSpace(dimension=8))
             rows = read_log(path)[0]
         except FedRouterError:
             refused_count += 1
@@ -133,15 +135,17 @@ def test_null_element_without_statistics_is_one_invalid_row(tmp_path):
 def test_fingerprint_changes_only_for_a_changed_row_group(tmp_path):
     frame, space = create_frame(900), EmbeddingSpace(dimension=8)
     path = write_frame(frame[:600], tmp_path / "log.parquet", row_group_size=300)
-    old = list(open_log(path).list_segments(MODELS, space))
+    old = open_log(path).list_segments(MODELS, space).fingerprints
     frame.loc[10, "quality"] = 0.123
     log = open_log(write_frame(frame, path, row_group_size=300))
-    new = list(log.list_segments(MODELS, space))
+    new = (listing := log.list_segments(MODELS, space)).fingerprints
     assert (new[0] != old[0], new[1] == old[1], len(set(new))) == (True, True, 3)
-    batches = list(log.read_segments(MODELS, space, [2]))
+    batches = list(log.read_segments(MODELS, space, selection := {2: SegmentRecord()}))
     assert {index for index, _ in batches} == {2}
     np.testing.assert_array_equal(np.concatenate([batch.cost for _, batch in batches]), frame.cost[600:])
-    assert list(log.list_segments(MODELS[:2], space))[1] != new[1]
+    records = listing.complete_records(selection)
+    assert log.list_segments([*MODELS, "another"], space).find_changes(records).unchanged == records
+    assert not log.list_segments(MODELS[:2], space).find_changes(records).unchanged
 
 
 def test_closing_an_abandoned_pass_joins_no_thread(tmp_path, monkeypatch):
@@ -157,7 +161,7 @@ def test_closing_an_abandoned_pass_joins_no_thread(tmp_path, monkeypatch):
 
 def test_repeated_texts_count_with_their_decoded_size(tmp_path):
     pq.write_table(pa.table({"query": ["x" * 1000] * 500}), path := tmp_path / "log.parquet")
-    (segment,), request = parquet_reader.list_row_groups(path), FieldRequest({"query": ["query"]}, ["query"])
+    (segment,), request = list_segments([path]), FieldRequest({"query": ["query"]}, ["query"])
     columns = [read_batch().get_cells("query") for read_batch in parquet_reader.read_parquet(segment, request, "")]
     assert sum(map(len, columns)) == 500
     assert max(column.nbytes for column in columns) <= parquet_reader.BATCH_BYTE_COUNT

@@ -239,13 +239,13 @@ def test_cached_counts_give_the_same_list_and_spare_the_unchanged_files(tmp_path
         return text_count
 
     assert count_read_texts("0.jsonl", create_rows(400) + create_rows(30, 9, "walrus", matter="7")) == 430
-    assert [count_read_texts(f"{index}.jsonl", create_rows(20, index, "walrus")) for index in (1, 2, 3)] == [20, 40, 40]
-    assert count_read_texts("3.jsonl", create_rows(30, 3, "walrus")) == 30
-    (cache_path,) = store.directory.glob("word-counts*")
-    cache_path.write_bytes(cache_path.read_bytes()[:-8] + bytes(8 * [255]))
+    assert [count_read_texts(f"{index}.jsonl", create_rows(20, index, "walrus")) for index in (1, 2, 3)] == [20, 20, 20]
+    assert [count_read_texts("3.jsonl", create_rows(30, seed, "walrus")) for seed in (4, 3)] == [500, 30]
+    for cache_path in store.directory.glob("log-cache/word-counts*"):
+        cache_path.write_bytes(cache_path.read_bytes()[:-8] + bytes(8 * [255]))
     assert count_read_texts("3.jsonl", create_rows(32, 3, "walrus")) == 502
     erase_rows(store.directory, {"matter": ["7"]})
-    assert not cache_path.exists()
+    assert not list(store.directory.glob("log-cache/*"))
     assert count_read_texts("3.jsonl", create_rows(34, 3, "walrus")) == 474
 
 

@@ -12,7 +12,8 @@ from fedrouter.embedders.cache import get_default_cache_directory
 from fedrouter.errors import LedgerError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 
-WORD_COUNTS_FILE_NAME = "word-counts.v1"
+# In the state directory. It holds only what the log can give again, such as word counts.
+LOG_CACHE_NAME = "log-cache"
 _FILE_NAME = "cache-directories.json"
 
 

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.cache_locations import WORD_COUNTS_FILE_NAME, list_cache_directories
+from fedrouter.client.erasure.cache_locations import LOG_CACHE_NAME, list_cache_directories
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
@@ -25,7 +25,7 @@ from fedrouter.numerics.arrays import Array
 
 
 class CacheRecords:
-    """Implements ErasableStore. A record is a text's vector. The cached word counts are deleted whole."""
+    """Implements ErasableStore. A record is a text's vector. Results derived from the log are deleted whole."""
 
     name = "embedding_cache"
 
@@ -41,8 +41,7 @@ class CacheRecords:
         record_count = self.find_records(entry).record_count
         for directory in self._directories:
             erase_cached_embeddings(directory, list_cache_identifiers(ErasedSet([entry])))
-            # The pattern also matches what a killed write has left.
-            for path in directory.glob(f"*{WORD_COUNTS_FILE_NAME}*"):
+            for path in directory.glob(f"{LOG_CACHE_NAME}/*"):
                 path.unlink(missing_ok=True)
         return record_count
 

@@ -2,13 +2,13 @@
 
 import logging
 import os
-from collections.abc import Iterable, Sequence
-from dataclasses import replace
+from collections.abc import Iterable, Mapping, Sequence
+from functools import partial
 
 import numpy as np
 
 from fedrouter.client.evaluation.sampling import encode_queries
-from fedrouter.client.log_source import LogBatch, LogSource, restate_list_costs, set_default_embedder, set_model_pool
+from fedrouter.client.log_source import LogBatch, LogSource, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders import resolve_embedder
@@ -27,7 +27,7 @@ BLEND_ROW_COUNT = 32768
 # Rows of one period count as equally recent, so that one busy day does not fill the sample.
 _PERIOD_MS = 30 * 86_400_000
 
-# The hash of each query, the four columns of Blend, and those of RowDetails.
+# The query's hash, the four columns of Blend, whether the cost is a registered list price, and those of RowDetails.
 Columns = list[Array]
 
 
@@ -48,19 +48,47 @@ def create_blend(
     set_model_pool(source, table.header.models)
     parsed_prices = _parse_prices(prices, table.header.models)
     header = BlendHeader(table.models, table.embedding_space, parsed_prices)
-    source = source.omit_word_list() if isinstance(source, FileLog) else source
-    parts, label_sets = [_create_empty_columns(table.embedding_space)], [np.zeros((0, 2), np.uint64)]
-    for batch in source.read_batches(table.models, table.embedding_space):
-        parts.append(_convert_batch(replace(batch, cost=restate_list_costs(batch, batch.cost, table.header.models))))
-        label_sets += [] if batch.label_sets is None else [batch.label_sets]
-        if sum(len(part[0]) for part in parts) > 4 * max_row_count:
-            parts = [_select_rows(parts, max_row_count)]
-            label_sets = [_select_label_sets(label_sets, parts[0])]
-    _, queries, models, quality, costs, *details = columns = _select_rows(parts, max_row_count)
-    used_sets = _select_label_sets(label_sets, columns)
-    blend = Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=used_sets)
-    _warn_of_faulty_scores(table, blend)
+    sample, space = _RowSample(table.embedding_space, max_row_count), table.embedding_space
+    if isinstance(source, FileLog):
+        read_batches = partial((source := source.omit_word_list()).read_batches, table.models, space)
+        name = f"blend-sample-{max_row_count}"
+        source.fill_totals(
+            name, sample, lambda selection: sample.add_batches(read_batches(selection)), table.models, space
+        )
+    else:
+        sample.add_batches(source.read_batches(table.models, space))
+    _, queries, models, quality, costs, is_listed, *details = sample.columns
+    factors = np.array([model.price_factor for model in table.header.models], np.float32)
+    costs = np.where(is_listed, costs * factors[models], costs)
+    blend = Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=sample.label_sets)
+    if sample.has_new_rows:
+        _warn_of_faulty_scores(table, blend)
     return blend
+
+
+class _RowSample:
+    """Implements Totals: a row that `_select_rows` has dropped is not selected after further rows either."""
+
+    def __init__(self, space: EmbeddingSpace, max_row_count: int) -> None:
+        self.columns, self.label_sets = _create_empty_columns(space), np.zeros((0, 2), np.uint64)
+        self._max_row_count, self.has_new_rows = max_row_count, False
+
+    def add_batches(self, batches: Iterable[LogBatch]) -> None:
+        parts, label_sets, self.has_new_rows = [self.columns], [self.label_sets], True
+        for batch in batches:
+            parts.append(_convert_batch(batch))
+            label_sets += [] if batch.label_sets is None else [batch.label_sets]
+            if sum(len(part[0]) for part in parts) > 4 * self._max_row_count:
+                parts = [_select_rows(parts, self._max_row_count)]
+                label_sets = [_select_label_sets(label_sets, parts[0])]
+        self.columns = _select_rows(parts, self._max_row_count)
+        self.label_sets = _select_label_sets(label_sets, self.columns)
+
+    def export_arrays(self) -> dict[str, Array]:
+        return {str(index): array for index, array in enumerate([self.label_sets, *self.columns])}
+
+    def import_arrays(self, arrays: Mapping[str, Array]) -> None:
+        self.label_sets, *self.columns = (arrays[str(index)] for index in range(len(arrays)))
 
 
 def _warn_of_faulty_scores(table: RoutingTable, blend: Blend) -> None:
@@ -103,7 +131,9 @@ def _convert_batch(batch: LogBatch) -> Columns:
     details = details._replace(times_ms=np.where(details.times_ms > 0, details.times_ms, details.table_versions))
     # A cost that a gateway has computed from the list prices says nothing beyond its tokens.
     is_computed = (details.output_tokens > 0) & (batch.price_factors is not None and batch.price_factors > 0)
-    values = batch.quality.astype(np.float32), (batch.cost * ~is_computed).astype(np.float32)
+    factors = np.zeros(len(keys)) if batch.price_factors is None else batch.price_factors
+    costs = batch.cost * ~is_computed / np.where(factors > 0, factors, 1)
+    values = batch.quality.astype(np.float32), costs.astype(np.float32), factors > 0
     return [keys, queries, batch.model_indices.astype(np.uint16), *values, *details]
 
 
@@ -118,10 +148,10 @@ def _select_rows(parts: Sequence[Columns], max_row_count: int) -> Columns:
     Within such a stratum, later periods come first, then lower hashes: the order of the log does not matter.
     """
     columns = [np.concatenate(column) for column in zip(*parts, strict=True)]
-    keys, _, models, _, _, *detail_columns = columns
+    keys, _, models, quality, costs, _, *detail_columns = columns
     details = RowDetails(*detail_columns)
     strata = 2 * models + (details.table_versions > 0)
-    order = np.lexsort((keys, ~(details.times_ms // _PERIOD_MS), strata))
+    order = np.lexsort((costs, quality, details.times_ms, keys, ~(details.times_ms // _PERIOD_MS), strata))
     # Repeats of a query are not independent evidence.
     order = order[np.sort(np.unique((keys + strata)[order], return_index=True)[1])]
     ranks = np.arange(len(order)) - np.searchsorted(strata[order], strata[order])

@@ -28,11 +28,11 @@ from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.formats.identifiers import Identifier
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 5
+LEDGER_FORMAT_VERSION = 6
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
     "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19}),
-    "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6}),
+    "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
     "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12}),
 }
 # Up to version 4, the lower half of `withhold_reasons` was a flag, and the upper half an index of the first reason.
@@ -46,7 +46,7 @@ _REASONS_BY_CAUSE = np.array(
 
 
 class EarlierHeader(LedgerHeader):
-    """Decodes a header up to version 4, and `restrictions.json`. The second list also held the erased texts."""
+    """Decodes an earlier header, and `restrictions.json`. The second list also held the erased texts."""
 
     erased_hashes: tuple[int, ...] = ()
     erased_decision_hashes: tuple[int, ...] = ()
@@ -79,7 +79,10 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
         array.replace(np.zeros(len(old_records), dtype))
         array.values[list(old_records.dtype.names)] = old_records
         setattr(ledger, name, array)
-    rows = ledger.rows.values
+    # The next pass reads the whole log again, for the new fields.
+    ledger.header.segments, rows = [], ledger.rows.values
+    if format_version == 5:
+        return
     if format_version >= 3:
         # This position held the logged cost, beside one at the registered price.
         rows["cost"] = rows["cached_tokens"]
@@ -87,8 +90,6 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     if format_version < 3:
         _fill_version_3_fields(ledger, format_version)
     _fill_version_5_fields(ledger)
-    # The next pass reads the whole log again, for the new fields.
-    ledger.header.segments = []
 
 
 def _fill_version_5_fields(ledger: Ledger) -> None:

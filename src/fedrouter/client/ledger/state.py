@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import DTypeLike, NDArray
 
+from fedrouter.client.segments import SegmentRecord
 from fedrouter.client.settings import RowIdentity
 from fedrouter.errors import LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
@@ -71,9 +72,11 @@ FEEDBACK_BIT, LOG_BIT = 8, 16
 DATED_BIT, NEW_KEY_BIT = 32, 64
 # Likewise if the absence of its rows is explained: by an exclusion, a renamed model or the answer to a hold.
 DELETED_BIT = 128
-# The rows of the log at the latest pass, in the order of `LedgerHeader.segments`. A label copy has quality=NaN.
+# The rows of the log at the latest pass, each with the ID of its segment. A label copy has quality=NaN.
 # `cost` is as logged. `price_factor` is that of a row which names it, and otherwise 0.
-ROW_DTYPE = np.dtype([("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "price_factor")]])
+ROW_DTYPE = np.dtype(
+    [("evaluation", "<i4"), *[(name, "<f4") for name in (*VALUE_FIELDS, "price_factor")], ("segment", "<u4")]
+)
 # Releases `first_sequence` to `end_sequence - 1` held the sum. 0 means never released, and still released.
 _FROZEN_FIELDS = [("cluster", "<i4"), ("size", "<i4"), ("first_sequence", "<i4"), ("end_sequence", "<i4")]
 GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
@@ -134,11 +137,6 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     exclusion_digest: str = ""
 
 
-class LedgerSegment(msgspec.Struct, frozen=True, array_like=True):
-    fingerprint: bytes
-    row_count: int
-
-
 class EarlierSpace(msgspec.Struct, frozen=True):
     """A space from before a change of the embedder. `Ledger.earlier_signatures` has `query_count` entries for it.
 
@@ -168,7 +166,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     embedder: EmbedderSpec | None = None
     earlier_spaces: list[EarlierSpace] = []
     models: list[str] = []
-    segments: list[LedgerSegment] = []
+    segments: list[SegmentRecord] = []
     free_models: list[str] = []  # Those of `models` that have ever had list prices of 0.
     releases: list[Release] = []
     holds: list[Hold] = []

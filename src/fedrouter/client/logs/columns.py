@@ -23,10 +23,25 @@ _STRING_TYPES = pa.string(), pa.large_string()
 _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
-class FileSegment(NamedTuple):
-    """A text file, or one row group of a Parquet file with the file's metadata and the number of earlier rows.
+class FileVersion(NamedTuple):
+    inode: int = 0
+    size: int = 0
+    change_time_ns: int = 0
 
-    `size` is the number of the text's bytes, or of the row group's rows, that are read, however the file grows.
+
+def read_file_version(path: Path) -> FileVersion:
+    try:
+        status = path.stat()
+    except OSError:
+        return FileVersion()
+    return FileVersion(status.st_ino, status.st_size, status.st_ctime_ns)
+
+
+class FileSegment(NamedTuple):
+    """A text file from the byte offset `start`, or one row group of a Parquet file with the file's metadata.
+
+    `first_row` is the number of earlier rows. `size` is the number of the text's bytes, or of the row group's rows, at
+    which reading ends, however the file grows.
     """
 
     path: Path
@@ -34,6 +49,8 @@ class FileSegment(NamedTuple):
     first_row: int = 0
     metadata: Any = None
     size: int = sys.maxsize
+    version: FileVersion = FileVersion()
+    start: int = 0
 
 
 @dataclass(frozen=True, repr=False)
@@ -41,6 +58,7 @@ class RawBatch:
     """Consecutive rows of one file: an Arrow array for each field that the file has.
 
     `unterminated_row` is the number of a last CSV row without a line break, which may be cut, or else 0.
+    `last_row` is the number of the last whole line so far, or 0 if a later read cannot continue after it.
     """
 
     segment: FileSegment
@@ -48,6 +66,7 @@ class RawBatch:
     cells: dict[str, pa.Array]
     unreadable_rows: dict[int, Problem] = field(default_factory=dict)
     unterminated_row: int = 0
+    last_row: int = 0
 
     @property
     def path(self) -> Path:

@@ -32,7 +32,7 @@ _MAX_HEADER_LENGTH = 1 << 16
 def open_stream(segment: FileSegment, source: pa.NativeFile | None = None) -> pa.NativeFile:
     """Open the segment's bytes of its file, or of `source`, decompressing them if the extension says so."""
     source = source or pa.OSFile(str(segment.path))
-    stream = source.get_stream(0, min(segment.size, source.size()))
+    stream = source.get_stream(segment.start, max(min(segment.size, source.size()) - segment.start, 0))
     return pa.input_stream(stream, _COMPRESSIONS.get(segment.path.suffix.lower()))
 
 
@@ -57,7 +57,7 @@ def _has_utf_8_characters(segment: FileSegment) -> bool:
 def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch."""
     path = segment.path
-    with open_text(segment, encoding) as file:
+    with open_text(segment._replace(start=0), encoding) as file:
         lines = list(itertools.islice(iter(partial(file.readline, _MAX_HEADER_LENGTH), ""), MAX_TITLE_LINE_COUNT + 2))
     if not any(line.strip() for line in lines):
         return
@@ -74,6 +74,7 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         texts: dict[int, str],
     ) -> RawBatch:  # fmt: skip
         repaired_rows, unreadable_rows = {}, {}
+        last_row = int(max([*numbers[-1:], *texts], default=0)) * (is_mostly_regular and not unterminated_row)
         rows = [(number, text, _split_row(text, delimiter)) for number, text in texts.items()]
         # Exporters omit trailing empty cells, or end each row with a delimiter. If the last column is optional, a
         # row that is longer than most others may instead have an unquoted delimiter, which shifts its cells.
@@ -97,16 +98,18 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
         if not is_data.all():
             batch, numbers = batch.filter(is_data), numbers[is_data]
         columns = dict(zip(batch.column_names, batch.columns, strict=True))
-        return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows, unterminated_row)
+        return RawBatch(segment, numbers, request.extract_fields(columns), unreadable_rows, unterminated_row, last_row)
 
     # The parser and the scanner get the same bytes, although the file may be replaced.
     source = pa.OSFile(str(path))
     parsed, file = open_stream(segment, source), open_text(segment, encoding, source)
     file.reconfigure(errors="replace")
-    for _ in range(header_index):
+    skipped_count = 0 if segment.start else header_index
+    for _ in range(skipped_count):
         file.readline()
-    scanner, regular_count, irregular_count = QuoteScanner(path, file, delimiter, header_index + 1), 0, 0
-    for block in _read_blocks(parsed, encoding, (header_index, delimiter, names), request.select_columns(names)):
+    scanner = QuoteScanner(path, file, delimiter, segment.first_row + skipped_count + 1)
+    regular_count, irregular_count, header = segment.first_row, 0, (skipped_count, delimiter, names)
+    for block in _read_blocks(parsed, encoding, header, request.select_columns(names), segment.first_row):
         last_number = int(max([*block[1][-1:], *block[2]], default=0))
         unterminated_row = last_number if scanner.check_rows(last_number) else 0
         regular_count += int(_find_data_rows(*block[:2], header_index).sum())
@@ -132,7 +135,7 @@ def _split_block(batch: pa.RecordBatch, numbers: NDArray[np.int64], texts: dict[
 
 
 def _read_blocks(
-    stream: pa.NativeFile, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str]
+    stream: pa.NativeFile, encoding: str, header: tuple[int, str, list[str]], selected_names: list[str], first_row: int
 ) -> Iterator[_Block]:
     """Yield, per block, the regular rows, their numbers, and the text of the other rows by number.
 
@@ -144,7 +147,7 @@ def _read_blocks(
     irregular_rows: dict[int, str] = {}
 
     def record_irregular_row(row: Any) -> str:
-        irregular_rows[row.number] = row.text
+        irregular_rows[first_row + row.number] = row.text
         return "skip"
 
     reader = pyarrow.csv.open_csv(
@@ -165,7 +168,7 @@ def _read_blocks(
             strings_can_be_null=True,
         ),
     )
-    next_number = header_index + 1
+    next_number = first_row + header_index + 1
     with reader:
         for batch in reader:
             candidates = np.arange(next_number, next_number + batch.num_rows + len(irregular_rows))

@@ -3,6 +3,7 @@
 import itertools
 import json
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
@@ -33,7 +34,7 @@ def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Ite
     """Yield functions that each decode one batch and can run on any thread."""
     path = segment.path
     with open_text(segment, encoding) as file:
-        line_count, is_first_block = 0, True
+        line_count, is_first_block = segment.first_row, not segment.start
         # Reading by line would release the GIL every 8 KiB, and then wait for the threads that decode.
         while block := file.read(BLOCK_SIZE) + file.readline(MAX_LINE_LENGTH):
             if is_first_block and block.lstrip().startswith("["):
@@ -68,7 +69,7 @@ def _decode_lines(
     path: Path, request: FieldRequest, lines: Iterable[tuple[int, str]], incomplete_number: int
 ) -> RawBatch:
     """The line with `incomplete_number`, if there is one, ends the file without a line break."""
-    rows, unreadable_rows = {}, {}
+    rows, unreadable_rows, number = {}, {}, 0
     for number, line in lines:
         if not line or line.isspace():
             continue
@@ -76,7 +77,8 @@ def _decode_lines(
             rows[number] = _decode_json(_ROW_DECODER, line)
         except _DECODING_ERRORS:
             unreadable_rows[number] = Problem.INCOMPLETE_LINE if number == incomplete_number else Problem.MALFORMED_ROW
-    return _create_batch(path, request, rows, unreadable_rows)
+    last_row = 0 if incomplete_number in rows else min(number, incomplete_number - 1)
+    return replace(_create_batch(path, request, rows, unreadable_rows), last_row=last_row)
 
 
 def _decode_json(decoder: msgspec.json.Decoder[ValueT], content: str) -> ValueT:

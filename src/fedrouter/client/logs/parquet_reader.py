@@ -10,7 +10,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import MAX_TEXT_BATCH_ROW_COUNT, FieldRequest, FileSegment, FileVersion, RawBatch
 
 BATCH_BYTE_COUNT = 8 << 20
 # Each batch releases the GIL a fixed number of times.
@@ -27,7 +27,7 @@ def _open_file(path: Path, metadata: Any = None) -> pq.ParquetFile:
 
 def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) -> Iterator[Callable[[], RawBatch]]:
     """Yield functions that each return one batch and can run on any thread."""
-    path, group_index, first_row, metadata, size = segment
+    path, group_index, first_row, metadata, size, *_ = segment
     group, all_names = metadata.row_group(group_index), metadata.schema.to_arrow_schema().names
     request.check_fields(locations := request.find_locations(all_names), path)
     names = request.select_columns(all_names)
@@ -61,20 +61,23 @@ def read_parquet(segment: FileSegment, request: FieldRequest, _encoding: str) ->
         raise EOFError(f"the row group has row_count={row_count}, expected {group.num_rows}")
 
 
-def list_row_groups(path: Path) -> list[FileSegment]:
-    """Return the row groups that have rows. Raise ValueError or OSError if the footer is damaged."""
+def list_row_groups(path: Path, version: FileVersion, is_verified: bool) -> list[FileSegment]:
+    """Return the row groups that have rows. Unless `is_verified`, raise ValueError or OSError for a damaged footer."""
     segments, row_count = [], 0
     with _open_file(path) as file:
         metadata = file.metadata
         for index in range(metadata.num_row_groups):
             # On damaged column metadata, `RowGroupMetaData.column` aborts the process, whereas a read raises an
             # exception. So read a row first, and never use `statistics`. See journal/parquet-pages.md.
-            if next(file.iter_batches(1, [index], use_threads=False), None) is not None:
-                segments.append(FileSegment(path, index, row_count, metadata, metadata.row_group(index).num_rows))
+            size = metadata.row_group(index).num_rows
+            if size if is_verified else next(file.iter_batches(1, [index], use_threads=False), None) is not None:
+                segments.append(FileSegment(path, index, row_count, metadata, size, version))
                 row_count += segments[-1].size
     if row_count != metadata.num_rows:
         raise ValueError(f"the row groups have row_count={row_count}, expected {metadata.num_rows}")
-    offsets = [byte_range.start for byte_range in itertools.chain(*map(_list_byte_ranges, segments))]
+    offsets = [
+        byte_range.start for byte_range in itertools.chain(*map(_list_byte_ranges, () if is_verified else segments))
+    ]
     if len(set(offsets)) < len(offsets):
         raise ValueError("two column chunks start at the same offset, so one would be read as the other")
     return segments
@@ -90,7 +93,7 @@ def describe_row_group(segment: FileSegment) -> tuple[bytes, list[range]]:
 
 
 def _list_byte_ranges(segment: FileSegment) -> list[range]:
-    group, file_size, byte_ranges = segment.metadata.row_group(segment.row_group_index), segment.path.stat().st_size, []
+    group, file_size, byte_ranges = segment.metadata.row_group(segment.row_group_index), segment.version.size, []
     for chunk in map(group.column, range(segment.metadata.num_columns)):
         start = min(chunk.dictionary_page_offset or chunk.data_page_offset, chunk.data_page_offset)
         if not 0 < start <= start + chunk.total_compressed_size <= file_size:

@@ -3,32 +3,25 @@
 import itertools
 import os
 import re
-import threading
-from collections import Counter, deque
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections import deque
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import contextmanager
 from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
-import numpy as np
-import xxhash
-
-from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
+from fedrouter.client.logs.columns import FieldRequest, FileSegment, FileVersion, RawBatch
 from fedrouter.client.logs.csv_reader import read_csv
 from fedrouter.client.logs.file_errors import get_format_suffix, is_parquet_file, translate_errors
 from fedrouter.client.logs.json_reader import read_json
-from fedrouter.client.logs.parquet_reader import describe_row_group, list_row_groups, read_parquet
+from fedrouter.client.logs.parquet_reader import list_row_groups, read_parquet
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.cores import count_usable_cores
 
 ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
-# Hashing is spread over threads in pieces, each read through a buffer that stays in the cache. Each read
-# releases the GIL twice, which costs more than cache misses below 4 MiB.
-_PIECE_SIZE, _READ_SIZE = 16 << 20, 4 << 20
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -71,49 +64,23 @@ def find_files(path: Path) -> list[Path]:
     return [path]
 
 
-def list_segments(files: Iterable[Path], get_max_size: Callable[[Path], int] | None = None) -> list[FileSegment]:
-    """`get_max_size` limits the sum of the sizes of a file's segments."""
+def list_segments(
+    files: Iterable[Path], get_max_size: Callable[[Path], int] | None = None, verified: Container[FileVersion] = ()
+) -> list[FileSegment]:
+    """`get_max_size` limits the sum of the sizes of a file's segments. An earlier call has accepted `verified`."""
     segments = []
     for path in files:
         with translate_errors(path):
-            is_parquet = is_parquet_file(path)
-            segments += list_row_groups(path) if is_parquet else [FileSegment(path, size=path.stat().st_size)]
+            status = path.stat()
+            version = FileVersion(status.st_ino, status.st_size, status.st_ctime_ns)
+            if is_parquet_file(path):
+                segments += list_row_groups(path, version, version in verified)
+            else:
+                segments.append(FileSegment(path, size=version.size, version=version))
     if get_max_size is None:
         return segments
     sizes = (min(segment.size, get_max_size(segment.path) - segment.first_row) for segment in segments)
     return [segment._replace(size=size) for segment, size in zip(segments, sizes, strict=True) if size > 0]
-
-
-def compute_fingerprints(segments: Sequence[FileSegment], *, in_background: bool = False) -> Iterator[bytes]:
-    """Yield a hash of each segment's content. File names, sizes and times are not trusted to show a change."""
-    digests, pieces = [], []
-    for index, segment in enumerate(segments):
-        with translate_errors(segment.path):
-            schema, byte_ranges = describe_row_group(segment) if segment.metadata else (b"", [range(segment.size)])
-        digests.append(xxhash.xxh3_128(schema))
-        for byte_range in byte_ranges:
-            pieces += [
-                (index, byte_range[start : start + _PIECE_SIZE]) for start in range(0, len(byte_range), _PIECE_SIZE)
-            ]
-
-    thread_state = threading.local()
-
-    def hash_piece(piece: tuple[int, range]) -> bytes:
-        path, digest = segments[piece[0]].path, xxhash.xxh3_128()
-        if not hasattr(thread_state, "buffer"):
-            thread_state.buffer = np.empty(_READ_SIZE, np.uint8).data
-        with translate_errors(path), path.open("rb", buffering=0) as file:
-            file.seek(piece[1].start)
-            for remaining_size in range(len(piece[1]), 0, -_READ_SIZE):
-                digest.update(thread_state.buffer[: file.readinto(thread_state.buffer[:remaining_size])])
-        return digest.digest()
-
-    piece_counts = Counter(index for index, _ in pieces)
-    with _open_executor(max(_get_thread_count() // (4 if in_background else 1), 1), "log-hasher") as executor:
-        piece_digests = executor.map(hash_piece, pieces)
-        for index, digest in enumerate(digests):
-            digest.update(b"".join(itertools.islice(piece_digests, piece_counts[index])))
-            yield digest.digest()
 
 
 @contextmanager
@@ -129,7 +96,7 @@ def _open_executor(thread_count: int, name: str) -> Iterator[ThreadPoolExecutor]
         executor.shutdown(wait=False, cancel_futures=True)
 
 
-def _get_thread_count() -> int:
+def get_thread_count() -> int:
     return min(count_usable_cores(), MAX_THREAD_COUNT)
 
 
@@ -138,7 +105,6 @@ def map_batches(
     request: FieldRequest,
     encoding: str,
     convert: Callable[[RawBatch], ResultT],
-    is_selected: Callable[[FileSegment], bool] | None = None,
 ) -> Iterator[ResultT]:
     """Yield `convert(batch)` in log order. Batches are decoded and converted on threads, a few ahead."""
 
@@ -147,12 +113,12 @@ def map_batches(
             return convert(read_batch())
 
     def create_tasks() -> Iterator[Callable[[], ResultT]]:
-        for segment in filter(is_selected, segments):
+        for segment in segments:
             with translate_errors(path := segment.path):
                 for read_batch in _READERS[get_format_suffix(path)](segment, request, encoding):
                     yield partial(run_task, path, read_batch)
 
-    thread_count, tasks = _get_thread_count(), create_tasks()
+    thread_count, tasks = get_thread_count(), create_tasks()
     with _open_executor(thread_count, "log-reader") as executor:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count)))
         while pending:

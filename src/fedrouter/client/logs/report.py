@@ -14,7 +14,7 @@ from fedrouter.formats.federation import MIN_CELL_SIZE
 
 MAX_EXAMPLE_COUNT = 5
 MAX_LISTED_NAME_COUNT = 100
-_IDENTIFIER_PATTERN = re.compile(r"[\w.:/@+-]{1,80}( [\w.:/@+()-]{1,20}){0,3}", re.ASCII)
+MODEL_NAME_PATTERN = re.compile(r"[\w.:/@+-]{1,80}( [\w.:/@+()-]{1,20}){0,3}", re.ASCII)
 
 
 class Problem(enum.IntEnum):
@@ -211,7 +211,7 @@ def select_printable_names(row_counts: Mapping[str, int]) -> dict[str, int]:
     return {
         name: row_count
         for name, row_count in Counter(row_counts).most_common(MAX_LISTED_NAME_COUNT)
-        if row_count >= MIN_CELL_SIZE and _IDENTIFIER_PATTERN.fullmatch(name)
+        if row_count >= MIN_CELL_SIZE and MODEL_NAME_PATTERN.fullmatch(name)
     }
 
 

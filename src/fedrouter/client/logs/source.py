@@ -1,15 +1,16 @@
 """`FileLog`: the LogSource for files."""
 
+import codecs
 import copy
 import dataclasses
-import itertools
 import logging
 import os
 from collections import Counter
-from collections.abc import Callable, Container, Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext, suppress
 from functools import cached_property, partial
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -18,7 +19,7 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from fedrouter.client.erasure.cache_locations import (
-    WORD_COUNTS_FILE_NAME,
+    LOG_CACHE_NAME,
     list_recorded_cache_directories,
     record_cache_directory,
     record_embedding_space,
@@ -33,18 +34,22 @@ from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
 from fedrouter.client.logs.feedback_files import is_feedback_file
-from fedrouter.client.logs.file_versions import FileVersions
+from fedrouter.client.logs.fingerprints import ContentDigests, FileListing
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
 from fedrouter.client.logs.migration import compute_earlier_vectors
+from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.release_filter import ReleaseFilter
-from fedrouter.client.logs.report import LogReport, Problem
+from fedrouter.client.logs.report import MODEL_NAME_PATTERN, LogReport, Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
+from fedrouter.client.logs.running_totals import Totals, update_totals
 from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
+from fedrouter.client.segments import SegmentRecord, SegmentSelection
 from fedrouter.client.settings import RowIdentity
-from fedrouter.client.vocabulary.log_words import BatchWords, convert_words, create_word_list, read_party_list
+from fedrouter.client.vocabulary.log_words import convert_words, create_word_list, read_party_list
+from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
@@ -58,9 +63,11 @@ from fedrouter.numerics.arrays import Array
 
 logger = logging.getLogger(__name__)
 
+ResultT = TypeVar("ResultT")
+
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
 _READER_VERSION = 8
-_MAX_MODEL_NAME_COUNT = 10_000
+_MAX_MODEL_NAME_COUNT, _MAX_RECORDED_NAME_COUNT = 10_000, 1024
 
 
 @dataclasses.dataclass(frozen=True, eq=False)
@@ -71,11 +78,36 @@ class _Part:
     files: list[Path]
     segments: list[FileSegment]
     config: LogConfig
+    first_index: int = 0  # Of its segments, among those of the log.
     score_paths: Sequence[Path] = ()
     trace_files: Sequence[Path] = ()
 
     def read_cells(self, request: FieldRequest) -> Iterator[RawBatch]:
         return readers.map_batches(self.segments, request, self.config.encoding, lambda batch: batch)
+
+    def select_segments(self, selection: SegmentSelection | None) -> dict[int, FileSegment]:
+        """Return the unread part of each of its segments in `selection`, by index."""
+        segments = dict(enumerate(self.segments, self.first_index))
+        if selection is None:
+            return segments
+        return {
+            index: segment._replace(start=record.size, first_row=record.last_row) if record.size else segment
+            for index, segment in segments.items()
+            if (record := selection.get(index))
+        }
+
+    def map_batches(
+        self, request: FieldRequest, convert: Callable[[RawBatch], ResultT], selection: SegmentSelection | None
+    ) -> Iterator[tuple[int, ResultT]]:
+        """Yield (segment index, result of `convert`), and record in `selection` how far each segment has been read."""
+        segments, encoding = self.select_segments(selection), self.config.encoding
+        indices = {segment[:2]: index for index, segment in segments.items()}
+        for index, last_row, result in readers.map_batches(
+            [*segments.values()], request, encoding, lambda raw: (indices[raw.segment[:2]], raw.last_row, convert(raw))
+        ):
+            if selection and codecs.lookup(encoding).name.startswith("utf-8"):
+                selection[index].last_row = last_row
+            yield index, result
 
     def list_joined_files(self) -> list[Path]:
         """Return the files on which the rows of every segment depend."""
@@ -109,7 +141,8 @@ class FileLog:
         self.earlier_models: Sequence[str] = ()
         self.unfiltered_space: EarlierSpace | None = None
         self.earlier_common_words: bytes | None = None
-        self._word_counts_path: Path | None = None
+        self._digests = ContentDigests(cache_directory and cache_directory / LOG_CACHE_NAME / "file-digests")
+        self._can_store_totals = False
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -148,14 +181,32 @@ class FileLog:
         """The firm's own words."""
         if not (self.embedder and self.embedder.word_filter):
             return None
-        cache_path, erased_digests = self._word_counts_path, msgspec.json.encode(sorted(self.erased_set.all_digests))
-        fingerprints = [b""] * sum(len(part.segments) for part in self._listed_parts)
-        if cache_path:
-            fingerprints = [
-                entry + erased_digests for entry in self._compute_fingerprints((), self.embedder.embedding_space, False)
-            ]
-        word_filter, common_words = self.embedder.word_filter, self.earlier_common_words
-        return create_word_list(word_filter, self.config, self._read_words, fingerprints, cache_path, common_words)
+        counts, space = WordCounts(self.embedder.word_filter), self.embedder.embedding_space
+
+        def add_segments(selection: SegmentSelection | None) -> None:
+            for part in (part for part in self._listed_parts if part.select_segments(selection)):
+                candidates = create_field_request(part.config, has_embedder=True).candidates
+                request = FieldRequest(
+                    {key: value for key, value in candidates.items() if key != "embedding"}, ["model"]
+                )
+                convert = partial(convert_words, self._create_converter(part, (), space))
+                for _, (texts, digests, labels) in part.map_batches(request, convert, selection):
+                    counts.add_parties(labels)
+                    counts.add_texts(texts, digests)
+
+        self.fill_totals("word-counts", counts, add_segments, (), space)
+        return create_word_list(counts, self.config, self.earlier_common_words)
+
+    def fill_totals(
+        self, name: str, totals: Totals, add_segments: Callable[[SegmentSelection | None], None], models: Sequence[str],
+        space: EmbeddingSpace,
+    ) -> None:  # fmt: skip
+        """Call `add_segments` for the whole log, or for what the stored totals `name` lack if they are enabled."""
+        if not (self._can_store_totals and self._cache_directory):
+            return add_segments(None)
+        path, erased_set = self._cache_directory / LOG_CACHE_NAME / name, self.erased_set
+        context = erased_set.all_digests, erased_set.get_digests("query_id"), erased_set.text_digests
+        return update_totals(totals, add_segments, self._create_listing(models, space), path, context)
 
     def get_common_words(self) -> bytes | None:
         """Return `WordList.common_words`, or None if no pass has needed the list."""
@@ -170,19 +221,6 @@ class FileLog:
             return self
         vars(log := copy.copy(self))["word_list"] = None
         return log
-
-    def _read_words(self, segment_indices: range) -> Iterator[BatchWords]:
-        segments = [segment for part in self._listed_parts for segment in part.segments]
-        keys = {segments[index][:2] for index in segment_indices}
-        for part in self._listed_parts:
-            if any(segment[:2] in keys for segment in part.segments):
-                candidates = create_field_request(part.config, has_embedder=True).candidates
-                request = FieldRequest(
-                    {key: names for key, names in candidates.items() if key != "embedding"}, ["model"]
-                )
-                convert = partial(convert_words, self._create_converter(part, (), self.detect_embedding_space()))
-                encoding = part.config.encoding
-                yield from readers.map_batches(part.segments, request, encoding, convert, lambda item: item[:2] in keys)
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
@@ -275,63 +313,64 @@ class FileLog:
                     names.update(dict(zip(texts, np.bincount(indices).tolist(), strict=False)))
         return [name for name, _ in names.most_common() if name]
 
-    def list_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, *, in_background: bool = False
-    ) -> Iterator[bytes]:
-        """Yield a fingerprint of each row group or text file and of all else that its rows depend on."""
+    def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> FileListing:
+        """List each row group or text file, with a fingerprint of it and of all else that its rows depend on."""
         self._check_embedding_space(embedding_space)
-        self._listed_parts = parts = self._list_parts()
-        self._joined_files = [part.list_joined_files() for part in parts]
-        self._versions = FileVersions(itertools.chain(*(part.files for part in parts), *self._joined_files))
-        return self._compute_fingerprints(models, embedding_space, in_background)
-
-    def find_changed_segments(self) -> set[int]:
-        """Return the indices of the segments whose files have changed since `list_segments`."""
-        changed_files = self._versions.find_changed_files()
-        is_changed: list[bool] = []
-        for part, joined_files in zip(self._listed_parts, self._joined_files, strict=True):
-            is_join_changed = not changed_files.isdisjoint(joined_files)
-            is_changed += [is_join_changed or segment.path in changed_files for segment in part.segments]
-        return set(itertools.compress(itertools.count(), is_changed))
-
-    def has_replaced_file(self) -> bool:
-        """Return whether a file has been rotated or replaced since `list_segments`."""
-        return self._versions.has_replaced_file()
-
-    def _compute_fingerprints(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, in_background: bool
-    ) -> Iterator[bytes]:
-        for part in self._listed_parts:
-            config, is_langfuse = part.config, part.config.preset == "langfuse"
-            erased_set = self.erased_set
-            erased_hashes = sorted(
-                erased_set.all_digests if config.exclude.get_labels() else erased_set.untyped_digests
-            )
-            settings = (_READER_VERSION, config, erased_hashes, self._accepts_any_model, list(models), embedding_space)
-            context = msgspec.json.encode(settings, enc_hook=str)
-            context += b"".join(map(msgspec.json.encode, self._free_models)) + read_party_list(config).encode()
-            context += b"".join(readers.compute_fingerprints(readers.list_segments(part.list_joined_files())))
-            digest = xxhash.xxh3_128_digest(context)
-            for index, content in enumerate(readers.compute_fingerprints(part.segments, in_background=in_background)):
-                # Of two equal files of an export, only the later has usable rows.
-                yield digest + content + (index * is_langfuse).to_bytes(4)
-
-    def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
-        """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
         self._listed_parts = self._list_parts()
-        for _, batch in self._read_embedded_batches(models, embedding_space, None, omits_erased_rows=True):
+        self.enable_stored_totals()
+        return self._create_listing(models, embedding_space)
+
+    def enable_stored_totals(self) -> None:
+        """The caller must hold the lock of the state directory, or the totals could outlast an erasure."""
+        self._can_store_totals = bool(self._cache_directory and self._cache_directory.is_dir())
+
+    def _create_listing(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> FileListing:
+        segments: list[FileSegment] = []
+        joined_segments, contexts, erased_set = segments.copy(), list[bytes](), self.erased_set
+        for part in self._listed_parts:
+            config, joined = part.config, readers.list_segments(part.list_joined_files())
+            erased_hashes = erased_set.all_digests if config.exclude.get_labels() else erased_set.untyped_digests
+            settings = [_READER_VERSION, config, sorted(erased_hashes), self._accepts_any_model, embedding_space]
+            # A file of scores names models too.
+            settings += [read_party_list(config), self._digests.compute_digests(joined), config.scores and models]
+            digest = xxhash.xxh3_128_digest(msgspec.json.encode(settings, enc_hook=str))
+            # Of two equal files of an export, only the later has usable rows.
+            contexts += [
+                digest + (index * (config.preset == "langfuse")).to_bytes(4) for index in range(len(part.segments))
+            ]
+            segments, joined_segments = segments + part.segments, joined_segments + joined
+        listing = FileListing(segments, joined_segments, contexts, self._digests, partial(self._hash_names, models))
+        if self._can_store_totals:
+            self._digests.save_digests(segments + joined_segments)
+        return listing
+
+    def _hash_names(self, models: Sequence[str], names: frozenset[str] | None) -> int:
+        """Return a digest of what the logged model `names` mean, which most changes of the pool do not affect."""
+        aliases, meanings = self._get_aliases(models), [(name, name in self._free_models) for name in models]
+        if names is None:
+            return xxhash.xxh3_64_intdigest(msgspec.json.encode((aliases, meanings)))
+        indices = map(ModelResolver(models, aliases).resolve_name, sorted(names))
+        return xxhash.xxh3_64_intdigest(msgspec.json.encode([(i, i >= 0 and meanings[i]) for i in indices]))
+
+    def _get_aliases(self, models: Sequence[str]) -> dict[str, str]:
+        """The name of a retired model must not fall to another model's alias with `*`."""
+        return {name: name for name in self.earlier_models if name not in models} | self.config.aliases
+
+    def read_batches(
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection | None = None
+    ) -> Iterator[LogBatch]:
+        """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
+        if selection is None:
+            self._listed_parts = self._list_parts()
+        for _, batch in self._read_embedded_batches(models, embedding_space, selection, omits_erased_rows=True):
             if len((rows := batch.select_rows_with_label_sets()).quality):
                 yield rows
 
     def read_segments(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, segment_indices: Container[int] | None
+        self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
-        if self._cache_directory and self._cache_directory.is_dir():
-            self._word_counts_path = self._cache_directory / WORD_COUNTS_FILE_NAME
-        for index, batch in self._read_embedded_batches(
-            models, embedding_space, segment_indices, omits_erased_rows=False
-        ):
+        for index, batch in self._read_embedded_batches(models, embedding_space, selection, omits_erased_rows=False):
             if batch.has_excerpts and not (self.embedder or self._accepts_any_model):
                 raise InvalidLogError(
                     f"{batch.segment.path} holds feedback on texts, which the client must embed again without the "
@@ -446,13 +485,13 @@ class FileLog:
         self,
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
-        segment_indices: Container[int] | None,
+        selection: SegmentSelection | None,
         omits_erased_rows: bool,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
         if self.cached_texts and self.erased_set:
             batches = self.convert_batches(models, embedding_space, omits_erased_rows=False)
             self.cached_texts.find_erased_texts(batch for _, batch in batches)
-        for index, batch in self.convert_batches(models, embedding_space, segment_indices, omits_erased_rows):
+        for index, batch in self.convert_batches(models, embedding_space, selection, omits_erased_rows):
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
             if self.cached_texts and batch.texts:
@@ -488,34 +527,30 @@ class FileLog:
         self,
         models: Sequence[str],
         embedding_space: EmbeddingSpace,
-        segment_indices: Container[int] | None = None,
+        selection: SegmentSelection | None = None,
         omits_erased_rows: bool = True,
     ) -> Iterator[tuple[int, ConvertedBatch]]:
         """Yield (segment index, batch) and fill `report`, past invalid rows. Only an inline embedder gets any text."""
         self._check_embedding_space(embedding_space)
-        self.report, counter = LogReport(), itertools.count()
+        self.report, is_whole_log = LogReport(), True
         self.report.ignored_files = self._ignored_files
-        indices: dict[tuple[Path, int], int] = {}
-
-        def is_selected(segment: FileSegment) -> bool:
-            return segment_indices is None or indices[segment[:2]] in segment_indices
-
-        is_whole_log = True
         for part in self._listed_parts:
-            indices = {segment[:2]: next(counter) for segment in part.segments}
+            segments = list(part.select_segments(selection).values())
             request, found_fields = create_field_request(part.config, bool(self.embedder)), set()
-            if any(map(is_selected, part.segments)):
+            if segments:
                 if part is self._listed_parts[0]:
                     _check_label_fields(part, request)
                 convert = self._create_converter(part, models, embedding_space, self.word_list).convert_batch
-                for batch in readers.map_batches(part.segments, request, part.config.encoding, convert, is_selected):
+                for index, batch in part.map_batches(request, convert, selection):
                     found_fields |= batch.found_fields
                     if omits_erased_rows:
                         batch.omit_rows(np.flatnonzero(batch.is_erased).tolist(), Problem.ERASED)
                     self._record_batch(batch, models)
-                    yield indices[batch.segment[:2]], batch
+                    if selection:
+                        _record_model_names(selection[index], {name for name, _ in batch.name_counts})
+                    yield index, batch
             # JSON has no header, so a misspelled column shows only at the end. A few new files may lack a key.
-            if not all(map(is_selected, part.segments)):
+            if segments != part.segments:
                 is_whole_log = False
             elif found_fields or (part.segments and self.report.problems.keys() == {Problem.MISSING_MODEL}):
                 request.check_fields(found_fields, part.name)
@@ -529,10 +564,8 @@ class FileLog:
         self, part: _Part, models: Sequence[str], space: EmbeddingSpace, word_list: WordList | None = None
     ) -> RowConverter:
         config, embedding_join = part.config, part.create_embedding_join()
-        # The name of a retired model must not fall to another model's alias with `*`.
-        retired_aliases = {name: name for name in self.earlier_models if name not in models}
         default_costs = dict.fromkeys(self._free_models, 0.0) | config.default_costs
-        config = replace(config, aliases=retired_aliases | config.aliases, default_costs=default_costs)
+        config = replace(config, aliases=self._get_aliases(models), default_costs=default_costs)
         if embedding_join:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
         index = score_join = None
@@ -599,10 +632,13 @@ class FileLog:
             default_costs=config.default_costs,
             embedding_space=config.embedding_space,
         )
-        segments, other_segments = (readers.list_segments(group, self._get_max_size) for group in (files, other_files))
+        verified = self._digests.start_listing()
+        segments, other_segments = (
+            readers.list_segments(group, self._get_max_size, verified) for group in (files, other_files)
+        )
         return [
-            _Part(name, files, segments, config, score_paths, list(trace_files.values())),
-            _Part("the feedback log", other_files, other_segments, feedback_config),
+            _Part(name, files, segments, config, 0, score_paths, list(trace_files.values())),
+            _Part("the feedback log", other_files, other_segments, feedback_config, len(segments)),
         ]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:
@@ -620,6 +656,14 @@ class FileLog:
                 f"{location}: embedding has dimension={batch.found_dimension}, expected {space.dimension}"
             )
         return InvalidLogError(self.report.describe_blocking_problem(problem, self.config.max_invalid_rows))
+
+
+def _record_model_names(record: SegmentRecord, names: set[str]) -> None:
+    """A wrong column mapping can put query text where a model name belongs, and that must not be stored."""
+    if record.model_names is not None and not names <= record.model_names:
+        is_valid = all(map(MODEL_NAME_PATTERN.fullmatch, names - {""}))
+        is_valid &= len(record.model_names | names) <= _MAX_RECORDED_NAME_COUNT
+        record.model_names = record.model_names | names if is_valid else None
 
 
 def _check_label_fields(part: _Part, request: FieldRequest) -> None:

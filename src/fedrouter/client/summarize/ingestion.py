@@ -25,11 +25,11 @@ from fedrouter.client.ledger.registration import (
     select_candidates,
 )
 from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
-from fedrouter.client.log_source import LogBatch, LogSource, MutableLogSource
+from fedrouter.client.log_source import LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
-from fedrouter.client.summarize.segments import read_changed_segments
+from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.windows import Window, read_windows
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
@@ -65,13 +65,14 @@ def ingest_log(
     """
     row_count = 0
     for _ in range(_MAX_READ_COUNT):
+        log_read = LogRead(ledger.header, source, pool)
         count, needs_full_read = _ingest_changed_segments(
-            ledger, source, pool, settings, now_ms, predictor, withhold_queries
+            ledger, source, log_read, settings, now_ms, predictor, withhold_queries
         )
         row_count += count
         if needs_full_read:
             ledger.header.segments = []
-        elif not (isinstance(source, MutableLogSource) and source.has_replaced_file()):
+        elif not log_read.listing.has_replaced_file():
             break
     record_logged_values(ledger)
     return row_count
@@ -80,17 +81,13 @@ def ingest_log(
 def _ingest_changed_segments(
     ledger: Ledger,
     source: LogSource,
-    pool: Sequence[ModelSpec],
+    log_read: LogRead,
     settings: ReleaseSettings,
     now_ms: int,
     predictor: Predictor | None,
     withhold_queries: bool,
 ) -> tuple[int, bool]:
-    header = ledger.header
-    assert header.embedding_space is not None
-    # Models that have left the pool are still read: otherwise their queries would seem to have left the log.
-    header.models += [model.name for model in pool if model.name not in header.models]
-    batches = read_changed_segments(ledger, source, pool, header.embedding_space)
+    log_read.drop_departed_rows(ledger)
     row_count_estimate = source.estimate_row_count()
     thread_count = settings.get_thread_count()
     with (
@@ -103,7 +100,7 @@ def _ingest_changed_segments(
             ledger, settings, now_ms, row_count_estimate or 0, fit_executor, predictor, withhold_queries
         )
         kept_row_count = ledger.rows.count
-        windows = ingestion.read_windows(batches)
+        windows = ingestion.read_windows(log_read.batches)
         with closing(map_ordered_tasks(ingestion.add_window, windows, len(_SECTIONS), thread_count)) as row_counts:
             for window_index, row_count in enumerate(row_counts):
                 if window_index % _TRIM_WINDOW_COUNT == _TRIM_WINDOW_COUNT // 2 and _trim_heap:
@@ -111,6 +108,7 @@ def _ingest_changed_segments(
                 if settings.report_progress:
                     settings.report_progress(row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
+    log_read.finish(ledger)
     return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read
 
 

@@ -1,86 +1,54 @@
-"""Finds the segments of a log that changed since the ledger's latest pass."""
+"""Reads the segments of a log that changed since the ledger's latest pass."""
 
-import itertools
+import secrets
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 
-import msgspec
-import xxhash
+import numpy as np
 
-from fedrouter.client.ledger.state import Ledger, LedgerHeader, LedgerSegment, get_bytes
-from fedrouter.client.log_source import (
-    LogBatch,
-    LogSource,
-    MutableLogSource,
-    SegmentedLogSource,
-    list_free_periods,
-    set_model_pool,
-)
+from fedrouter.client.ledger.state import Ledger, LedgerHeader
+from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource, list_free_periods, set_model_pool
+from fedrouter.client.segments import SegmentListing
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
-# Replaces the fingerprint of a segment that changed while it was read. No content has it, so the rows are read again.
-_UNKNOWN_FINGERPRINT = b""
 
+class LogRead:
+    """One read of `source`. Call `drop_departed_rows`, append a row for each one of `batches`, and call `finish`."""
 
-class _NewSegments:
-    """The indices of the first segment with each unknown fingerprint. A second copy adds no information.
+    def __init__(self, header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], next_id: int = 0) -> None:
+        assert header.embedding_space is not None
+        # Models that have left the pool are still read: otherwise their queries would seem to have left the log.
+        header.models += [model.name for model in pool if model.name not in header.models]
+        self.listing = _list_segments(header, source, pool, header.embedding_space)
+        self.changes = self.listing.find_changes(header.segments, next_id)
+        self._row_counts: Counter[int] = Counter()
+        self.batches = self._read_batches(source, header.models, header.embedding_space)
 
-    Fingerprints are taken only as needed, so a first pass hashes later segments while it reads earlier ones.
-    """
-
-    def __init__(self, fingerprints: Iterable[bytes], known_fingerprints: set[bytes]) -> None:
-        self._pending, self._seen = iter(fingerprints), set(known_fingerprints)
-        self._fingerprints: list[bytes | None] = []
-
-    def __contains__(self, index: object) -> bool:
-        assert isinstance(index, int)
-        self._take_fingerprints(max(index + 1 - len(self._fingerprints), 0))
-        return self._fingerprints[index] is not None
-
-    def list_fingerprints(self) -> dict[int, bytes]:
-        self._take_fingerprints(None)
-        return {index: fingerprint for index, fingerprint in enumerate(self._fingerprints) if fingerprint}
-
-    def _take_fingerprints(self, count: int | None) -> None:
-        for fingerprint in itertools.islice(self._pending, count):
-            self._fingerprints.append(None if fingerprint in self._seen else fingerprint)
-            self._seen.add(fingerprint)
-
-
-def read_changed_segments(
-    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
-) -> Iterator[LogBatch]:
-    """Forget the rows of segments that have left the log now, and return the batches of the new segments."""
-    header = ledger.header
-    if not isinstance(source, SegmentedLogSource):
-        _keep_segments(ledger, set())
-        return source.read_batches(header.models, space)
-    fingerprints = _compute_fingerprints(header, source, pool, space)
-    fingerprints = list(fingerprints) if header.segments else fingerprints
-    _keep_segments(ledger, set(fingerprints) if header.segments else set())
-    new_segments = _NewSegments(fingerprints, {segment.fingerprint for segment in header.segments})
-
-    def read_batches() -> Iterator[LogBatch]:
-        row_counts: Counter[int] = Counter()
-        for index, batch in source.read_segments(header.models, space, new_segments):
-            row_counts[index] += len(batch.quality)
+    def _read_batches(self, source: LogSource, models: Sequence[str], space: EmbeddingSpace) -> Iterator[LogBatch]:
+        if isinstance(source, SegmentedLogSource):
+            pairs = source.read_segments(models, space, self.changes.unread)
+        else:
+            pairs = ((0, batch) for batch in source.read_batches(models, space))
+        for index, batch in pairs:
+            self._row_counts[self.changes.unread[index].segment_id] += len(batch.quality)
             yield batch
-        new_fingerprints = new_segments.list_fingerprints()
-        changed_indices = source.find_changed_segments() if isinstance(source, MutableLogSource) else set()
-        header.segments += [
-            LedgerSegment(_UNKNOWN_FINGERPRINT if index in changed_indices else value, row_counts[index])
-            for index, value in new_fingerprints.items()
-        ]
 
-    return read_batches()
+    def drop_departed_rows(self, ledger: Ledger) -> None:
+        continued = (record for record in self.changes.unread.values() if record.size)
+        kept_ids = [record.segment_id for record in (*self.changes.unchanged, *continued)]
+        if not (is_kept := np.isin(ledger.rows.values["segment"], kept_ids)).all():
+            ledger.rows.replace(ledger.rows.values[is_kept])
+
+    def finish(self, ledger: Ledger) -> None:
+        segment_ids = np.repeat(list(self._row_counts), list(self._row_counts.values()))
+        ledger.rows.values["segment"][ledger.rows.count - len(segment_ids) :] = segment_ids
+        ledger.header.segments = self.changes.unchanged + self.listing.complete_records(self.changes.unread)
 
 
 def is_log_unchanged(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace) -> bool:
     """Return whether the content and import settings of `source` are known to be those of the latest pass."""
-    known_fingerprints = {segment.fingerprint for segment in header.segments}
-    return isinstance(source, SegmentedLogSource) and known_fingerprints == set(
-        _compute_fingerprints(header, source, pool, space)
-    )
+    changes = _list_segments(header, source, pool, space).find_changes(header.segments)
+    return not (changes.unread or changes.departed_ids)
 
 
 def register_free_models(header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec]) -> None:
@@ -89,24 +57,11 @@ def register_free_models(header: LedgerHeader, source: LogSource, pool: Sequence
     set_model_pool(source, [ModelSpec(name, input_price=0, output_price=0) for name in header.free_models])
 
 
-def _compute_fingerprints(
-    header: LedgerHeader, source: SegmentedLogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
-) -> Iterable[bytes]:
-    context = msgspec.json.encode(header.models)
+def _list_segments(
+    header: LedgerHeader, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace
+) -> SegmentListing:
+    """Any other source is one segment that has always changed."""
+    if not isinstance(source, SegmentedLogSource):
+        return SegmentListing([secrets.token_bytes(16)], header.models)
     register_free_models(header, source, pool)
-    parts = source.list_segments(header.models, space, in_background=not header.segments)
-    return (xxhash.xxh3_128_digest(context + part) for part in parts)
-
-
-def _keep_segments(ledger: Ledger, fingerprints: set[bytes]) -> None:
-    rows, kept_segments, source_start, kept_count = ledger.rows.values, [], 0, 0
-    for segment in ledger.header.segments:
-        if segment.fingerprint in fingerprints:
-            if kept_count != source_start:
-                get_bytes(rows[kept_count:][: segment.row_count])[:] = get_bytes(
-                    rows[source_start:][: segment.row_count]
-                )
-            kept_segments.append(segment)
-            kept_count += segment.row_count
-        source_start += segment.row_count
-    ledger.header.segments, ledger.rows.count = kept_segments, kept_count
+    return source.list_segments(header.models, space)

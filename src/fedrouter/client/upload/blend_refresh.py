@@ -6,13 +6,13 @@ from functools import partial
 from pathlib import Path
 
 from fedrouter.client.evaluation.blend_sample import create_blend
-from fedrouter.client.log_source import set_default_embedder
 from fedrouter.client.logs.config import load_log_config
-from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.logs.firm_log import open_filtered_log
 from fedrouter.client.upload.session import fetch_status, fetch_table, open_session
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -38,14 +38,15 @@ class BlendRefresher:
         with open_session(connection, self.state_directory, self.store_url) as session:
             # A missing or old ledger lacks the erasures since.
             session.check_ledger(header := session.store.load_header())
-            source = open_source(self.log, self.log_config, session.store)
-            set_default_embedder(source, status.embedder, connection.fetch_file)
+            source = open_filtered_log(self.log, self.log_config, session.store, header)
+            source.set_default_embedder(status.embedder, connection.fetch_file)
+            source.enable_stored_totals()
             # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
             retired_names = set(header.models) - {model.name for model in table.header.models}
             prices = [model for model in self.prices if model.name not in retired_names]
             blend = create_blend(source, RoutingTable(table), prices=prices)
-            self._distribute_blend(blend.to_bytes())
-        return blend.digest
+            self._distribute_blend(content := blend.to_bytes())
+        return compute_digest(content)
 
     def _distribute_blend(self, content: bytes) -> None:
         """Try every destination, then raise the first error."""
