@@ -32,6 +32,7 @@ from fedrouter.formats.erasure_log import (
     ErasureEntry,
     ErasureLog,
     create_erasure_entry,
+    merge_entries,
     resolve_links,
 )
 from fedrouter.formats.files import BLEND_FILE_NAME, create_private_directory
@@ -39,14 +40,21 @@ from fedrouter.formats.identifiers import Identifier
 from fedrouter.integrations.usage.erasure import UsageFiles
 from fedrouter.integrations.usage.reading import has_answer_record
 from fedrouter.numerics.arrays import Array
-from fedrouter.router.audit.attempts import find_other_attempts
+from fedrouter.router.erasure.attempts import find_other_attempts
 from fedrouter.router.erasure.blends import BlendFilter, BlendStore, delete_partial_files, erase_blend_rows
 from fedrouter.router.erasure.follower import apply_erasure, lock_erasures
 from fedrouter.router.erasure.log import append_erasures, open_erasure_log
-from fedrouter.router.erasure.records import AuditStore, FeedbackStore, RecordChunk, RecordStore, read_feedback_ids
+from fedrouter.router.erasure.records import (
+    AuditStore,
+    FeedbackStore,
+    GradeStore,
+    RecordChunk,
+    RecordStore,
+    read_feedback_ids,
+)
 from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_records
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
-from fedrouter.router.shared_store.audit import StoredSegments
+from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.state.release_lock import check_release
 
 # Holds a log of the unattributed decisions that await the user's answer. `client run` may deliver the erasure to the
@@ -130,7 +138,8 @@ class FirmErasure:
         # An earlier erasure has removed the labels that linked these decisions, perhaps without the ledger.
         entries = [other for path in self.data_directories for other in open_erasure_log(path).read_entries()]
         entries += self._shared_store.run(load_erasures) if self._shared_store else []
-        entry = replace(entry, decision_digests=_find_recorded_decisions(entry, entries))
+        recorded = _merge_related_entries(entry, entries)
+        entry = entry.add_decisions(recorded.decision_digests, recorded.decision_ids)
         usage_stores = [UsageFiles(self._open_store(path), path) for path in self.data_directories]
         entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
         # A node that already holds the store's lease may redact these, once the ledger has the erasure.
@@ -166,7 +175,8 @@ class FirmErasure:
                 data_directory is not None and decision_id in read_graded_ids(data_directory)
             )
 
-        return find_other_attempts(data_directory or StoredSegments(store), query_ids, has_answer)
+        audit_store = AuditStore(data_directory) if data_directory else StoredAuditStore(store)
+        return find_other_attempts(audit_store, query_ids, has_answer)
 
     def _list_local_records(self) -> list[RecordStore]:
         return [store for path in self.data_directories for store in (AuditStore(path), FeedbackStore(path))]
@@ -183,7 +193,8 @@ class FirmErasure:
             return ErasureReport()
         return erase_rows(
             self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
-            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests, store_url=self.store_url,
+            cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
+            decision_ids=entry.decision_ids, store_url=self.store_url,
         )  # fmt: skip
 
     def _erase_copies(
@@ -201,7 +212,7 @@ class FirmErasure:
             has_match = True
         unattributed = self._find_unattributed_records(entry, queries)
         if erase_unattributed := self.confirm_unattributed(unattributed):
-            entry = replace(entry, decision_digests=entry.decision_digests | unattributed.decision_digests)
+            entry = entry.add_decisions(unattributed.decision_digests, unattributed.all_decision_ids)
             report = self._erase_ledger_rows(identifiers, entry) if unattributed.decision_digests else report
 
         def select_calibration_rows(chunk: RecordChunk) -> Array:
@@ -220,7 +231,7 @@ class FirmErasure:
             counts[name] += match.record_count
         stored_records, stored_counts = self._list_stored_records(blend_filter), collections.Counter[str]()
         for store in stored_records:
-            if isinstance(store, RecordStore):
+            if isinstance(store, GradeStore):
                 store.select_more = select_more
             matches.append((store.name, match := store.find_records(entry)))
             stored_counts[store.name] += match.record_count
@@ -256,16 +267,17 @@ class FirmErasure:
             return find_unattributed_records(self._list_record_stores(), entry, queries.match_records)
         template = LedgerStore(self.state_directory).ledger_path
         log = ErasureLog(self.state_directory / _UNANSWERED_DIRECTORY_NAME, template)
-        known_digests = _find_recorded_decisions(entry, log.read_entries())
+        known_digests = _merge_related_entries(entry, log.read_entries()).decision_digests
         records = find_unattributed_records(self._list_record_stores(), entry, queries.match_records, known_digests)
         if records.decision_digests and not self.dry_run:
             create_private_directory(log.path.parent)
-            log.append_entries([replace(entry, decision_digests=frozenset(records.decision_digests))])
+            log.append_entries(
+                [ErasureEntry(identifiers=entry.identifiers).add_decisions(records.decision_digests, ())]
+            )
         return records
 
 
-def _find_recorded_decisions(entry: ErasureEntry, other_entries: Sequence[ErasureEntry]) -> frozenset[int]:
-    """Return the decisions of those `other_entries` that name one of the identifiers of `entry`."""
+def _merge_related_entries(entry: ErasureEntry, other_entries: Sequence[ErasureEntry]) -> ErasureEntry:
+    """Merge those `other_entries` that name one of the identifiers of `entry`."""
     identifiers = entry.identifiers | {Identifier("untyped", digest) for _, digest in entry.identifiers}
-    entries = (other for other in other_entries if other.identifiers & identifiers)
-    return frozenset[int]().union(*(other.decision_digests for other in entries))
+    return merge_entries([other for other in other_entries if other.identifiers & identifiers])

@@ -1,13 +1,17 @@
-"""Copies of the nodes' audit segments. A segment's records arrive in chunks, in order and once each."""
+"""Copies of the nodes' audit segments. A segment's records arrive in chunks, in order and once each.
 
-from collections.abc import Collection, Mapping
+Each chunk has *index keys*, such as its labels, by which an erasure finds it.
+"""
+
+import bisect
+from collections.abc import Callable, Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
 import numpy as np
 from sqlalchemy import BigInteger, Boolean, Column, Connection, LargeBinary, Table, Text, delete, insert, select, update
 
-from fedrouter.firm_store import erasures
+from fedrouter.firm_store import bulk, erasures
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
 
 TOPIC = Topic("audit", dependencies=(erasures.TOPIC,))
@@ -29,6 +33,13 @@ _chunks = Table(
     Column("name", Text, primary_key=True),
     Column("start", BigInteger, primary_key=True, autoincrement=False),
     Column("content", LargeBinary, nullable=False),
+)
+_keys = Table(
+    "audit_keys",
+    TOPIC.metadata,
+    Column("name", Text, primary_key=True),
+    Column("start", BigInteger, primary_key=True, autoincrement=False),
+    Column("key", BigInteger, primary_key=True, autoincrement=False, index=True),
 )
 _label_sets = Table(
     "audit_label_sets", TOPIC.metadata, Column("value", Text, primary_key=True), Column("digests", Text, nullable=False)
@@ -52,8 +63,9 @@ _SELECT_STATUS = select(_segments.c.name, *(_segments.c[field] for field in Segm
 
 @TOPIC.procedure("shared")
 def append_chunk(
-    connection: Connection, name: str, content: bytes, status: SegmentStatus, expiry_ms: int, erasure_count: int
-) -> SegmentStatus | None:
+    connection: Connection, name: str, content: bytes, status: SegmentStatus, expiry_ms: int, erasure_count: int,
+    keys: Iterable[int] = (),
+) -> SegmentStatus | None:  # fmt: skip
     """Store `content` if it continues the segment and ends at `status.size`. Return the segment's status.
 
     Return None, and change nothing, unless the caller has applied all `erasure_count` erasures to `content`.
@@ -68,6 +80,7 @@ def append_chunk(
         return stored
     if content:
         connection.execute(insert(_chunks), {"name": name, "start": start, "content": content})
+        bulk.insert_rows(connection, _keys, [(name, start, key) for key in bulk.convert_to_signed(keys)], "")
     connection.execute(update(_segments).where(is_named).values(**status._asdict(), expiry_ms=expiry_ms))
     return status
 
@@ -75,7 +88,8 @@ def append_chunk(
 @TOPIC.procedure("read")
 def get_statuses(connection: Connection, names: Collection[str]) -> dict[str, SegmentStatus]:
     return {
-        row[0]: SegmentStatus(*row[1:]) for row in connection.execute(_SELECT_STATUS.where(_segments.c.name.in_(names)))
+        row[0]: SegmentStatus(*row[1:])
+        for row in connection.execute(_SELECT_STATUS.where(bulk.is_in(connection, _segments.c.name, names)))
     }
 
 
@@ -98,16 +112,45 @@ def load_segment(connection: Connection, name: str) -> tuple[SegmentStatus, dict
     return status, {row.start: row.content for row in connection.execute(statement.order_by(_chunks.c.start))}
 
 
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def find_chunks(connection: Connection, keys: Iterable[int]) -> dict[str, set[int]]:
+    """Return the starts of the chunks with one of `keys`, by segment."""
+    starts: dict[str, set[int]] = {}
+    is_selected = bulk.is_in_index(connection, _keys.c.key, bulk.convert_to_signed(keys))
+    for name, start in connection.execute(select(_keys.c.name, _keys.c.start).where(is_selected)).all():
+        starts.setdefault(name, set()).add(start)
+    return starts
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def locate_offsets(connection: Connection, name: str, offsets: Iterable[int]) -> set[int]:
+    """Return the starts of the chunks that hold `offsets`."""
+    starts = connection.scalars(select(_chunks.c.start).where(_chunks.c.name == name).order_by(_chunks.c.start)).all()
+    return {starts[bisect.bisect(starts, offset) - 1] for offset in offsets} if starts else set()
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def load_chunks(connection: Connection, name: str, starts: Collection[int]) -> dict[int, bytes]:
+    statement = select(_chunks.c.start, _chunks.c.content).where(_chunks.c.name == name, _chunks.c.start.in_(starts))
+    return {row.start: row.content for row in connection.execute(statement.order_by(_chunks.c.start))}
+
+
 @TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
-def redact_chunks(connection: Connection, name: str, changes: Mapping[int, tuple[bytes, bytes]]) -> None:
+def redact_chunks(
+    connection: Connection, name: str, changes: Mapping[int, tuple[bytes, bytes]],
+    list_keys: Callable[[int, bytes], list[int]],
+) -> None:  # fmt: skip
     """`changes` maps a start to the chunk as loaded and as redacted. Only the difference is applied, which keeps that
-    of a concurrent erasure."""
+    of a concurrent erasure. `list_keys` gives the keys that a chunk keeps, from its start and its new content."""
     for start, versions in sorted(changes.items()):
         is_chunk = (_chunks.c.name == name) & (_chunks.c.start == start)
         if stored_content := connection.scalar(select(_chunks.c.content).where(is_chunk).with_for_update()):
             old, new, stored = (np.frombuffer(content, np.uint8) for content in (*versions, stored_content))
-            statement = update(_chunks).where(is_chunk).values(content=np.where(old != new, new, stored).tobytes())
+            content = np.where(old != new, new, stored).tobytes()
+            statement = update(_chunks).where(is_chunk).values(content=content)
             connection.execute(statement.execution_options(is_erasure=True))
+            is_kept = bulk.is_in(connection, _keys.c.key, bulk.convert_to_signed(list_keys(start, content)))
+            connection.execute(delete(_keys).where(_keys.c.name == name, _keys.c.start == start, ~is_kept))
 
 
 @TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
@@ -115,7 +158,7 @@ def delete_expired_segments(connection: Connection, now_ms: int) -> bool:
     """Delete the oldest few. Return whether there were any."""
     statement = select(_segments.c.name).where(_segments.c.expiry_ms < now_ms).order_by(_segments.c.expiry_ms)
     names = list(connection.scalars(statement.limit(_MAX_DELETED_SEGMENT_COUNT).with_for_update(skip_locked=True)))
-    for table in (_segments, _chunks):
+    for table in (_segments, _chunks, _keys):
         connection.execute(delete(table).where(table.c.name.in_(names)))
     return bool(names)
 

@@ -9,7 +9,7 @@ from collections.abc import Iterable, Sequence
 from typing import Any
 
 import msgspec
-from sqlalchemy import Column, ColumnElement, Connection, Select, Table, Text, bindparam, func, select, text
+from sqlalchemy import Column, ColumnElement, Connection, Select, Table, Text, any_, bindparam, func, select, text
 from sqlalchemy.dialects import postgresql
 
 # Few sizes keep SQLite's cache of prepared statements effective.
@@ -79,6 +79,18 @@ def is_in(connection: Connection, column: Column[Any], values: Iterable[object])
         source = f"CAST(value AS {_get_postgres_type(column)}) FROM jsonb_array_elements_text(CAST(:values AS jsonb))"
     parameter = bindparam("values", _encode_json(list(values)), type_=Text, unique=True)
     return column.in_(text(f"SELECT {source}").bindparams(parameter))
+
+
+def is_in_index(connection: Connection, column: Column[Any], values: Iterable[object]) -> ColumnElement[bool]:
+    """`is_in` as a condition on an index. PostgreSQL plans `is_in` as a join, and may then scan the table."""
+    if connection.dialect.name != "postgresql":
+        return is_in(connection, column, values)
+    return column == any_(bindparam("values", list(values), type_=postgresql.ARRAY(column.type), unique=True))
+
+
+def convert_to_signed(digests: Iterable[int]) -> list[int]:
+    """Return 64-bit digests as a BIGINT column holds them."""
+    return [digest - (digest >> 63 << 64) for digest in digests]
 
 
 @functools.cache

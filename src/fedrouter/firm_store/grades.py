@@ -7,15 +7,18 @@ import secrets
 import time
 from collections.abc import Callable, Collection, Mapping
 
-from sqlalchemy import BigInteger, Column, Connection, Delete, Index, Table, Text, delete, select, update
+import msgspec
+from sqlalchemy import BigInteger, Column, Connection, Delete, Index, Table, Text, delete, or_, select, update
 
 from fedrouter.firm_store import bulk, erasures
 from fedrouter.firm_store.erasure_filter import get_erased_set
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
-from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.erasure_log import ErasedSet, RecordSelection
+from fedrouter.formats.identifiers import hash_identifier, hash_short_decision_ids, parse_labels
 
 TOPIC = Topic("grades", dependencies=(erasures.TOPIC,))
 CHUNK_ROW_COUNT = 1024
+_NO_LABEL, _SEVERAL_LABELS = 0, 1
 
 _grades = Table(
     "grades",
@@ -23,6 +26,8 @@ _grades = Table(
     Column("key", Text, primary_key=True),
     *(Column(name, BigInteger, nullable=False) for name in ("chunk", "position", "write_time")),
     Column("content", Text, nullable=False),
+    # For erasures: the digests of the query ID and of the labels, or else _NO_LABEL or _SEVERAL_LABELS.
+    *(Column(name, BigInteger, nullable=False, index=True) for name in ("query_id", "client", "matter")),
     Index("grades_order", "chunk", "position"),
     Index("grades_write_time", "write_time"),
 )
@@ -37,6 +42,12 @@ _chunks = Table(
 _keys = Table("decision_keys", TOPIC.metadata, Column("key", Text, primary_key=True))
 _LAST_CHUNK = select(_chunks.c.chunk, _chunks.c.size).order_by(_chunks.c.chunk.desc()).limit(1)
 _SET_CHUNK = bulk.format_upsert(_chunks, bulk.format_replacements(("size", "revision")))
+
+
+class _Identifiers(msgspec.Struct):
+    query_id: str
+    client: str | None = None
+    matter: str | None = None
 
 
 @TOPIC.procedure("exclusive")
@@ -54,7 +65,7 @@ def add_grades(
         chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
         chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
         rows = [
-            (key, chunk, size + index, int(write_time or time.time()), new_rows[key])
+            (key, chunk, size + index, int(write_time or time.time()), new_rows[key], *_compute_digests(new_rows[key]))
             for index, key in enumerate(new_rows)
         ]
         bulk.insert_rows(connection, _grades, rows, "")
@@ -72,6 +83,32 @@ def list_chunks(connection: Connection) -> dict[int, str]:
 def read_chunk(connection: Connection, chunk: int) -> dict[str, str]:
     """Return its rows by key, in order."""
     statement = select(_grades.c.key, _grades.c.content).where(_grades.c.chunk == chunk).order_by(_grades.c.position)
+    return {row[0]: row[1] for row in connection.execute(statement).all()}
+
+
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def find_keys(connection: Connection, selection: RecordSelection | None) -> list[str]:
+    """Return at least the selected rows' keys. The lock waits for a writer that has not seen the latest erasure."""
+    statement, labels = select(_grades.c.key), (_grades.c.client, _grades.c.matter)
+    if selection is not None:
+        digests = bulk.convert_to_signed(selection.digests)
+        id_digests = digests + bulk.convert_to_signed(hash_short_decision_ids(selection.decision_ids))
+        conditions = [bulk.is_in_index(connection, _grades.c.query_id, id_digests)]
+        if digests:
+            conditions += [bulk.is_in_index(connection, column, [*digests, _SEVERAL_LABELS]) for column in labels]
+        for pattern in selection.label_patterns:
+            client, matter = (
+                column != _NO_LABEL if has_label else column == _NO_LABEL
+                for column, has_label in zip(labels, pattern, strict=True)
+            )
+            conditions.append(client & matter)
+        statement = statement.where(or_(*conditions))
+    return list(connection.scalars(statement))
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def read_grades(connection: Connection, keys: Collection[str]) -> dict[str, str]:
+    statement = select(_grades.c.key, _grades.c.content).where(bulk.is_in_index(connection, _grades.c.key, keys))
     return {row[0]: row[1] for row in connection.execute(statement).all()}
 
 
@@ -95,6 +132,14 @@ def add_decision_keys(connection: Connection, keys: Collection[bytes]) -> None:
 @TOPIC.procedure("read")
 def load_decision_keys(connection: Connection) -> list[bytes]:
     return [bytes.fromhex(key) for key in connection.scalars(select(_keys))]
+
+
+def _compute_digests(content: str) -> list[int]:
+    row = msgspec.json.decode(content, type=_Identifiers)
+    labels, digests = parse_labels(row.client, row.matter), [hash_identifier("query_id", row.query_id)]
+    for values in (labels.list_digests("client"), labels.list_digests("matter")):
+        digests.append(_SEVERAL_LABELS if values[1:] else values[0] if values else _NO_LABEL)
+    return bulk.convert_to_signed(digests)
 
 
 def _delete_rows(connection: Connection, statement: Delete) -> int:

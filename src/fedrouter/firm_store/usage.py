@@ -28,6 +28,7 @@ from sqlalchemy import (
     extract,
     func,
     select,
+    text,
     update,
 )
 
@@ -47,6 +48,9 @@ SILENCE_SECONDS = 6
 # After this long, nobody waits for a silent writer's records.
 _MAX_AWAITED_SECONDS = 3600
 EXPIRY_ROW_COUNT = 10_000
+# An erasure finds records by the starts of their labels, because whole ones can exceed the size of an index entry.
+LABEL_PREFIX_LENGTH = 200
+LABEL_PREFIXES = tuple(f"substr({name}, 1, {LABEL_PREFIX_LENGTH})" for name in ("client", "matter"))
 _SHARD_COUNT = 8
 _PRICES_PREFIX = "prices "
 _COLUMN_TYPES: dict[object, type[Any]] = {
@@ -63,7 +67,13 @@ def _define_columns(struct_type: type[msgspec.Struct]) -> list[Column[Any]]:
     ]
 
 
-records = Table("usage_records", TOPIC.metadata, *_define_columns(UsageRecord), Index("usage_records_time", "time"))
+records = Table(
+    "usage_records",
+    TOPIC.metadata,
+    *_define_columns(UsageRecord),
+    Index("usage_records_time", "time"),
+    Index("usage_records_labels", *map(text, LABEL_PREFIXES)),
+)
 # The labels can exceed the size of an index entry, so their digest is the key.
 totals = Table(
     "usage_totals",

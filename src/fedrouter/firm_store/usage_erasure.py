@@ -1,19 +1,44 @@
 """The usage tables as a store of the erasure log. An erased request loses both labels, and keeps its cost."""
 
-from collections.abc import Sequence
+import dataclasses
+from collections.abc import Collection, Sequence
 
-from sqlalchemy import ColumnElement, Connection, Table, delete, select, update
+from sqlalchemy import ColumnElement, Connection, Table, delete, select, text, update
 
 from fedrouter.firm_store import bulk
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS
-from fedrouter.firm_store.usage import TOPIC, add_totals, find_records, records, totals
+from fedrouter.firm_store.usage import (
+    LABEL_PREFIX_LENGTH,
+    LABEL_PREFIXES,
+    TOPIC,
+    add_totals,
+    find_records,
+    records,
+    totals,
+)
 from fedrouter.firm_store.usage_totals import UsageTotal, is_month, merge_totals, sum_records
-from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches, select_erased_records
 from fedrouter.formats.identifiers import Identifier, parse_labels
-from fedrouter.formats.usage import compute_decision_digest
+from fedrouter.formats.usage import compute_decision_digest, get_record_decision_id
 
-_PAGE_ROW_COUNT, _CHANGE_ROW_COUNT = 50_000, 5000
+_CHANGE_ROW_COUNT = 5000
+# A decision with any record has one of these, and all of its records have the same labels.
+_ID_SUFFIXES = "", "-all", "-judge"
+_PREFIXES = ", ".join(LABEL_PREFIXES)
+_SELECT_ROWS = text(f"SELECT decision_id, client, matter FROM {records.name} WHERE ({_PREFIXES}) = (:client, :matter)")
+# SQLite skips the repeats in an index by itself.
+_SELECT_PREFIXES = {
+    "sqlite": f"SELECT DISTINCT {_PREFIXES} FROM {records.name}",
+    "postgresql": f"""
+        WITH RECURSIVE pairs (client_prefix, matter_prefix) AS (
+            (SELECT {_PREFIXES} FROM {records.name} ORDER BY 1, 2 LIMIT 1)
+            UNION ALL SELECT successor.* FROM pairs, LATERAL (
+                SELECT {_PREFIXES} FROM {records.name} WHERE ({_PREFIXES}) > (client_prefix, matter_prefix)
+                ORDER BY 1, 2 LIMIT 1
+            ) successor
+        ) SELECT * FROM pairs""",
+}
 
 LabeledRow = tuple[str, str, str]  # The decision ID, the client and the matter.
 
@@ -21,7 +46,7 @@ LabeledRow = tuple[str, str, str]  # The decision ID, the client and the matter.
 class UsageLabels:
     """Implements ErasableStore. The tables hold labels as text, because the report prints them.
 
-    The records are searched page by page without a lock, so that commits wait only for the changes.
+    The records are searched without a lock, so that commits wait only for the changes.
     """
 
     name = "usage"
@@ -36,11 +61,12 @@ class UsageLabels:
         labels = {(total.client, total.matter) for total in labeled_totals}
         identifiers = matches.identifiers.union(*(parse_labels(*pair).identifiers for pair in labels))
         record_count = sum(total.call_count for total in labeled_totals) + sum(row[1:] not in labels for row in rows)
-        return StoreMatches(record_count, entry.identifiers & identifiers, matches.decision_digests)
+        return dataclasses.replace(matches, record_count=record_count, identifiers=entry.identifiers & identifiers)
 
     def redact_records(self, entry: ErasureEntry) -> int:
         self._store.run(_wait_for_writers)
-        decision_ids = [row[0] for row in self._find_rows(entry)]
+        # A decision's first record goes last, because after a kill it leads to the others.
+        decision_ids = sorted((row[0] for row in self._find_rows(entry)), reverse=True)
         pages = (
             decision_ids[start : start + _CHANGE_ROW_COUNT] for start in range(0, len(decision_ids), _CHANGE_ROW_COUNT)
         )
@@ -48,22 +74,35 @@ class UsageLabels:
         return record_count + self._store.run(_remove_total_labels, entry)
 
     def _find_rows(self, entry: ErasureEntry) -> list[LabeledRow]:
-        rows, last_id = list[LabeledRow](), ""
-        while page := self._store.run(_list_labeled_rows, last_id):
-            rows, last_id = rows + _select_rows(entry, page), page[-1][0]
-        return rows
+        prefixes = self._store.run(_list_label_prefixes)
+        if selection := select_erased_records(entry):
+            linked_prefixes = self._store.run(_find_label_prefixes, selection.decision_ids)
+            prefixes = {
+                pair
+                for pair in prefixes
+                if pair in linked_prefixes or LABEL_PREFIX_LENGTH in map(len, pair) or _is_erased(entry, *pair)
+            }
+        id_digests, pages = (
+            _get_id_digests(entry),
+            (self._store.run(_list_rows, *pair) for pair in prefixes - {("", "")}),
+        )
+        return [row for page in pages for row in _select_rows(entry, id_digests, page)]
 
 
 def match_records(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> StoreMatches:
-    rows = _select_rows(entry, rows)
+    rows = _select_rows(entry, _get_id_digests(entry), rows)
     digests = frozenset(compute_decision_digest(row[0]) for row in rows)
     identifiers = {identifier for pair in {row[1:] for row in rows} for identifier in parse_labels(*pair).identifiers}
     identifiers.update(Identifier("query_id", digest) for digest in digests)
-    return StoreMatches(len(rows), entry.identifiers & identifiers, digests)
+    decision_ids = frozenset(get_record_decision_id(row[0]) for row in rows)
+    return StoreMatches(len(rows), entry.identifiers & identifiers, digests, decision_ids=decision_ids)
 
 
-def _select_rows(entry: ErasureEntry, rows: Sequence[LabeledRow]) -> list[LabeledRow]:
-    id_digests = ErasedSet([entry]).get_digests("query_id")
+def _get_id_digests(entry: ErasureEntry) -> frozenset[int]:
+    return ErasedSet([entry]).get_digests("query_id")
+
+
+def _select_rows(entry: ErasureEntry, id_digests: frozenset[int], rows: Sequence[LabeledRow]) -> list[LabeledRow]:
     labels = {pair for pair in {row[1:] for row in rows} if _is_erased(entry, *pair)}
     return [
         row
@@ -87,10 +126,22 @@ def _wait_for_writers(connection: Connection) -> None:
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def _list_labeled_rows(connection: Connection, after_id: str) -> list[LabeledRow]:
-    statement = select(records.c.decision_id, records.c.client, records.c.matter).order_by(records.c.decision_id)
-    statement = statement.where((records.c.decision_id > after_id) & _has_labels(records))
-    return [(row[0], row[1], row[2]) for row in connection.execute(statement.limit(_PAGE_ROW_COUNT)).all()]
+def _list_label_prefixes(connection: Connection) -> set[tuple[str, str]]:
+    return {(row[0], row[1]) for row in connection.exec_driver_sql(_SELECT_PREFIXES[connection.dialect.name]).all()}
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def _find_label_prefixes(connection: Connection, decision_ids: Collection[str]) -> set[tuple[str, str]]:
+    record_ids = [value + suffix for value in decision_ids for suffix in _ID_SUFFIXES]
+    statement = select(*map(text, LABEL_PREFIXES)).select_from(records).distinct()
+    statement = statement.where(bulk.is_in_index(connection, records.c.decision_id, record_ids))
+    return {(row[0], row[1]) for row in connection.execute(statement).all()}
+
+
+@TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
+def _list_rows(connection: Connection, client_prefix: str, matter_prefix: str) -> list[LabeledRow]:
+    rows = connection.execute(_SELECT_ROWS, {"client": client_prefix, "matter": matter_prefix}).all()
+    return [(row[0], row[1], row[2]) for row in rows]
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)

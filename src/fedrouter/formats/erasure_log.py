@@ -7,17 +7,26 @@ records, and the log marks that store complete. Invariants:
 - A process that starts finishes the entries that are incomplete for its stores.
 """
 
+import itertools
 import os
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, Protocol, get_args
+from typing import Literal, NamedTuple, Protocol, get_args
 
 import msgspec
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.files import lock_directory, write_file_atomically
-from fedrouter.formats.identifiers import Identifier, IdentifierKind, LabelSet, parse_identifier
+from fedrouter.formats.identifiers import (
+    DECISION_ID_PATTERN,
+    Identifier,
+    IdentifierKind,
+    LabelSet,
+    get_short_decision_id,
+    hash_short_decision_ids,
+    parse_identifier,
+)
 from fedrouter.formats.signatures import compute_digest
 
 ERASURE_LOG_FILE_NAME = "erasures.json"
@@ -27,7 +36,8 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
     """`identifiers` are those that the user named.
 
     `decision_digests` are the IDs of the decisions that some store links to them, and `text_digests` their cached
-    texts. They are recorded because redaction destroys those links.
+    texts. They are recorded because redaction destroys those links. `decision_ids` are the short IDs behind those
+    digests and among the named query IDs, by which a store finds a record without hashing all others.
 
     An entry that `is_link` adds decisions to an earlier one. Its identifiers only say whose they are, and no record is
     searched for them. Otherwise, nodes with new records of a client would extend each other's entries without end.
@@ -37,17 +47,50 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
     decision_digests: frozenset[int] = frozenset()
     text_digests: frozenset[int] = frozenset()
     is_link: bool = False
+    decision_ids: frozenset[str] = frozenset()
 
     @property
     def erasure_id(self) -> str:
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
-        return compute_digest(msgspec.json.encode([*content, *[True] * self.is_link]))[:32]
+        return compute_digest(msgspec.json.encode([*content, self.is_link, sorted(self.decision_ids)]))[:32]
+
+    def add_decisions(self, digests: Iterable[int], decision_ids: Iterable[str]) -> "ErasureEntry":
+        """Return this entry with further decisions."""
+        return msgspec.structs.replace(
+            self, decision_digests=self.decision_digests.union(digests),
+            decision_ids=self.decision_ids.union(decision_ids),
+        )  # fmt: skip
+
+    def get_digests(self, *kinds: str) -> frozenset[int]:
+        return frozenset(digest for kind, digest in self.identifiers if kind in kinds)
+
+
+class RecordSelection(NamedTuple):
+    """What a store must read, by its indexes. It may read more, and None in place of this stands for every record.
+
+    `digests` are those of labels and query IDs. `label_patterns` selects records by (has a client, has a matter).
+    """
+
+    digests: frozenset[int] = frozenset()
+    decision_ids: frozenset[str] = frozenset()
+    label_patterns: frozenset[tuple[bool, bool]] = frozenset()
+
+
+def select_erased_records(entry: ErasureEntry) -> RecordSelection | None:
+    """Return None for an entry of release 0.3, which has only the digests of its decisions."""
+    if entry.get_digests("untyped") or entry.decision_digests.difference(hash_short_decision_ids(entry.decision_ids)):
+        return None
+    return RecordSelection(entry.get_digests(*get_args(IdentifierKind)), entry.decision_ids)
 
 
 def create_erasure_entry(values: Mapping[IdentifierKind, Iterable[str]]) -> ErasureEntry:
     """Return the entry of the query IDs, clients and matters that a user names, without links."""
-    forms = (parse_identifier(kind, value) for kind in values for value in values[kind] if value.strip())
-    return ErasureEntry(identifiers=frozenset[Identifier]().union(*forms))
+    pairs = [(kind, value) for kind in values for value in values[kind] if value.strip()]
+    query_ids = (value.strip() for kind, value in pairs if kind == "query_id")
+    return ErasureEntry(
+        identifiers=frozenset[Identifier]().union(*itertools.starmap(parse_identifier, pairs)),
+        decision_ids=frozenset(map(get_short_decision_id, filter(DECISION_ID_PATTERN.fullmatch, query_ids))),
+    )
 
 
 def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
@@ -56,6 +99,7 @@ def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
         identifiers=frozenset[Identifier]().union(*(entry.identifiers for entry in entries if not entry.is_link)),
         decision_digests=frozenset[int]().union(*(entry.decision_digests for entry in entries)),
         text_digests=frozenset[int]().union(*(entry.text_digests for entry in entries)),
+        decision_ids=frozenset[str]().union(*(entry.decision_ids for entry in entries)),
     )
 
 
@@ -105,6 +149,7 @@ class StoreMatches:
     identifiers: frozenset[Identifier] = field(default_factory=frozenset)
     decision_digests: frozenset[int] = field(default_factory=frozenset)
     text_digests: frozenset[int] = field(default_factory=frozenset)
+    decision_ids: frozenset[str] = field(default_factory=frozenset)
 
 
 class ErasableStore(Protocol):
@@ -207,14 +252,20 @@ def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[Erasable
     if not merged_entry.identifiers:
         return []
     # One search is enough unless it finds something, and the entries name different identifiers.
-    new_digests = resolve_links(merged_entry, stores).decision_digests - merged_entry.decision_digests
+    resolved_entry = resolve_links(merged_entry, stores)
+    new_digests = resolved_entry.decision_digests - merged_entry.decision_digests
+    all_ids = list(resolved_entry.decision_ids)
+    ids_by_digest = dict(zip(hash_short_decision_ids(all_ids), all_ids, strict=True))
     identifier_sets = {entry.identifiers for entry in entries if entry.identifiers and not entry.is_link}
     for identifiers in identifier_sets if new_digests else ():
         digests = new_digests
         if len(identifier_sets) > 1:
             digests &= resolve_links(ErasureEntry(identifiers=identifiers), stores).decision_digests
         if digests:
-            link_entries.append(ErasureEntry(identifiers=identifiers, decision_digests=digests, is_link=True))
+            decision_ids = filter(None, map(ids_by_digest.get, digests))
+            link_entries.append(
+                ErasureEntry(identifiers=identifiers, is_link=True).add_decisions(digests, decision_ids)
+            )
     return link_entries
 
 
@@ -225,4 +276,5 @@ def resolve_links(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> Erasu
         identifiers=entry.identifiers,
         decision_digests=entry.decision_digests.union(*(match.decision_digests for match in matches)),
         text_digests=entry.text_digests.union(*(match.text_digests for match in matches)),
+        decision_ids=entry.decision_ids.union(*(match.decision_ids for match in matches)),
     )

@@ -119,9 +119,13 @@ def create_free_record(outcome: Outcome, model: str, provider: str, client: str,
     return replace(record, outcome=outcome, provider=provider)
 
 
-def compute_decision_digest(record_id: str) -> int:
+def get_record_decision_id(record_id: str) -> str:
     """`record_id` can have a suffix, such as `-judge`."""
-    return hash_identifier("query_id", "-".join(record_id.split("-")[:2]))
+    return "-".join(record_id.split("-")[:2])
+
+
+def compute_decision_digest(record_id: str) -> int:
+    return hash_identifier("query_id", get_record_decision_id(record_id))
 
 
 def get_day(unix_seconds: float) -> str:

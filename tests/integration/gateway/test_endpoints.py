@@ -12,7 +12,8 @@ from aiohttp import web
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.reloading import activate_config
 from fedrouter.integrations.gateway.settings import load_gateway_config
-from fedrouter.router.audit.attempts import find_other_attempts
+from fedrouter.router.erasure.attempts import find_other_attempts
+from fedrouter.router.erasure.records import AuditStore
 from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
 from tests.support.gateway import clear_shared_memory, create_completion, format_toml, run_gateway
@@ -55,7 +56,7 @@ def test_failure_tries_the_models_other_endpoint_first(services, gateway, upstre
     assert decision["reasons"] == ["fallback", "other_endpoint"]
     # An erasure of the answer's ID must find the first attempt too.
     answer_id = decision["decision_id"].partition(".")[0]
-    assert len(find_other_attempts(gateway.data_directory, [answer_id], answer_id.__eq__)) == 1
+    assert len(find_other_attempts(AuditStore(gateway.data_directory), [answer_id], answer_id.__eq__)) == 1
 
 
 def test_attempts_on_several_endpoints_replay(services, gateway, upstream):

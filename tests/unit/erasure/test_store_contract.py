@@ -19,6 +19,7 @@ from fedrouter.formats.usage import UsageRecord
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore, GradeStore
+from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from tests.support.client_logs import MODELS, create_rows, find_withheld_queries
 from tests.support.logs import create_text_frame, serve_embeddings, write_config, write_json_lines
 from tests.support.routing import TablePublisher
@@ -96,6 +97,7 @@ STORES = {
 }
 SHARED_STORES = {
     "shared usage": fill_usage,
+    "shared audit": lambda directory, url: fill_node(directory, lambda _: StoredAuditStore(FirmStore(url)), url),
     "shared feedback": lambda directory, url: fill_node(directory, lambda _: GradeStore(FirmStore(url)), url),
 }
 

@@ -42,7 +42,7 @@ def test_writers_that_lack_an_erasure_store_nothing(firm_store):
 def test_concurrent_redactions_of_one_chunk_both_last(firm_store):
     append_chunk(firm_store, b"AAAABBBB", 8)
     for redacted_content in (b"....BBBB", b"AAAA...."):
-        firm_store.run(audit.redact_chunks, "segment", {0: (b"AAAABBBB", redacted_content)})
+        firm_store.run(audit.redact_chunks, "segment", {0: (b"AAAABBBB", redacted_content)}, lambda *_: [])
     assert firm_store.run(audit.load_segment, "segment")[1] == {0: b"........"}
 
 

@@ -16,9 +16,9 @@ from fedrouter.firm_store.controls import wait_for_nodes
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.erasure.blends import BlendStore
-from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
+from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.table_loader import load_served_table
@@ -44,9 +44,7 @@ def test_audit_log_of_an_earlier_release_replays_and_is_erased_in_the_store(name
         assert report == replay_log(tmp_path, functools.partial(load_served_table, tmp_path, CREDENTIALS))
         assert (report.is_verified, report.replayed_count) == (True, 3)
         decision_ids = [f"{segment.stream_id}-0" for segment in StoredSegments(store).list_segments()]
-        assert (
-            AuditStore(StoredSegments(store)).redact_records(create_erasure_entry({"query_id": decision_ids[:1]})) == 1
-        )
+        assert StoredAuditStore(store).redact_records(create_erasure_entry({"query_id": decision_ids[:1]})) == 1
         report = replay_store(store, CREDENTIALS)
     assert (report.is_verified, report.replayed_count, {gap.cause for gap in report.gaps}) == (True, 2, {"erased"})
 

@@ -4,7 +4,6 @@ from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from fedrouter.client.erasure.cache_locations import (
     list_cache_directories,
@@ -88,15 +87,17 @@ def erase_rows(
     dry_run: bool = False,
     cache_directory: Path | None = None,
     decision_hashes: Collection[int] = (),
+    decision_ids: Collection[str] = (),
     store_url: str | None = None,
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
 
     With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
     of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
-    `decision_hashes` are the query IDs of further rows that are known to have one of these identifiers.
+    `decision_hashes` are the query IDs of further rows that are known to have one of these identifiers, and
+    `decision_ids` their plain form, for the nodes.
     """
-    entry = replace(create_erasure_entry(identifiers), decision_digests=frozenset(decision_hashes) - {0})
+    entry = create_erasure_entry(identifiers).add_decisions(frozenset(decision_hashes) - {0}, decision_ids)
     if not entry.identifiers:
         raise InvalidInputError("no query ID, client or matter was given")
     store = LedgerStore(state_directory, store_url, credentials)

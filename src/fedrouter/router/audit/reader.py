@@ -49,6 +49,11 @@ def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_coun
     """Return up to `max_count` whole records, and whether each is intact."""
     dtype = get_record_dtype(header.dimension, header.model_count, header.format_version)
     content = os.pread(file.fileno(), max_count * dtype.itemsize, HEADER_SIZE + first_index * dtype.itemsize)
+    return parse_records(content, header, first_index)
+
+
+def parse_records(content: bytes, header: SegmentHeader, first_index: int) -> tuple[Array, Array]:
+    dtype = get_record_dtype(header.dimension, header.model_count, header.format_version)
     records = np.frombuffer(content, dtype, len(content) // dtype.itemsize)
     words = records.view(np.uint32).reshape(len(records), dtype.itemsize // 4)
     is_intact = np.empty(len(records), np.bool_)

@@ -19,7 +19,7 @@ from numpy.typing import NDArray
 
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches
+from fedrouter.formats.erasure_log import ErasureEntry, RecordSelection, StoreMatches, select_erased_records
 from fedrouter.formats.identifiers import (
     HASH_PREFIX,
     Identifier,
@@ -28,12 +28,12 @@ from fedrouter.formats.identifiers import (
     hash_short_decision_ids,
     parse_hash,
 )
-from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label
-from fedrouter.router.audit.reader import get_contexts, get_queries, get_record_size, read_records
-from fedrouter.router.audit.records import get_text_digests, load_checksum_update
-from fedrouter.router.audit.segments import HEADER_SIZE, Segment, has_header, has_writer, read_header
+from fedrouter.router.audit.reader import get_queries
+from fedrouter.router.audit.records import get_text_digests
 from fedrouter.router.audit.source import SegmentSource, open_source
+from fedrouter.router.erasure.audit_blocks import CHUNK_ROW_COUNT, AuditBlock, create_row_selector, read_segment_blocks
 from fedrouter.router.feedback.files import list_feedback_files
 from fedrouter.router.state.locks import hold_lock
 from fedrouter.router.storage.log_files import open_log_file, redact_content
@@ -42,7 +42,6 @@ from fedrouter.router.storage.log_files import open_log_file, redact_content
 QueryFilter = Callable[[NDArray[np.float32]], NDArray[np.bool_]]
 
 LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
-CHUNK_ROW_COUNT = 4096
 
 
 class _StoredRow(msgspec.Struct, frozen=True, gc=False):
@@ -73,11 +72,11 @@ class RecordChunk(NamedTuple):
 
         An untyped digest matches no label: it may be another kind's, and the record would be lost for good.
         """
-        is_erased = _find_values(self.id_digests, _select_digests(entry, "query_id"))
-        linked_digests = entry.decision_digests | _select_digests(entry, "untyped")
+        is_erased = _find_values(self.id_digests, entry.get_digests("query_id"))
+        linked_digests = entry.decision_digests | entry.get_digests("untyped")
         is_erased |= self.is_decision & _find_values(self.id_digests, linked_digests)
         for kind, values in zip(LABEL_KINDS, self.label_values, strict=True):
-            digests = _select_digests(entry, kind)
+            digests = entry.get_digests(kind)
             set_ids = {value for value, members in self.label_table.items() if not digests.isdisjoint(members)}
             is_erased |= _find_values(values, digests | set_ids)
         is_erased[is_erased] = self.label_values[:, is_erased].any(axis=0) | self.embeddings[is_erased].any(axis=1)
@@ -100,6 +99,14 @@ def find_other_labels(entry: ErasureEntry, has_client: Array, has_matter: Array)
     return np.asarray(np.all([masks.get(kind, has_client | has_matter) for kind in kinds], axis=0))
 
 
+def select_unlabeled_records(entry: ErasureEntry) -> RecordSelection:
+    """Select the records that `find_other_labels` does not set apart."""
+    patterns = itertools.product((False, True), (False, True))
+    return RecordSelection(
+        label_patterns=frozenset(pattern for pattern in patterns if not find_other_labels(entry, *np.array(pattern)))
+    )
+
+
 class RecordStore(abc.ABC):
     """Implements ErasableStore. `select_more` names further records of an erasure, which no entry can identify."""
 
@@ -109,31 +116,40 @@ class RecordStore(abc.ABC):
         self.select_more = select_more
 
     @abc.abstractmethod
-    def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
+    def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
         """With `is_writable`, also blank the torn records, which can hold an erased query and have no use."""
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
         record_count, identifiers, decision_digests = 0, set[Identifier](), set[int]()
-        for chunk in self.read_chunks():
+        decision_ids = set[str]()
+        for chunk in self.read_chunks(self._get_selection(entry)):
             is_erased = self._select_records(chunk, entry)
             record_count += int(is_erased.sum())
             identifiers |= chunk.list_identifiers(is_erased) & entry.identifiers
             decision_digests.update(chunk.id_digests[is_erased & chunk.is_decision].tolist())
-        return StoreMatches(record_count, frozenset(identifiers), frozenset(decision_digests))
+            decision_ids.update(itertools.compress(chunk.decision_ids, is_erased & chunk.is_decision))
+        return StoreMatches(
+            record_count, frozenset(identifiers), frozenset(decision_digests), decision_ids=frozenset(decision_ids)
+        )
 
     def read_embeddings(self, entry: ErasureEntry) -> Iterator[NDArray[np.float32]]:
-        for chunk in self.read_chunks():
+        for chunk in self.read_chunks(select_erased_records(entry)):
             embeddings = chunk.embeddings[chunk.find_erased(entry)]
             if (has_query := embeddings.any(axis=1)).any():
                 yield embeddings[has_query]
 
     def redact_records(self, entry: ErasureEntry) -> int:
         record_count = 0
-        for chunk in self.read_chunks(is_writable=True):
+        for chunk in self.read_chunks(self._get_selection(entry), is_writable=True):
             for index in np.flatnonzero(self._select_records(chunk, entry)).tolist():
                 chunk.redact_record(index)
                 record_count += 1
         return record_count
+
+    def _get_selection(self, entry: ErasureEntry) -> RecordSelection | None:
+        if (selection := select_erased_records(entry)) and self.select_more:
+            return selection._replace(label_patterns=select_unlabeled_records(entry).label_patterns)
+        return selection
 
     def _select_records(self, chunk: RecordChunk, entry: ErasureEntry) -> NDArray[np.bool_]:
         return np.asarray(chunk.find_erased(entry) | (self.select_more(chunk) if self.select_more else False))
@@ -148,7 +164,7 @@ class FeedbackStore(RecordStore):
         super().__init__(select_more)
         self._data_directory = data_directory
 
-    def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
+    def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
         for path in list_feedback_files(self._data_directory):
             with contextlib.suppress(FileNotFoundError), open_log_file(path, is_writable) as file:
                 # Waits for a writer that has not seen the entry.
@@ -170,9 +186,10 @@ class GradeStore(RecordStore):
         super().__init__()
         self._store = store
 
-    def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
-        for chunk in self._store.run(grades.list_chunks):
-            contents = self._store.run(grades.read_chunk, chunk).items()
+    def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
+        all_keys = self._store.run(grades.find_keys, selection)
+        for start in range(0, len(all_keys), CHUNK_ROW_COUNT):
+            contents = self._store.run(grades.read_grades, all_keys[start : start + CHUNK_ROW_COUNT]).items()
             entries = ((key, msgspec.json.decode(content, type=_StoredRow)) for key, content in contents)
             for _, group in itertools.groupby(entries, lambda entry: len(entry[1].embedding)):
                 rows_by_key, indices = dict(group), list[int]()
@@ -191,37 +208,30 @@ class AuditStore(RecordStore):
         super().__init__()
         self.source = open_source(location)
 
-    def read_chunks(self, is_writable: bool = False) -> Iterator[RecordChunk]:
+    def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
+        select_rows = create_row_selector(selection)
+        for block in self.read_blocks(selection, is_writable):
+            if len(rows := select_rows(block)):
+                yield create_audit_chunk(block, rows)
+
+    def read_blocks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[AuditBlock]:
+        """Yield at least the blocks with a record of `selection`, in order."""
         for segment in self.source.list_segments():
-            with (
-                contextlib.suppress(FileNotFoundError),
-                self.source.open_segment(segment, is_writable) as file,
-            ):
-                if not has_header(file):
-                    continue
-                if is_writable:
-                    _erase_torn_records(file)
-                first_index, label_table = 0, self.source.read_label_table()
-                while (chunk := _read_audit_chunk(file, segment.stream_id, first_index, label_table)).decision_ids:
-                    yield chunk
-                    first_index += len(chunk.decision_ids)
+            with contextlib.suppress(FileNotFoundError), self.source.open_segment(segment, is_writable) as file:
+                yield from read_segment_blocks(file, segment.stream_id, is_writable, self.source.read_label_table())
 
 
-def redact_audit_chunk(
-    file: FileIO, segment: Segment, start: int, entry: ErasureEntry, label_table: LabelTable
-) -> None:
-    """Apply `entry` to the CHUNK_ROW_COUNT records from the byte `start` after the header."""
-    chunk = _read_audit_chunk(file, segment.stream_id, start // get_record_size(read_header(file)), label_table)
-    for index in np.flatnonzero(chunk.find_erased(entry)).tolist():
-        chunk.redact_record(index)
+def create_audit_chunk(block: AuditBlock, rows: Array) -> RecordChunk:
+    records, decision_ids = block.records[rows], block.format_ids(rows)
+    return RecordChunk(
+        decision_ids, np.array(hash_short_decision_ids(decision_ids), np.uint64), np.ones(len(rows), np.bool_),
+        block.get_label_values()[:, rows], block.label_table, get_queries(records, block.header.dimension),
+        lambda index: block.redact_record(int(rows[index])), get_text_digests(records),
+    )  # fmt: skip
 
 
 def read_feedback_ids(data_directory: Path) -> set[str]:
     return {row.query_id for path in list_feedback_files(data_directory) for row, _, _ in _read_rows(path)}
-
-
-def _select_digests(entry: ErasureEntry, kind: str) -> frozenset[int]:
-    return frozenset(digest for other_kind, digest in entry.identifiers if other_kind == kind)
 
 
 def _find_values(column: Array, values: frozenset[int]) -> NDArray[np.bool_]:
@@ -280,45 +290,4 @@ def _create_feedback_chunk(rows: list[_StoredRow], redact_record: Callable[[int]
         decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
         np.array(label_values, np.uint64), label_table, embeddings, redact_record,
         np.array([parse_hash(row.text_digest or "") for row in rows], np.uint64),
-    )  # fmt: skip
-
-
-def _erase_torn_records(file: FileIO) -> None:
-    """Zero the audit records that are cut short or begin in zeros. They can hold an erased query, and have no use."""
-    header, first_index = read_header(file), 0
-    # A running writer raises `end_sequence` once it has stopped appending to the segment.
-    is_finished = header.end_sequence > header.first_sequence or not has_writer(file)
-    while True:
-        records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
-        offset, first_index = HEADER_SIZE + first_index * records.itemsize, first_index + len(records)
-        if not len(records):
-            break
-        for index in np.flatnonzero(~is_intact & (records["checksum"] == 0)).tolist():
-            if any(records[index].tobytes()):
-                redact_content(file, offset + index * records.itemsize, bytes(records.itemsize))
-    if is_finished and any(content := os.pread(file.fileno(), records.itemsize, offset)):
-        redact_content(file, offset, bytes(len(content)))
-
-
-def _read_audit_chunk(file: FileIO, stream_id: str, first_index: int, label_table: LabelTable) -> RecordChunk:
-    def redact_record(index: int) -> None:
-        record = records[index : index + 1].copy()
-        query = record["query"][:, : header.dimension]
-        # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
-        query[query != 0] = QUERY_ZERO_POINT
-        if header.format_version > 1:
-            record["context"]["client"] = record["context"]["matter"] = 0
-        get_text_digests(record)[:] = 0
-        load_checksum_update()(record.view(np.uint32)[None])
-        record["checksum"] += ~is_intact[index]  # A damaged record must not become valid.
-        redact_content(file, HEADER_SIZE + (first_index + index) * records.itemsize, record.tobytes())
-
-    header = read_header(file)
-    records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
-    decision_ids = [f"{stream_id}-{header.first_sequence + first_index + index}" for index in range(len(records))]
-    contexts, is_decision = get_contexts(records), np.ones(len(records), np.bool_)
-    label_values = np.stack([contexts[kind] for kind in LABEL_KINDS])
-    return RecordChunk(
-        decision_ids, np.array(hash_short_decision_ids(decision_ids), np.uint64), is_decision, label_values,
-        label_table, get_queries(records, header.dimension), redact_record, get_text_digests(records),
     )  # fmt: skip

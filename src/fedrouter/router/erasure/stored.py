@@ -5,8 +5,8 @@ from fedrouter.firm_store.erasures import apply_stored_erasures, load_erasures
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import ErasableStore
 from fedrouter.router.erasure.blends import BlendFilter
-from fedrouter.router.erasure.records import AuditStore, GradeStore
-from fedrouter.router.shared_store.audit import StoredSegments
+from fedrouter.router.erasure.records import GradeStore
+from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.shared_store.blend import StoredBlend
 
 
@@ -14,7 +14,7 @@ def list_stored_records(store: FirmStore, blend_filter: BlendFilter | None = Non
     """A lone node's audit log, grades and blend are files only, because its store is on the same disk."""
     shared_records: list[ErasableStore] = [
         StoredBlend(store, blend_filter),
-        AuditStore(StoredSegments(store)),
+        StoredAuditStore(store),
         GradeStore(store),
     ]
     return [*shared_records * store.is_shared, UsageLabels(store)]

@@ -10,13 +10,14 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.erasure_log import ErasureEntry
+from fedrouter.formats.erasure_log import ErasureEntry, RecordSelection
 from fedrouter.router.erasure.records import (
     AuditStore,
     FeedbackStore,
     RecordChunk,
     RecordStore,
     find_other_labels,
+    select_unlabeled_records,
 )
 
 # Embeddings [n, dimension] and text digests [n] -> whether each record holds an erased query.
@@ -26,12 +27,13 @@ _MAX_LISTED_ID_COUNT = 20
 
 
 class UnattributedRecords(msgspec.Struct):
-    """`decision_ids` are the first few. `decision_digests` are all, less the calibration rows, which have none."""
+    """`decision_ids` are the first few. The last two fields have all, less the calibration rows."""
 
     feedback_row_count: int = 0
     audit_record_count: int = 0
     decision_ids: list[str] = []
     decision_digests: set[int] = set()
+    all_decision_ids: set[str] = set()
 
 
 def find_candidates(chunk: RecordChunk, entry: ErasureEntry, match_records: RecordFilter) -> NDArray[np.bool_]:
@@ -53,12 +55,8 @@ def find_unattributed_records(
     matches: list[tuple[str, str, int, NDArray[np.bool_]]] = []
     known_array = np.fromiter(known_digests, np.uint64)
     for store in stores:
-        for chunk in store.read_chunks():
-            is_candidate = ~chunk.find_erased(entry)
-            if store.name == AuditStore.name:
-                # A grade inherits these labels, so it needs no such record. Comparing queries takes most of the time.
-                is_candidate &= ~find_other_labels(entry, *(chunk.label_values != 0))
-            rows = np.flatnonzero(is_candidate)
+        for chunk in store.read_chunks(select_unlabeled_records(entry)):
+            rows = np.flatnonzero(~chunk.find_erased(entry) & ~find_other_labels(entry, *(chunk.label_values != 0)))
             embeddings = chunk.embeddings[rows]
             is_known = np.isin(chunk.id_digests[rows], known_array) & chunk.is_decision[rows] & embeddings.any(axis=1)
             for index in rows[is_known | match_records(embeddings, chunk.text_digests[rows])]:
@@ -69,6 +67,12 @@ def find_unattributed_records(
                 matches.append(
                     (store.name, chunk.decision_ids[index], digest * bool(chunk.is_decision[index]), has_labels)
                 )
+    selection = RecordSelection(decision_ids=frozenset(match[1] for match in matches if match[2]))
+    for store in stores if selection.decision_ids else ():
+        for chunk in store.read_chunks(selection) if store.name == FeedbackStore.name else ():
+            for index, digest in enumerate(chunk.id_digests.tolist()):
+                if chunk.is_decision[index] and digest in labels_by_digest:
+                    labels_by_digest[digest] |= chunk.label_values[:, index] != 0
     matches = [match for match in matches if not find_other_labels(entry, *match[3])]
     names = [name for name, *_ in matches]
     return UnattributedRecords(
@@ -76,4 +80,5 @@ def find_unattributed_records(
         len({match[1] for match in matches if match[0] == AuditStore.name}),  # The firm store has copies.
         list(dict.fromkeys(match[1] for match in matches))[:_MAX_LISTED_ID_COUNT],
         {match[2] for match in matches} - {0},
+        {match[1] for match in matches if match[2]},
     )

@@ -3,8 +3,10 @@
 import contextlib
 import os
 import time
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Callable, Collection, Iterator, Mapping
 from io import FileIO
+
+import numpy as np
 
 from fedrouter.errors import FedRouterError, InvalidAuditLogError, RetryLaterError
 from fedrouter.firm_store import audit, files
@@ -16,6 +18,7 @@ from fedrouter.router.audit.reader import get_record_size
 from fedrouter.router.audit.segments import (
     HEADER_SIZE,
     Segment,
+    SegmentHeader,
     SegmentState,
     has_header,
     has_writer,
@@ -23,8 +26,9 @@ from fedrouter.router.audit.segments import (
     parse_header,
     parse_segment_names,
 )
+from fedrouter.router.erasure.audit_blocks import CHUNK_ROW_COUNT, create_memory_block
 from fedrouter.router.erasure.log import exchange_erasures, open_erasure_log
-from fedrouter.router.erasure.records import CHUNK_ROW_COUNT, AuditStore, redact_audit_chunk
+from fedrouter.router.erasure.records import AuditStore, create_audit_chunk
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.tables import store_audited_table
 from fedrouter.router.state.locks import get_file_signature
@@ -92,11 +96,12 @@ class AuditUploader:
         while stored != status and not (stored and (stored.is_final or stored.size > size)):
             start = stored.size if stored else 0
             end = min(size, start + CHUNK_ROW_COUNT * record_size)
-            content = self._read_records(segment, file, header_content, start, end)
+            content = self._read_records(segment, file, header, start, end) if header else b""
             if len(content) < end - start:
                 return  # The writer has removed records that it could not flush.
             new_status = status._replace(size=end, is_final=is_final and end == size)
-            arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count
+            keys = create_key_lister(header)(start, content) if header and content else []
+            arguments = segment.get_name(), content, new_status, expiry_ms, self._erasure_count, keys
             if (result := self._store.run(audit.append_chunk, *arguments)) is None:
                 self._erasure_count = exchange_erasures(self._store, self._directory)
             elif result.size < start:
@@ -105,7 +110,7 @@ class AuditUploader:
             else:
                 self._statuses[segment.get_name()] = stored = result
 
-    def _read_records(self, segment: Segment, file: FileIO, header_content: bytes, start: int, end: int) -> bytes:
+    def _read_records(self, segment: Segment, file: FileIO, header: SegmentHeader, start: int, end: int) -> bytes:
         """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""
         if (signature := get_file_signature(self._erasure_log.path)) != self._incomplete_entries[0]:
             self._incomplete_entries = signature, self._erasure_log.list_incomplete_entries(AuditStore.name)
@@ -113,9 +118,11 @@ class AuditUploader:
         content = os.pread(file.fileno(), end - start, HEADER_SIZE + start)
         if not entries or not content:
             return content
-        with _create_memory_file(segment, header_content, {start: content}) as copy:
-            redact_audit_chunk(copy, segment, start, merge_entries(entries), self._label_table)
-            return os.pread(copy.fileno(), len(content), HEADER_SIZE + start)
+        block = create_memory_block(segment.stream_id, header, start, copy := bytearray(content), self._label_table)
+        chunk = create_audit_chunk(block, np.arange(len(block.records)))
+        for row in np.flatnonzero(chunk.find_erased(merge_entries(entries))).tolist():
+            block.redact_record(row)
+        return bytes(copy)
 
     def _upload_label_sets(self) -> None:
         signatures = [get_file_signature(path) for path in (self._directory / "audit").glob("label-*")]
@@ -129,6 +136,11 @@ class AuditUploader:
         if (entry := (key, (segment_expiry_ms // _DAY_MS + 1) * _DAY_MS)) not in self._stored_tables:
             store_audited_table(self._settings, *entry)
             self._stored_tables.add(entry)
+
+
+def create_key_lister(header: SegmentHeader) -> Callable[[int, bytes], list[int]]:
+    """Return a function that gives a chunk's index keys, from its start and its content."""
+    return lambda start, content: create_memory_block("", header, start, bytearray(content), {}).list_index_keys()
 
 
 def upload_closed_stream(settings: NodeSettings, stream_id: str) -> None:
@@ -165,7 +177,8 @@ class StoredSegments:
                 if (new := os.pread(file.fileno(), len(old), HEADER_SIZE + start)) != old
             ]
         for index in range(0, len(changes), 256):
-            self._store.run(audit.redact_chunks, name, dict(changes[index : index + 256]))
+            list_keys = create_key_lister(parse_header(status.header, name))
+            self._store.run(audit.redact_chunks, name, dict(changes[index : index + 256]), list_keys)
 
     def has_writer(self, file: FileIO) -> bool:
         return file.name in self._written_names

@@ -1,0 +1,161 @@
+"""Runs of audit records, in which an erasure selects by label and sequence number before it decodes any query."""
+
+import collections
+import functools
+import os
+from collections.abc import Callable, Iterator
+from io import FileIO
+from typing import NamedTuple
+
+import numpy as np
+
+from fedrouter.formats.erasure_log import RecordSelection
+from fedrouter.formats.identifiers import DECISION_ID_PATTERN
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
+from fedrouter.router.audit.label_sets import LabelTable
+from fedrouter.router.audit.reader import get_contexts, get_record_size, parse_records, read_records
+from fedrouter.router.audit.records import get_text_digests, load_checksum_update
+from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, has_writer, read_header
+from fedrouter.router.storage.log_files import redact_content
+
+CHUNK_ROW_COUNT = 4096
+# The index key of a record that a power loss has torn. The lower keys stand for the patterns that lack a label.
+TORN_KEY = _FULLY_LABELED_PATTERN = 3
+
+
+class AuditBlock(NamedTuple):
+    """`first_index` counts from the segment's start. `write_content` takes an offset from the block's start."""
+
+    stream_id: str
+    header: SegmentHeader
+    first_index: int
+    records: Array
+    is_intact: Array
+    label_table: LabelTable
+    write_content: Callable[[int, bytes], None]
+
+    def get_label_values(self) -> Array:
+        """Return a row each for the clients and the matters."""
+        contexts = get_contexts(self.records)
+        return np.stack([contexts["client"], contexts["matter"]])
+
+    def format_ids(self, rows: Array) -> list[str]:
+        first_sequence = self.header.first_sequence + self.first_index
+        return [f"{self.stream_id}-{first_sequence + row}" for row in rows.tolist()]
+
+    def list_index_keys(self) -> list[int]:
+        """Return the keys by which `list_selected_keys` finds this block."""
+        values = self.get_label_values()
+        patterns = _encode_patterns(*(values != 0))
+        unlabeled = self.records[(rows := np.flatnonzero(patterns != _FULLY_LABELED_PATTERN))]
+        has_query = (unlabeled["query"][:, : self.header.dimension] != QUERY_ZERO_POINT).any(axis=1)
+        has_query |= get_text_digests(unlabeled) != 0
+        keys = {*values[values != 0].tolist(), *patterns[rows[has_query]].tolist()}
+        return sorted(keys | {TORN_KEY} if self._list_torn_rows() else keys)
+
+    def redact_record(self, row: int) -> None:
+        record = self.records[row : row + 1].copy()
+        query = record["query"][:, : self.header.dimension]
+        # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
+        query[query != 0] = QUERY_ZERO_POINT
+        if self.header.format_version > 1:
+            record["context"]["client"] = record["context"]["matter"] = 0
+        get_text_digests(record)[:] = 0
+        load_checksum_update()(record.view(np.uint32)[None])
+        record["checksum"] += ~self.is_intact[row]  # A damaged record must not become valid.
+        self.write_content(row * record.itemsize, record.tobytes())
+
+    def erase_torn_records(self) -> "AuditBlock":
+        """Zero the records that begin in zeros. They can hold an erased query, and have no use."""
+        if not (rows := self._list_torn_rows()):
+            return self
+        (records := self.records.copy()).view(np.uint8).reshape(len(records), -1)[rows] = 0
+        for row in rows:
+            self.write_content(row * records.itemsize, bytes(records.itemsize))
+        return self._replace(records=records)
+
+    def _list_torn_rows(self) -> list[int]:
+        rows = np.flatnonzero(~self.is_intact & (self.records["checksum"] == 0)).tolist()
+        return [row for row in rows if any(self.records[row].tobytes())]
+
+
+def list_selected_keys(selection: RecordSelection, label_table: LabelTable) -> list[int]:
+    """Return the label values and the encoded label patterns of `selection`."""
+    set_ids = (value for value, members in label_table.items() if not selection.digests.isdisjoint(members))
+    return [*selection.digests, *set_ids, *(int(_encode_patterns(*pattern)) for pattern in selection.label_patterns)]
+
+
+def group_sequences(selection: RecordSelection) -> dict[str, Array]:
+    """Return the sorted sequence numbers of the selected decisions, by stream."""
+    sequences = collections.defaultdict(list)
+    for match in filter(None, map(DECISION_ID_PATTERN.fullmatch, selection.decision_ids)):
+        sequences[match[1]].append(int(match[2]))
+    return {stream_id: np.sort(values) for stream_id, values in sequences.items()}
+
+
+def create_row_selector(selection: RecordSelection | None) -> Callable[[AuditBlock], Array]:
+    """Return a function that gives the indices of a block's selected records."""
+    if selection is None:
+        return lambda block: np.arange(len(block.records))
+    sequences_by_stream = group_sequences(selection)
+    label_table: LabelTable | None = None
+    keys = frozenset[int]()
+
+    def select_rows(block: AuditBlock) -> Array:
+        nonlocal label_table, keys
+        if block.label_table is not label_table:
+            label_table, keys = block.label_table, frozenset(list_selected_keys(selection, block.label_table))
+        values = block.get_label_values()
+        patterns = _encode_patterns(*(values != 0))
+        is_selected = np.array([pattern in keys for pattern in range(_FULLY_LABELED_PATTERN + 1)])[patterns]
+        for value in keys.intersection(values[values != 0].tolist()):
+            is_selected |= (values == np.uint64(value)).any(axis=0)
+        if (sequences := sequences_by_stream.get(block.stream_id)) is not None:
+            first_sequence = block.header.first_sequence + block.first_index
+            start, end = np.searchsorted(sequences, [first_sequence, first_sequence + len(patterns)])
+            is_selected[sequences[start:end] - first_sequence] = True
+        return np.flatnonzero(is_selected)
+
+    return select_rows
+
+
+def read_segment_blocks(
+    file: FileIO, stream_id: str, is_writable: bool, label_table: LabelTable
+) -> Iterator[AuditBlock]:
+    """With `is_writable`, also zero the torn records, and a last one that is cut short."""
+    if not has_header(file):
+        return
+    header, first_index = read_header(file), 0
+    # A running writer raises `end_sequence` once it has stopped appending to the segment.
+    is_finished = is_writable and (header.end_sequence > header.first_sequence or not has_writer(file))
+    while True:
+        records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
+        write_content = functools.partial(_write_at, file, offset := HEADER_SIZE + first_index * records.itemsize)
+        if not len(records):
+            break
+        block = AuditBlock(stream_id, header, first_index, records, is_intact, label_table, write_content)
+        yield block.erase_torn_records() if is_writable else block
+        first_index += len(records)
+    if is_finished and any(content := os.pread(file.fileno(), records.itemsize, offset)):
+        write_content(0, bytes(len(content)))
+
+
+def create_memory_block(
+    stream_id: str, header: SegmentHeader, start: int, content: bytearray, label_table: LabelTable
+) -> AuditBlock:
+    """`content` begins `start` bytes after the header, and a redaction changes it."""
+
+    def write_content(offset: int, replacement: bytes) -> None:
+        content[offset : offset + len(replacement)] = replacement
+
+    first_index = start // get_record_size(header)
+    records, is_intact = parse_records(bytes(content), header, first_index)
+    return AuditBlock(stream_id, header, first_index, records, is_intact, label_table, write_content)
+
+
+def _write_at(file: FileIO, block_offset: int, offset: int, content: bytes) -> None:
+    redact_content(file, block_offset + offset, content)
+
+
+def _encode_patterns(has_client: Array | bool, has_matter: Array | bool) -> Array:
+    return np.asarray(np.add(has_client, np.multiply(has_matter, 2)))

@@ -1,0 +1,82 @@
+"""An erasure by a shared store's indexes equals one that reads every record, and reads no other chunk."""
+
+import contextlib
+import random
+import time
+
+import pytest
+from msgspec.structs import replace
+
+from fedrouter import Router
+from fedrouter.firm_store import audit, usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage_erasure import UsageLabels
+from fedrouter.formats.erasure_log import create_erasure_entry, resolve_links, select_erased_records
+from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.usage import UsageRecord
+from fedrouter.router.erasure.records import GradeStore, select_unlabeled_records
+from fedrouter.router.shared_store import audit as uploads
+from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
+from tests.support.routing import TablePublisher, create_embeddings
+
+pytestmark = pytest.mark.replicated
+
+CLIENTS, MATTERS = [None, "Acme", "Beta", "ACME; Cole"], [None, "7", "8", "9; 7"]
+LONG_LABEL = "; ".join([*(f"Party {index}" for index in range(900)), "Cole"])
+
+
+@pytest.fixture
+def filled_store(tmp_path, postgres_database_url, monkeypatch):
+    """The store, and the short ID, client and matter of each decision. An audit chunk has at most 4 records."""
+    monkeypatch.setattr(uploads, "CHUNK_ROW_COUNT", 4)
+    rng, decisions, records = random.Random(0), [], []
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
+        publisher.publish_table(5)
+        options = {"floor_directory": tmp_path / "floor", "store_url": postgres_database_url}
+        with Router(publisher.credentials_path, tmp_path / "data", **options) as router:
+            for index, embedding in enumerate(create_embeddings(80)):
+                client, matter = ("Rare", "1") if index == 50 else (rng.choice(CLIENTS), rng.choice(MATTERS))
+                decision_id = router.route(embedding, client=client, matter=matter).decision_id
+                if rng.random() < 0.4:
+                    router.record_feedback(decision_id, 1, 0.01, matter=matter or rng.choice(MATTERS))
+                decisions.append((short_id := get_short_decision_id(decision_id), client, matter))
+                labels = LONG_LABEL if index == 9 else client or "", matter or ""
+                records += [
+                    UsageRecord(short_id + suffix, int(time.time()), "small", *labels, 10, 0, 10, 1.0, False)
+                    for suffix in rng.choice([[""], ["-all"], ["", "-judge", "-judge1"]])
+                ]
+    with FirmStore(postgres_database_url) as store:
+        store.run(usage.add_batch, usage.Batch("writer", records, []))
+        yield store, decisions
+
+
+def test_indexed_erasure_finds_and_redacts_the_records_of_a_full_search(filled_store):
+    store, decisions = filled_store
+    stores = [StoredAuditStore(store), GradeStore(store), UsageLabels(store)]
+    query_ids = [decision_id for decision_id, *_ in decisions[::7]]
+    for identifiers in ({"query_id": query_ids}, {"client": ["Cole"]}, {"matter": ["7"]}, {"client": ["acme", "Beta"]}):
+        entry = resolve_links(create_erasure_entry(identifiers), stores)
+        unindexed_entry = replace(entry, decision_ids=frozenset())
+        assert select_erased_records(entry) and not select_erased_records(unindexed_entry)
+        assert resolve_links(unindexed_entry, stores).decision_digests == entry.decision_digests
+        counts = [records.find_records(unindexed_entry).record_count for records in stores]
+        assert all(counts) and [records.redact_records(entry) for records in stores] == counts
+        assert not any(records.find_records(unindexed_entry).record_count for records in stores)
+
+
+def test_erasure_reads_only_the_chunks_of_its_records_and_leaves_no_key(filled_store):
+    store, decisions = filled_store
+    records = StoredAuditStore(store)
+    for identifiers in ({"client": ["Rare"]}, {"query_id": [decisions[50][0]]}):
+        assert len(list(records.read_blocks(select_erased_records(create_erasure_entry(identifiers))))) == 1
+    digests = create_erasure_entry({"matter": ["1"]}).get_digests("matter")
+    assert store.run(audit.find_chunks, digests)
+    assert records.redact_records(create_erasure_entry({"client": ["Rare"]})) == 1
+    assert not store.run(audit.find_chunks, digests)
+
+
+def test_search_for_unattributed_records_reads_those_without_the_erased_kind_of_label(filled_store):
+    store, decisions = filled_store
+    chunks = StoredAuditStore(store).read_chunks(select_unlabeled_records(create_erasure_entry({"matter": ["7"]})))
+    expected_ids = [decision_id for decision_id, _, matter in decisions if matter is None]
+    assert [decision_id for chunk in chunks for decision_id in chunk.decision_ids] == expected_ids
