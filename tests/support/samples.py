@@ -46,6 +46,21 @@ def change_table(data, **changes):
     return TableData(msgspec.structs.replace(data.header, **changes), TableArrays(**arrays))
 
 
+def add_tasks(data, tasks=("draft", "review"), feature_count=3, seed=0):
+    """Return `data` with a list of task tags that change its decisions."""
+    rng, (model_count, dimension) = (
+        np.random.default_rng(seed),
+        (len(data.header.models), data.header.embedding_space.dimension),
+    )
+    arrays = data.arrays.get_mapping() | {
+        "task_scores": rng.normal(0, 1, (len(tasks), 2, model_count)).astype(np.float32),
+        "task_vectors": rng.integers(-127, 128, (feature_count, dimension), np.int8),
+        "task_means": rng.normal(0, 10, feature_count).astype(np.float32),
+        "task_slopes": rng.normal(0, 0.002, (feature_count, 2, model_count)).astype(np.float32),
+    }
+    return TableData(msgspec.structs.replace(data.header, tasks=tuple(tasks)), TableArrays(**arrays))
+
+
 def add_input_costs(data, seed=0):
     """Return `data` with the optional arrays that decisions use."""
     rng, shape = np.random.default_rng(seed), data.arrays.costs.shape

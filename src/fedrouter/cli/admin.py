@@ -12,6 +12,7 @@ from fedrouter.cli.output import AllowlistOption, JsonOption, print_result
 from fedrouter.coordinator.embedder_choice import resolve_embedding_space
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.admin_messages import CHANGE_SETTINGS, FederationReport, SettingsChange
+from fedrouter.formats.tasks import parse_tasks
 from fedrouter.http.transport import DEFAULT_RETRY_SECONDS
 
 app = typer.Typer(no_args_is_help=True)
@@ -58,14 +59,16 @@ def change_settings(
     min_cell_size: Annotated[int | None, typer.Option(help="Distinct queries per model sum, 5 or more.")] = None,
     retained_rounds: Annotated[int | None, typer.Option(help="Finished rounds whose uploads are kept.")] = None,
     rubric_file: Annotated[Path | None, typer.Option(help="UTF-8 text that tells graders how to score.")] = None,
+    tasks: Annotated[str | None, typer.Option(help="All task tags, comma-separated; empty for none.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the privacy floors, the upload retention or the grading rubric."""
+    """Change the privacy floors, the upload retention, the grading rubric or the list of task tags."""
     try:
         rubric = None if rubric_file is None else rubric_file.read_text("utf-8-sig").strip()
     except UnicodeError as error:
         raise InvalidInputError(f"rubric_file={str(rubric_file)!r} is not UTF-8 text: {error}") from error
-    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric)
+    task_list = None if tasks is None else parse_tasks(filter(str.strip, tasks.split(",")))
+    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric, task_list)
     _print_status(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
 
 

@@ -18,6 +18,7 @@ from fedrouter.formats.federation import (
     NonNegativeInteger,
     TokenPrice,
 )
+from fedrouter.formats.tasks import TaskList
 
 RequestT = TypeVar("RequestT")
 ReplyT = TypeVar("ReplyT")
@@ -177,6 +178,7 @@ class SettingsChange(Request, frozen=True):
     min_cell_size: Annotated[int, msgspec.Meta(ge=MIN_CELL_SIZE, le=10**6)] | None = None
     retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
     rubric: Annotated[str, msgspec.Meta(min_length=1, max_length=8000)] | None = None
+    tasks: TaskList | None = None
 
 
 class UrlChange(Request, frozen=True):
@@ -372,6 +374,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     discarded_periods: tuple[tuple[int, int], ...] = ()
     key_rotation_count: int = 0
     key_chain: bytes = b""
+    tasks: tuple[str, ...] = ()
 
 
 class HistoryEntry(msgspec.Struct, frozen=True):

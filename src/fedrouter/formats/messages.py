@@ -73,6 +73,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     rubric: str = DEFAULT_RUBRIC
     discarded_periods: tuple[tuple[int, int], ...] = ()  # Half-open ranges of table versions that uploads omit.
     embedder: EmbedderSpec | None = None
+    tasks: tuple[str, ...] = ()
 
 
 class AcknowledgedUpload(msgspec.Struct, frozen=True):

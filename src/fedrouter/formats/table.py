@@ -20,6 +20,7 @@ from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec, N
 from fedrouter.formats.migrations.table_containers import decode_earlier_table, is_earlier_table
 from fedrouter.formats.proofs import TableOrigin, TableProof
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
+from fedrouter.formats.tasks import TaskList
 
 FORMAT_VERSION = 6
 # The first version with the optional arrays, and with exploration bonuses in logits.
@@ -72,6 +73,10 @@ class TableHeader(msgspec.Struct, frozen=True, kw_only=True):
     key_chain: bytes = b""  # The rest of the signature, after a key rotation.
     earlier_embedding_spaces: tuple[EmbeddingSpace, ...] = ()  # The other spaces of the federation's earlier tables.
     origin: TableOrigin | None = None  # Set by the coordinator that publishes the table.
+    tasks: TaskList = ()
+
+    def get_task(self, task_number: int) -> str | None:
+        return self.tasks[task_number - 1] if 0 < task_number <= len(self.tasks) else None
 
     def list_pool_changes(self) -> list[ModelChange]:
         names = {model.name for model in self.models}
@@ -94,7 +99,7 @@ def _define_array(dtype: type[np.generic], axes: str, *, is_optional: bool = Fal
 
 @dataclass(frozen=True, eq=False, repr=False)
 class TableArrays:
-    """Numeric content, for K regions, M models, F features, G slope groups, R curvatures and dimension D.
+    """Numeric content, for K regions, M models, F features, G slope groups, R curvatures, T tasks and dimension D.
 
     Row K of the [K + 1, ...] arrays holds the cooperative-wide estimates, used for a query far from every region.
     Costs are in USD at the prices at registration. `fedrouter.policy.table.reference` defines how a decision follows.
@@ -143,6 +148,12 @@ class TableArrays:
     prior_scores: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     prior_margins: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
     prior_deviations: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
+    # What a task tag adds to the scores of quality and cost. The slopes, along J further features, take back what the
+    # other terms have inferred about the task from the embedding. T and J are 0 if tags have shown no effect.
+    task_scores: NDArray[np.float32] = _define_array(np.float32, "T 2 M", is_optional=True)
+    task_vectors: NDArray[np.int8] = _define_array(np.int8, "J D", is_optional=True)
+    task_means: NDArray[np.float32] = _define_array(np.float32, "J", is_optional=True)
+    task_slopes: NDArray[np.float32] = _define_array(np.float32, "J 2 M", is_optional=True)
 
     def __post_init__(self) -> None:
         stored_arrays = _get_stored_arrays(self)
@@ -235,7 +246,7 @@ def _compute_shapes(arrays: Mapping[str, NDArray[Any]], lengths: dict[str, int])
     """Return the expected shapes. An axis that is not in `lengths` has its length in the first array that has it."""
     for name, array in arrays.items():
         lengths = dict(zip(ARRAY_SPECS[name].axes, array.shape, strict=False)) | lengths
-    lengths["K+1"] = lengths.get("K", 0) + 1
+    lengths |= {"K+1": lengths.get("K", 0) + 1, "2": 2}
     return {name: tuple(lengths.get(axis, 0) for axis in spec.axes) for name, spec in ARRAY_SPECS.items()}
 
 
@@ -244,7 +255,7 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
     lengths = {"M": len(parse_model_pool(header.models)), "D": header.embedding_space.dimension, "K": region_count}
     if not 1 <= region_count <= MAX_REGION_COUNT:
         raise InvalidTableError(f"region_count={region_count}, expected 1 to {MAX_REGION_COUNT}")
-    shapes = _compute_shapes(stored_arrays, lengths)
+    shapes = _compute_shapes(stored_arrays, lengths | {"T": len(header.tasks)})
     group_count, curvature_count, _ = shapes["quality_curvatures"]
     if curvature_count > MAX_CURVATURE_COUNT:
         raise InvalidTableError(f"curvature_count={curvature_count}, expected <= {MAX_CURVATURE_COUNT}")

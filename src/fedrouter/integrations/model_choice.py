@@ -238,7 +238,7 @@ class ModelChoice:
         return {
             name: estimate
             for name, estimate in self._table.estimate_models(
-                self._embedding, input_tokens, options.cached_tokens
+                self._embedding, input_tokens, options.cached_tokens, options.task
             ).items()
             if name in self._capable_models
             and name not in self._owner.node.excluded_models
@@ -251,7 +251,7 @@ class ModelChoice:
         estimates = self._estimate_eligible_models()
         beyond = find_models_beyond_limit(estimates, *apply_defaults(options.cost_weight, options.max_quality_loss))
         # No other model has this conversation in its cache, and `saving` covers the one that has.
-        uncached_estimates = self._table.estimate_models(self._embedding, input_tokens, 0)
+        uncached_estimates = self._table.estimate_models(self._embedding, input_tokens, 0, options.task)
         estimates = {name: uncached_estimates[name] for name in estimates if name in models and name not in beyond}
         if turn.model not in estimates:
             return False

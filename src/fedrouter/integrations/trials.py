@@ -25,7 +25,7 @@ from fedrouter.router.options import DecisionReason
 # A conversation's tag is its routed group, TRIAL_GROUP_COUNT more in the holdout, or higher for a shadow's model.
 _MAX_TRIAL_TAG = 2 * TRIAL_GROUP_COUNT
 _SHADOW_TAG_COUNT = 2**30
-_DECISION_KEYWORDS = ("min_quality", "max_cost", "max_quality_loss", "input_tokens", "cached_tokens")
+_DECISION_KEYWORDS = ("min_quality", "max_cost", "max_quality_loss", "input_tokens", "cached_tokens", "task")
 
 
 class HoldoutRequest(RoutedRequest):

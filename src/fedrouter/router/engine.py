@@ -58,6 +58,7 @@ _get_options_key = operator.attrgetter(
     "max_quality_loss",
     "min_table_version",
     "embedding_space",
+    "task",
 )
 
 _logger = logging.getLogger(__name__)
@@ -145,7 +146,7 @@ class DecisionEngine:
         allowed_models = tuple(name for name in table.models if name not in self.excluded_models)
         return TableInfo(
             table.version, table.embedding_space, table.header.models, allowed_models, table.region_count,
-            table.blend_digest,
+            table.blend_digest, table.header.tasks,
         )  # fmt: skip
 
     def check_vector_options(self, options: SharedOptions) -> None:
@@ -338,7 +339,7 @@ class DecisionEngine:
         )  # fmt: skip
         if options.embedding_space not in (None, table.embedding_space.name):
             raise EmbeddingSpaceError(f"embedding_space differs from the table's {table.embedding_space.name!r}")
-        return create_parameters(*limits, allowed_mask & self._node_mask, False)
+        return create_parameters(*limits, allowed_mask & self._node_mask, False, table.get_task_number(options.task))
 
     def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self.embedder = self._loader.embedders.get_embedder(table.header)

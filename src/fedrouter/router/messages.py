@@ -24,6 +24,7 @@ class TableInfo(msgspec.Struct, frozen=True):
     allowed_models: tuple[str, ...]
     region_count: int
     blend_digest: str | None
+    tasks: tuple[str, ...] = ()
 
 
 class Feedback(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):

@@ -28,6 +28,7 @@ class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     explore: bool = True
     client: Name | None = None
     matter: Name | None = None
+    task: Name | None = None
 
     def check_version(self, table_version: int) -> None:
         """Call this before any other check against the table, whose error would end the call of a failover client."""
@@ -80,6 +81,7 @@ class BatchKeywords(TypedDict, total=False):
     explore: bool
     client: str | None
     matter: str | None
+    task: str | None
 
 
 class RouteKeywords(BatchKeywords, total=False):

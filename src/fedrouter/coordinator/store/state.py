@@ -11,7 +11,9 @@ from fedrouter.formats.federation import DEFAULT_RUBRIC, MIN_CELL_SIZE, MIN_CENT
 
 # A round's uploads depend on these, so one that returns late refuses the unfinished round.
 ROUND_FIELDS = ("embedding_space", "embedder", "min_centroid_size", "min_cell_size", "rubric")
-_BASELINE_FIELDS = (*ROUND_FIELDS, "models", "retired_models", "retained_round_count", "schedule", "discarded_periods")
+_BASELINE_FIELDS = (
+    *ROUND_FIELDS, "models", "retired_models", "retained_round_count", "schedule", "discarded_periods", "tasks"
+)  # fmt: skip
 
 
 class RestoreDetectedError(RetryLaterError):
@@ -32,6 +34,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     min_cell_size: int = MIN_CELL_SIZE
     retained_round_count: int = 3
     rubric: str = DEFAULT_RUBRIC
+    tasks: tuple[str, ...] = ()
     schedule: Schedule | None = None
     discarded_periods: tuple[tuple[int, int], ...] = ()  # Half-open ranges of table versions that uploads omit.
     # Random values that change with the change log and with any node's blocks.

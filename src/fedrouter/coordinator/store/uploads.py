@@ -99,6 +99,7 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         table_version=None if table is None else table.version,
         embedder=state.embedder,
         rubric=state.rubric,
+        tasks=state.tasks,
         discarded_periods=state.discarded_periods,
     )
     if caller.role != "firm":

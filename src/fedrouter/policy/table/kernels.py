@@ -36,14 +36,16 @@ BEYOND_LOSS_LIMIT_BOUND = -1e300
 # Bit i of `allowed_mask` allows model i. A nonzero `explore` explores. An `input_tokens` of 0 stands for
 # the typical length. With a nonzero `ignores_embedding`, the cooperative-wide estimates decide.
 # `max_quality_loss` counts from the best model, and `max_length_loss` from the choice for an empty prompt.
+# `task` is a task number in the list of the table's header.
 PARAMETER_DTYPE = np.dtype(
     [
         ("cost_weight", "<f8"), ("min_quality", "<f8"), ("max_cost", "<f8"), ("max_quality_loss", "<f4"),
         ("max_length_loss", "<f4"), ("allowed_mask", "<u4", MASK_SIZE // 4),
-        ("explore", "<u2"), ("ignores_embedding", "<u2"), ("cached_tokens", "<u4"), ("input_tokens", "<u4"),
+        ("explore", "u1"), ("ignores_embedding", "u1"), ("task", "<u2"), ("cached_tokens", "<u4"),
+        ("input_tokens", "<u4"),
     ]
 )  # fmt: skip
-PARAMETER_STRUCT = struct.Struct(f"<dddff{MASK_SIZE}sHHII")
+PARAMETER_STRUCT = struct.Struct(f"<dddff{MASK_SIZE}sBBHII")
 # `ranking` has RANK_BITS bits for each rank, starting at the least significant.
 DECISION_DTYPE = np.dtype(
     [("status", "u1"), ("flags", "u1"), ("region", "<u2"), ("ranking", "<i8"), ("quality", "<f4"), ("cost", "<f4")]
@@ -69,7 +71,7 @@ def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, 
         (np.float64, (table.model_values.shape[1],)),
     )
     arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
-    later_arrays = table.typical_prompts, table.model_values
+    later_arrays = table.typical_prompts, table.model_values, table.task_scores
     return functools.partial(load_model_choice(), *arrays, *later_arrays, model_count, *scratch)
 
 
@@ -235,12 +237,12 @@ def _choose_model(
 
 @define_kernel(
     *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3)),
-    *((np.float32, 2), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
+    *((np.float32, 2), (np.float32, 2), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
     *((np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
 )
 def load_model_choice(
     feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array,
-    typical_prompts: Array, model_values: Array, model_count: int, factors: Array,
+    typical_prompts: Array, model_values: Array, task_scores: Array, model_count: int, factors: Array,
     bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
     outcomes: Array,
 ) -> None:  # fmt: skip
@@ -269,8 +271,12 @@ def load_model_choice(
             region = np.uint64(len(scores) - 1 if decisions[row].flags else decisions[row].region)
             for column in range(factors.shape[1]):
                 factors[index, column] = scores[region, column]
-            group_slopes = slopes[np.uint64(slope_groups[region])]
-            _compute_scores(features[row], feature_means[region], group_slopes, model_count, factors[index])
+            group, task = slope_groups[region], parameters[np.uint64(min(start + index, len(parameters) - 1))].task
+            if 0 < task <= len(task_scores):
+                group += len(slopes) >> 1
+                for column in range(factors.shape[1]):
+                    factors[index, column] += task_scores[np.uint64(task - 1), column]
+            _compute_scores(features[row], feature_means[region], slopes[np.uint64(group)], model_count, factors[index])
         for index in range(chunk_size):
             for column in range(factors.shape[1]):
                 factors[index, column] = _apply_cost_link(factors[index, column])

@@ -29,6 +29,7 @@ class PackedTable(NamedTuple):
     """For K regions, M models, F features, G slope groups, T bound terms and dimension D. A prime marks padding.
 
     Padding regions repeat real ones, so they lose every tie. Any other padding is zero.
+    The task features come first. With task scores, a second copy of each slope group serves tagged queries.
     """
 
     directions: NDArray[np.int16]  # [T + F', D']: T - 1 principal components, a row of zeros, the feature vectors.
@@ -47,6 +48,7 @@ class PackedTable(NamedTuple):
     # The current cost per input token, the context size, whether the bonus is in logits, `has_assumed_split`, and the
     # share of its cost that a cached token saves.
     model_values: NDArray[np.float32]  # [5, M']
+    task_scores: NDArray[np.float32]  # [task_count, S]
 
     @property
     def term_count(self) -> int:
@@ -75,7 +77,8 @@ def _pack_regions(table: TableData) -> tuple[Array, ...]:
     component_norm = np.sqrt(np.linalg.eigvalsh(components @ components.T)[-1]) * (1 + 1e-6)
     coordinates = _compute_region_coordinates(regions, components / component_norm, term_count)
     region_indices = np.arange(round_up(len(regions), _INT16_ALIGNMENT)) % len(regions)
-    directions = _pad_axis(components, term_count, axis=0), _pad_axis(arrays.feature_vectors, TERMS_PER_PASS, axis=0)
+    feature_vectors = np.vstack([arrays.task_vectors, arrays.feature_vectors])
+    directions = _pad_axis(components, term_count, axis=0), _pad_axis(feature_vectors, TERMS_PER_PASS, axis=0)
     return (
         _pad_axis(np.concatenate(directions), _INT16_ALIGNMENT).astype(np.int16),
         coordinates[region_indices].T.reshape(-1, TERMS_PER_PASS, len(region_indices)),
@@ -91,8 +94,19 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     padded_model_count = round_up(model_count, _MODEL_ALIGNMENT)
     width = round_up(model_count + max(model_count + MAX_CURVATURE_COUNT, padded_model_count), _MODEL_ALIGNMENT)
     linear_slopes = np.concatenate([-arrays.quality_slopes, arrays.cost_slopes, arrays.curvature_directions], axis=2)
+    task_scores, task_slopes = (
+        _pad_axis(np.hstack([-values[:, 0], values[:, 1]]), width)
+        for values in (arrays.task_scores, arrays.task_slopes)
+    )
+    linear_slopes = np.pad(linear_slopes, ((0, 0), (len(task_slopes), 0), (0, 0)))
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
-    padded_slopes = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1)
+    padded_slopes, groups = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1), arrays.slope_groups
+    if len(task_scores):
+        # The task slopes do not apply to an unfamiliar query, so it gets a group of its own.
+        groups = np.append(groups[:-1], np.int32(len(padded_slopes)))
+        padded_slopes = np.tile(np.vstack([padded_slopes, padded_slopes[arrays.slope_groups[-1:]]]), (2, 1, 1))
+        padded_slopes[groups[-1] + 1 : -1, : len(task_slopes)] = task_slopes
+    task_means = np.tile(arrays.task_means, (len(groups), 1))
     costs, token_costs = table.compute_current_costs()
     is_in_logits = np.full(model_count, header.format_version >= EXTENDED_FORMAT_VERSION)
     model_values = (
@@ -104,13 +118,14 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     )
     region_values = costs, arrays.quality_margins, compute_bonuses(table), compute_min_quality_margins(table)
     return (
-        _pad_axis(arrays.feature_means, SLOPES_PER_PASS),
-        arrays.slope_groups,
+        _pad_axis(np.hstack([task_means, arrays.feature_means]), SLOPES_PER_PASS),
+        groups,
         _pad_axis(-arrays.quality_scores, width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
         _pad_axis(np.stack(region_values, axis=1), padded_model_count),
         np.stack([arrays.typical_input_tokens, arrays.cached_shares], axis=1),
         _pad_axis(np.stack(model_values), padded_model_count),
+        task_scores,
     )
 
 

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.tasks import NO_TASK
 from fedrouter.numerics.arrays import Array, Floats, get_exact_product_dtype
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
 from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS
@@ -71,6 +72,7 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
 def compute_estimates(
     table: TableData, embeddings: Array, input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
     cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS, models: NDArray[np.intp] | None = None,
+    task_numbers: ArrayLike = NO_TASK,
 ) -> Estimates:  # fmt: skip
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
 
@@ -88,7 +90,11 @@ def compute_estimates(
     features = np.where(np.reshape(is_unfamiliar, (-1, 1)), arrays.feature_means[-1], features.astype(np.float32))
     best_scores = region_scores[np.arange(len(regions)), regions]
     is_unfamiliar = is_unfamiliar | (best_scores * inverse_norms < arrays.min_region_scores[regions])
-    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, models)
+    tags = None
+    if len(arrays.task_scores) and np.any(task_numbers):
+        task_features = (queries @ arrays.task_vectors.T.astype(dtype)) * inverse_norms[:, None]
+        tags = np.broadcast_to(task_numbers, len(regions)), task_features.astype(np.float32)
+    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, models, tags)
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
@@ -110,8 +116,11 @@ def _evaluate_regions(
     input_tokens: ArrayLike,
     cached_tokens: ArrayLike,
     models: NDArray[np.intp] | None = None,
+    tags: tuple[Array, Array] | None = None,
     has_curvatures: bool = True,
 ) -> Estimates:
+    """`tags` are the queries' task numbers and task features."""
+
     def select(values: Array, *indices: Any) -> Array:
         return np.asarray(values[indices] if models is None else values[(*indices, models)][:, None])
 
@@ -121,6 +130,13 @@ def _evaluate_regions(
     groups = arrays.slope_groups[rows]
     quality_scores = select(arrays.quality_scores, rows)
     cost_scores = np.zeros_like(quality_scores)
+    if tags:
+        is_tagged = (tags[0] != NO_TASK) & (tags[0] <= len(arrays.task_scores))
+        for metric, scores in enumerate((quality_scores, cost_scores)):
+            scores += select(arrays.task_scores, np.where(is_tagged, tags[0], 1) - 1, metric) * is_tagged[:, None]
+        for index, offset in enumerate((tags[1] - arrays.task_means).T * (is_tagged & ~is_unfamiliar)):
+            quality_scores += offset[:, None] * select(arrays.task_slopes, index, 0)
+            cost_scores += offset[:, None] * select(arrays.task_slopes, index, 1)
     positions = np.zeros((len(rows), arrays.curvature_directions.shape[2]), np.float32)
     for feature_index in range(offsets.shape[1]):
         quality_scores += offsets[:, feature_index, None] * select(arrays.quality_slopes, groups, feature_index)

@@ -17,8 +17,9 @@ def decide_rows(table: TableData, embeddings: Array, parameters: Array) -> tuple
     embeddings = np.where(is_valid[:, None], embeddings, np.float32(1))
     queries = reference.quantize_embeddings(embeddings).astype(np.int64) * is_valid[:, None] + QUERY_ZERO_POINT
     estimates = reference.compute_estimates(
-        table, embeddings, parameters["input_tokens"], ignores_embedding, parameters["cached_tokens"]
-    )
+        table, embeddings, parameters["input_tokens"], ignores_embedding, parameters["cached_tokens"],
+        task_numbers=parameters["task"],
+    )  # fmt: skip
     is_valid |= ignores_embedding
 
     is_allowed = kernels.unpack_masks(parameters, model_count)

@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -20,6 +20,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.files import PathLike, parse_path, write_file_atomically
 from fedrouter.formats.signatures import check_current_signer
 from fedrouter.formats.table import TableData, TableHeader, decode_table
+from fedrouter.formats.tasks import NO_TASK, normalize_task
 from fedrouter.numerics.compilation import allocate_arrays, is_compiling
 from fedrouter.policy.decision import DEFAULT_COST_WEIGHT as DEFAULT_COST_WEIGHT
 from fedrouter.policy.decision import BatchDecision as BatchDecision
@@ -79,23 +80,25 @@ def create_status_error(status: int, subject: str = "embedding") -> FedRouterErr
 @functools.lru_cache(1024)
 def create_parameters(
     cost_weight: float, min_quality: float, max_cost: float, max_quality_loss: float, max_length_loss: float, mask: int,
-    explore: bool,
+    explore: bool, task_number: int = NO_TASK,
 ) -> NDArray[Any]:  # fmt: skip
     """Return one read-only PARAMETER_DTYPE record."""
     limits = cost_weight, min_quality, max_cost, max_quality_loss, max_length_loss
-    fields = *limits, mask.to_bytes(kernels.MASK_SIZE, "little"), explore, 0, UNKNOWN_CACHED_TOKENS, 0
+    fields = *limits, mask.to_bytes(kernels.MASK_SIZE, "little"), explore, 0, task_number, UNKNOWN_CACHED_TOKENS, 0
     return np.frombuffer(kernels.PARAMETER_STRUCT.pack(*fields), kernels.PARAMETER_DTYPE)
 
 
 def set_row_parameters(
     parameters: NDArray[Any], row_count: int, input_tokens: ArrayLike | None, explore: ArrayLike = False,
-    cached_tokens: ArrayLike | None = None,
+    cached_tokens: ArrayLike | None = None, task_numbers: ArrayLike | None = None,
 ) -> NDArray[Any]:  # fmt: skip
-    """Return PARAMETER_DTYPE records with the last three arguments, each given once or once per row."""
-    if input_tokens is None and cached_tokens is None and explore is False:
+    """Return PARAMETER_DTYPE records with the last four arguments, each given once or once per row."""
+    if input_tokens is None and cached_tokens is None and explore is False and task_numbers is None:
         return parameters
     records = np.broadcast_to(parameters.view(_RAW_PARAMETER_DTYPE), row_count).copy().view(kernels.PARAMETER_DTYPE)
     records["explore"] = _convert_row_values("explore", explore, row_count, "biu") != 0
+    if task_numbers is not None:
+        records["task"] = _convert_row_values("task", task_numbers, row_count, "iu")
     for name, values, min_count in (("input_tokens", input_tokens, 1), ("cached_tokens", cached_tokens, 0)):
         if values is not None:
             counts = _convert_row_values(name, values, row_count, "iu")
@@ -103,11 +106,6 @@ def set_row_parameters(
                 parse_token_count(name, int(extreme))
             records[name] = np.maximum(counts, min_count)
     return records
-
-
-def _parse_token_counts(input_tokens: int | None, cached_tokens: int | None) -> tuple[int, int]:
-    """Return the last two fields of PARAMETER_DTYPE."""
-    return parse_cached_tokens(cached_tokens), parse_input_tokens(input_tokens)
 
 
 def _convert_row_values(name: str, values: ArrayLike, row_count: int, dtype_kinds: str) -> NDArray[Any]:
@@ -181,6 +179,7 @@ class RoutingTable:
         explore: bool = False,
         input_tokens: int | None = None,
         cached_tokens: int | None = None,
+        task: str | None = None,
     ) -> Decision:
         """Choose the eligible model with the highest `quality - margin - cost_weight * cost`.
 
@@ -188,9 +187,10 @@ class RoutingTable:
         that is read from the prompt cache; without it, the usual share applies. With `explore`, choose an eligible
         model to learn about instead. `max_quality_loss` excludes models that far below the best eligible one.
         Without it and `cost_weight`, those 0.05 below the choice for the bare question are excluded.
+        `task` is a tag from `header.tasks`. Any other tag has no effect.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, explore, max_quality_loss)
-        return self._decide_query(embedding, *fields, False, *_parse_token_counts(input_tokens, cached_tokens))
+        return self._decide_query(embedding, *fields, False, *self._parse_request(task, cached_tokens, input_tokens))
 
     def route_without_embedding(
         self,
@@ -202,11 +202,12 @@ class RoutingTable:
         max_quality_loss: float | None = None,
         input_tokens: int | None = None,
         cached_tokens: int | None = None,
+        task: str | None = None,
     ) -> Decision:
         """Decide from the cooperative-wide estimates, as for an unfamiliar query."""
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         embedding = np.zeros(self.embedding_space.dimension, np.float32)
-        return self._decide_query(embedding, *fields, True, *_parse_token_counts(input_tokens, cached_tokens))
+        return self._decide_query(embedding, *fields, True, *self._parse_request(task, cached_tokens, input_tokens))
 
     def route_batch(
         self,
@@ -220,23 +221,29 @@ class RoutingTable:
         explore: ArrayLike = False,
         input_tokens: ArrayLike | None = None,
         cached_tokens: ArrayLike | None = None,
+        task: str | Iterable[str | None] | None = None,
     ) -> BatchDecision:
         """Route each row of `embeddings` [n, dimension]. One invalid row fails the whole batch.
 
-        `explore`, `input_tokens` and `cached_tokens` each take one value for all rows or one per row.
+        `explore`, `input_tokens`, `cached_tokens` and `task` each take one value for all rows or one per row.
         """
         fields = self.parse_parameters(cost_weight, min_quality, max_cost, allowed_models, False, max_quality_loss)
         rows = self.convert_embeddings(embeddings, axis_count=2)
-        parameters = set_row_parameters(create_parameters(*fields), len(rows), input_tokens, explore, cached_tokens)
+        if isinstance(task, Iterable) and not isinstance(task, str):
+            parameters, task_numbers = create_parameters(*fields), list(map(self.get_task_number, task))
+        else:
+            parameters, task_numbers = create_parameters(*fields, self.get_task_number(task)), None
+        parameters = set_row_parameters(parameters, len(rows), input_tokens, explore, cached_tokens, task_numbers)
         return self.create_batch_decision(self.decide(rows, parameters)[1])
 
     def estimate_models(
-        self, embedding: ArrayLike | None, input_tokens: int | None = None, cached_tokens: int | None = None
-    ) -> dict[str, ModelEstimate]:
+        self, embedding: ArrayLike | None, input_tokens: int | None = None, cached_tokens: int | None = None,
+        task: str | None = None,
+    ) -> dict[str, ModelEstimate]:  # fmt: skip
         """Return every model's estimates for one request. Without `embedding`, they are the cooperative-wide ones."""
         packed = self._pack_table()
-        outcomes, counts = np.zeros_like(packed.model_values), _parse_token_counts(input_tokens, cached_tokens)
-        fields = 0, 0, math.inf, 0, 0, 0, False, embedding is None, *counts
+        outcomes, request = np.zeros_like(packed.model_values), self._parse_request(task, cached_tokens, input_tokens)
+        fields = 0, 0, math.inf, 0, 0, 0, False, embedding is None, *request
         rows = self.convert_embeddings(np.zeros(self.embedding_space.dimension) if embedding is None else embedding, 1)
         buffers = self.allocate_buffers(1)
         self.decide_into(rows[None], np.array([fields], kernels.PARAMETER_DTYPE), 1, buffers, outcomes=outcomes)
@@ -313,6 +320,13 @@ class RoutingTable:
             raise InvalidInputError("allowed_models is a string, expected a list of model names")
         return sum({self._masks_by_model.get(name, 0) for name in allowed_models})
 
+    def get_task_number(self, task: str | None) -> int:
+        """Return NO_TASK for a tag outside `header.tasks`, so that a change to that list refuses no request."""
+        if task is None:
+            return NO_TASK
+        check_type("task", task, str)
+        return self._numbers_by_task.get(task) or self._numbers_by_task.get(normalize_task(task), NO_TASK)
+
     def get_ranked_models(self, ranking: int) -> list[str]:
         """Return the names in a decision's `ranking`: the chosen model, then its fallbacks."""
         return [self.models[index] for shift in _RANK_SHIFTS if (index := ranking >> shift & NO_MODEL) != NO_MODEL]
@@ -380,6 +394,10 @@ class RoutingTable:
         check_parameters(*limits)
         return *limits, max_length_loss, allowed_mask, bool(explore)
 
+    def _parse_request(self, task: str | None, cached_tokens: int | None, input_tokens: int | None) -> tuple[int, ...]:
+        """Return the last three fields of PARAMETER_DTYPE."""
+        return self.get_task_number(task), parse_cached_tokens(cached_tokens), parse_input_tokens(input_tokens)
+
     def _decide_query(self, embedding: ArrayLike, *fields: Any) -> Decision:
         embeddings = self.convert_embeddings(embedding, axis_count=1)[None]
         try:
@@ -407,6 +425,7 @@ class RoutingTable:
         self._idle_buffers: list[tuple[DecisionBuffers, NDArray[Any], bytearray]] = []
         self._all_models_mask = (1 << len(self.models)) - 1
         self._masks_by_model = {name: 1 << index for index, name in enumerate(self.models)}
+        self._numbers_by_task = {name: number for number, name in enumerate(header.tasks, 1)}
 
     def _pack_table(self) -> PackedTable:
         self._packed = self._packed or pack_table(self.data)

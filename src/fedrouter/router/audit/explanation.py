@@ -57,6 +57,7 @@ class Explanation(msgspec.Struct, frozen=True, kw_only=True):
     reasons: list[str]
     input_tokens: int | None
     cached_tokens: int | None
+    task: str | None
     cost_weight: float
     min_quality: float | None
     max_cost: float | None
@@ -71,7 +72,8 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
     cached_tokens = (
         None if parameters["cached_tokens"] == kernels.UNKNOWN_CACHED_TOKENS else int(parameters["cached_tokens"])
     )
-    estimates = table.estimate_models(record.query if has_embedding else None, input_tokens or None, cached_tokens)
+    query, task = record.query if has_embedding else None, table.header.get_task(int(parameters["task"]))
+    estimates = table.estimate_models(query, input_tokens or None, cached_tokens, task)
     is_unfamiliar = bool(record.decision["flags"] & kernels.FLAG_UNFAMILIAR)
     row = table.region_count if is_unfamiliar else region
     ranked_models = table.get_ranked_models(int(record.decision["ranking"]))
@@ -113,6 +115,7 @@ def explain_decision(decision_id: str, record: AuditRecord, table: RoutingTable)
         reasons=[str(reason.name).lower() for reason in DecisionReason(int(record.context["reasons"]))],
         input_tokens=input_tokens or None,
         cached_tokens=cached_tokens,
+        task=task,
         cost_weight=cost_weight,
         min_quality=float(parameters["min_quality"]) or None,
         max_cost=float(parameters["max_cost"]) if math.isfinite(parameters["max_cost"]) else None,

@@ -3,7 +3,7 @@
 An ID is `STREAM-SEQUENCE.TOKEN`. The token is URL-safe base64 of a record, encrypted with AES-OCB3 (RFC 7253) under the
 stream's key, with the sequence number as its nonce. A record is `_HEADER`, the quantized query, and then the
 embedding space, the model, the client, the matter, and for a text its digest and its excerpt, separated by line feeds
-and padded with zeros.
+and padded with zeros. A task tag follows the model, after a space.
 
 The library decrypts. To encrypt, it computes only the AES blocks, those of many records in one call, because one
 call per record would cost a tenth of a request. See journal/self-contained-decision-ids.md.
@@ -62,6 +62,7 @@ class DecisionRecord(msgspec.Struct, frozen=True, gc=False):
     matter: str
     text_digest: str = ""
     excerpt: str = ""
+    task: str = ""
 
 
 def get_blend_prefix(blend_digest: str | None) -> bytes:
@@ -83,8 +84,10 @@ def decrypt_token(keys: Iterable[bytes], stream_id: str, sequence: int, token: s
             continue
         *fields, dimension = _HEADER.unpack_from(content)
         fields.append(content[_HEADER_SIZE : _HEADER_SIZE + dimension])
-        fields += content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n", 5)
-        return DecisionRecord(*fields)
+        space, choice, *labels = content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n", 5)
+        model, _, task = choice.partition(" ")
+        fields += space, model, *labels
+        return msgspec.structs.replace(DecisionRecord(*fields), task=task)
     return None
 
 
@@ -101,6 +104,7 @@ def load_token_packing(
 
     In RFC 7253's terms, row i of `first_offsets` is Offset_0 of the sequence number `offsets_sequence + i`, row i
     of `increments` is `Offset_0 ^ Offset_(i + 1)`, and its last row is L_$. `token_ends` gets the ends in base64.
+    `names` has the space and name of each model, and then the line's end for each task number in descending order.
     """
     blocks, masks = buffers[0], buffers[1]
     content, integers, floats = blocks.view(np.uint8), blocks.view(np.uint32), blocks.view(np.float32)
@@ -109,11 +113,13 @@ def load_token_packing(
         decision, context, query = decisions[row], contexts[min(row, len(contexts) - 1)], queries[row]
         word, model = position // 8, 0 if decision["status"] else decision["ranking"] & NO_MODEL
         blocks[word], blocks[word + 1], blocks[word + 2] = time_ms, table_words[0], table_words[1]
-        integers[2 * word + 6] = parameters[min(row, len(parameters) - 1)]["input_tokens"]
+        entry = parameters[min(row, len(parameters) - 1)]
+        integers[2 * word + 6], task = entry["input_tokens"], len(name_offsets) - 2 - entry["task"]
         floats[2 * word + 7], floats[2 * word + 8] = decision["quality"], decision["cost"]
         integers[2 * word + 9] = np.int64(decision["flags"]) | len(query) << 16
         position = copy_bytes(content, position + _HEADER_SIZE, query, 0, len(query))
         position = copy_bytes(content, position, names, name_offsets[model], name_offsets[model + 1])
+        position = copy_bytes(content, position, names, name_offsets[task], name_offsets[task + 1])
         labels_end = LABELS_OFFSET + read_uint16(context, LABELS_SIZE_OFFSET)
         position = copy_bytes(content, position, context, LABELS_OFFSET, labels_end)
         padding_size = -(position + _BLOCK_SIZE) % _TOKEN_ALIGNMENT
@@ -170,8 +176,9 @@ class TokenEncoder:
     def __init__(self, key: bytes, stream_id: str, table: RoutingTable) -> None:
         self.stream_id = stream_id
         self._encrypt_blocks = Cipher(algorithms.AES(derive_stream_key(key, stream_id)), modes.ECB()).encryptor().update
-        names = [f"{table.embedding_space.name}\n{model}\n".encode() for model in table.models]
-        record_size = _HEADER_SIZE + table.embedding_space.dimension + max(map(len, names)) + MAX_CONTEXT_SIZE
+        names = [f"{table.embedding_space.name}\n{model}".encode() for model in table.models]
+        names += [*(f" {task}\n".encode() for task in table.header.tasks[::-1]), b"\n"]
+        record_size = _HEADER_SIZE + table.embedding_space.dimension + 2 * max(map(len, names)) + MAX_CONTEXT_SIZE
         max_size = round_up(record_size + _BLOCK_SIZE, _TOKEN_ALIGNMENT)
         self.max_token_size = max_size // 3 * 4
         buffers = np.empty((2, MAX_TOKEN_ROW_COUNT * max_size // 8), np.uint64)

@@ -56,6 +56,7 @@ class FeedbackRow(Evaluation):
     price_factor: float | None = None
     text_digest: str | None = None
     excerpt: str | None = None
+    task: str | None = None
     embedding: str = ""
 
 

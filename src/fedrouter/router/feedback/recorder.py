@@ -96,7 +96,7 @@ class FeedbackLog:
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
             cost, feedback.cached_tokens, feedback.cost_source, feedback.price_version, feedback.price_factor,
             format_hash(int(record.text_digest, 16)) if record.text_digest else None, record.excerpt or None,
-            grader=feedback.grader,
+            grader=feedback.grader, task=record.task or None,
         ), record.query  # fmt: skip
 
     def _read_audit_record(self, feedback: Feedback) -> DecisionRecord:
@@ -125,6 +125,7 @@ class FeedbackLog:
             int(decision["flags"]), (record.query + QUERY_ZERO_POINT).astype(np.uint8).tobytes(),
             header.embedding_space.name, header.models[int(decision["ranking"]) & NO_MODEL].name, "", "",
             f"{record.text_digest:x}" if record.text_digest else "",
+            task=header.get_task(int(record.parameters["task"])) or "",
         )  # fmt: skip
 
     def _estimate_fallback(self, record: DecisionRecord, model: str) -> tuple[float | None, float | None]:
@@ -136,7 +137,7 @@ class FeedbackLog:
         if table is None:
             return None, None
         embedding = _decode_queries(record.query, len(record.query))[0]
-        estimate = table.estimate_models(embedding, record.input_tokens or None)[model]
+        estimate = table.estimate_models(embedding, record.input_tokens or None, task=record.task)[model]
         return estimate.quality, estimate.cost
 
     def _load_header(self, version: int) -> TableHeader:
