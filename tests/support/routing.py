@@ -26,7 +26,7 @@ from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.cluster import wait_until
-from tests.support.samples import add_input_costs, change_table, create_table_data
+from tests.support.samples import add_input_costs, add_tasks, change_table, create_table_data
 
 TOKEN = "test-token"
 
@@ -100,9 +100,11 @@ class TablePublisher:
         self.credentials_path = directory / "credentials.json"
         self.credentials.save(self.credentials_path)
 
-    def publish_table(self, version, embedder=None, is_uncertain=False, **arguments):
+    def publish_table(self, version, embedder=None, is_uncertain=False, tasks=(), **arguments):
         """With `is_uncertain`, most requests that may explore do so. Otherwise only a few percent do."""
         data = create_table_data(version, seed=version, **arguments)
+        if tasks:
+            data = add_tasks(data, tasks)
         if is_uncertain:
             data = change_table(data, quality_margins=0.15)
         if embedder is not None:

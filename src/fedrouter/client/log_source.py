@@ -54,6 +54,7 @@ class LogBatch:
     # From `read_segments`: [n, dimension], zero unless an earlier release embedded another text of the row.
     previous_embeddings: NDArray[np.float32] | None = None
     is_feedback: NDArray[np.bool_] | None = None  # [n]; only from `read_segments`, for the rows of a node's feedback.
+    task_hashes: NDArray[np.uint32] | None = None  # [n]; from `hash_task`.
 
 
 class ExcludedQueries(NamedTuple):

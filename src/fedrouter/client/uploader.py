@@ -191,7 +191,7 @@ def create_round_summary(
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
     table = fetch_table(session.connection, status, session.store.directory)
     summary, statistics = create_summary(
-        ledger, source, firm_id, pool, status.embedding_space, settings, table, status.discarded_periods
+        ledger, source, firm_id, pool, status.embedding_space, settings, table, status.discarded_periods, status.tasks
     )
     round_id = open_round.round_id if open_round else 0
     receipt = session.find_latest_receipt(ledger.header)

@@ -31,13 +31,18 @@ MAX_OFFSET = 8.0
 # logarithm for the cost of the answer.
 TOKEN_FIELDS = ("input_tokens", "cached_tokens", "output_tokens")
 OPTIONAL_SUM_FIELDS = ("net_cost", "quality_offset", "cost_offset", *TOKEN_FIELDS)
-SUM_FIELDS = ("quality", "cost", *OPTIONAL_SUM_FIELDS)
-KEY_FIELDS = ("model", "centroid", "period", "flags")
+# Of the evaluations of an entry with a `task`, `task_count` have that tag. The two offsets are what the table in force
+# added for the tag at the centroid, times the count.
+TASK_OFFSET_FIELDS = ("task_quality_offset", "task_cost_offset")
+TASK_SUM_FIELDS = ("task_count", *TASK_OFFSET_FIELDS)
+SUM_FIELDS = ("quality", "cost", *OPTIONAL_SUM_FIELDS, *TASK_SUM_FIELDS)
+KEY_FIELDS = ("model", "centroid", "period", "flags", "task")
 # `period` is the version of the table in force. An entry that covers several periods has the earliest.
+# `task` is a task number in the summary's list.
 PERIOD_SUM_DTYPE = np.dtype(
     [
-        *[("model", "<u2"), ("flags", "<u2"), ("centroid", "<u4"), ("period", "<i8"), ("count", "<i8")],
-        *[(name, "<f8") for name in SUM_FIELDS],
+        *[("model", "<u2"), ("flags", "u1"), ("task", "u1"), ("centroid", "<u4"), ("period", "<i8"), ("count", "<i8")],
+        *[(name, "<f4" if name in TASK_OFFSET_FIELDS else "<f8") for name in SUM_FIELDS],
     ]
 )
 
@@ -50,6 +55,11 @@ def has_flag(entries: NDArray[Any], flags: SumFlag) -> NDArray[np.bool_]:
 def is_in_totals(entries: NDArray[Any]) -> NDArray[np.bool_]:
     """Return which entries are part of a summary's `counts`, `quality_sums` and `cost_sums`."""
     return ~has_flag(entries, SumFlag.POOLED | SumFlag.EXPIRED)
+
+
+def clear_tasks(entries: NDArray[Any], is_selected: Any = slice(None)) -> None:
+    for name in ("task", *TASK_SUM_FIELDS):
+        entries[name][is_selected] = 0
 
 
 def merge_entries(entries: NDArray[Any]) -> NDArray[Any]:

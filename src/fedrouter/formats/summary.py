@@ -20,15 +20,23 @@ from fedrouter.formats.federation import (
     parse_model_pool,
 )
 from fedrouter.formats.migrations.summary_containers import decode_period_sums, select_summary_format
-from fedrouter.formats.period_sums import MAX_OFFSET, OPTIONAL_SUM_FIELDS, PERIOD_SUM_DTYPE, SumFlag, is_in_totals
+from fedrouter.formats.period_sums import (
+    MAX_OFFSET,
+    OPTIONAL_SUM_FIELDS,
+    PERIOD_SUM_DTYPE,
+    TASK_SUM_FIELDS,
+    SumFlag,
+    is_in_totals,
+)
 from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.tasks import TaskList
 
 SUMMARY_FORMAT_VERSION = 4
 # A summary lists this many of its periods after the table's `period_starts` separately.
 RECENT_PERIOD_COUNT = 6
 MAX_PERIOD_SUM_COUNT = 150_000
 # Above 256 centroids of MAX_DIMENSION floats with MAX_MODEL_COUNT models and MAX_PERIOD_SUM_COUNT entries.
-MAX_SUMMARY_SIZE = 20 << 20
+MAX_SUMMARY_SIZE = 22 << 20
 MAX_COUNT = 2**40
 MAX_MEAN_COST = 10_000.0
 MAX_MEAN_TOKEN_COUNT = 10**9
@@ -37,13 +45,14 @@ _TOTAL_NAMES = ("counts", "quality_sums", "cost_sums")
 _ARRAY_NAMES = ("centroids", "sizes", *_TOTAL_NAMES)
 
 
-class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class _Header(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     firm_id: Name
     models: tuple[ModelName, ...]
     embedding_space: EmbeddingSpace
     round_id: NonNegativeInteger
     ledger_sequence: NonNegativeInteger
     latest_receipt: Receipt | None
+    tasks: TaskList = ()
 
 
 _FORMAT = ContainerFormat("summary", b"FRSUMMRY", SUMMARY_FORMAT_VERSION, _Header, InvalidSummaryError)
@@ -59,7 +68,7 @@ class Summary:
     withheld cell. `round_id` is 0 for a summary that was not made for a round.
 
     `period_sums` (PERIOD_SUM_DTYPE) lists the parts of those totals about which more is known, and the pooled and
-    expired sums, which the totals omit.
+    expired sums, which the totals omit. `tasks` are the tags that its entries refer to.
     """
 
     firm_id: str
@@ -74,6 +83,7 @@ class Summary:
     ledger_sequence: int = 0
     latest_receipt: Receipt | None = None
     period_sums: NDArray[Any] = field(default_factory=lambda: np.empty(0, PERIOD_SUM_DTYPE), repr=False)
+    tasks: tuple[str, ...] = ()
 
     @property
     def summarized_weight(self) -> int:
@@ -195,6 +205,7 @@ class Summary:
             ("model", 0, len(self.models) - 1),
             ("period", 0, 2**53),
             ("flags", 0, sum(SumFlag)),
+            ("task", 0, len(self.tasks)),
             ("count", min_count, MAX_COUNT),
         ):
             values = entries[name]
@@ -212,6 +223,10 @@ class Summary:
         ):
             values = entries[name]
             _require(~((values < lower) | (values > upper)), f"period_sums.{name}", values, f"NaN or {expected}")
+        for name in TASK_SUM_FIELDS:
+            bounds = (0, 1) if name == "task_count" else (-MAX_OFFSET, MAX_OFFSET)
+            means = entries[name] / entries["count"]
+            _require(means == np.clip(means, *bounds), f"period_sums.{name} per evaluation", means, f"within {bounds}")
 
     def _get_arrays(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in _ARRAY_NAMES}

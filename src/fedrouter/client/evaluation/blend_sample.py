@@ -123,6 +123,7 @@ def _convert_batch(batch: LogBatch) -> Columns:
     columns = (
         batch.input_tokens, batch.timestamps_ms, batch.table_versions, batch.query_id_hashes, batch.client_hashes,
         batch.matter_hashes, batch.output_tokens, None if batch.cached_tokens is None else batch.cached_tokens + 1,
+        batch.task_hashes,
     )  # fmt: skip
     details = RowDetails(
         *(np.zeros_like(keys) if column is None else np.maximum(column, 0).astype(np.uint64) for column in columns)

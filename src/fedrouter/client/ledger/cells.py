@@ -3,9 +3,10 @@
 Routed and unrouted evaluations never share a cell. Routed ones that cannot fill one in their cluster are pooled with
 those of the nearest clusters, so that a change shows in the next upload. So are a model's first unrouted ones, because
 no more may follow. Later unrouted ones wait until their cluster fills a cell, unless the log drops its old rows.
+Evaluations with one task tag are adjacent in a run, and a cell counts the tag of its middle member.
 """
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -15,7 +16,7 @@ from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
-from fedrouter.formats.period_sums import MAX_OFFSET, SumFlag, has_flag
+from fedrouter.formats.period_sums import MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 
 # A cell's offsets are rounded to this step. With the table, exact ones could identify the regions of its members.
@@ -25,6 +26,7 @@ OFFSET_STEP = 1 / 16
 _MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
+_MIXING_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
 class CurrentValues(NamedTuple):
@@ -73,6 +75,7 @@ class CellCutter:
     """Freezes the releasable evaluations that are in no cell.
 
     `center_scores` are from `Predictor.compute_center_scores`. Without them, no routed cell is pooled or has offsets.
+    `compute_task_scores` is that of the same Predictor.
     """
 
     def __init__(
@@ -82,7 +85,9 @@ class CellCutter:
         min_size: int,
         min_time_ms: int,
         center_scores: Array | None,
+        compute_task_scores: Callable[[Array, Array, Array], Array] | None = None,
     ) -> None:
+        self._compute_task_scores = compute_task_scores
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
         self._is_unrouted_poolable = np.ones(len(ledger.header.models), np.bool_)
@@ -134,6 +139,11 @@ class CellCutter:
     def _cut_cells(self, members: Array, cluster_labels: Array, proxies: Array) -> None:
         """Freeze runs of the `members` whose clusters have one label. The last cell of a run takes the remainder."""
         ledger, evaluations = self._ledger, self._ledger.evaluations.values
+        if (tasks := evaluations["task"][members]).any():
+            # Each label has its own order of the tags, so that no two tags share a cell more often than others.
+            labels = cluster_labels[ledger.get_query_clusters(evaluations["query"][members])].astype(np.uint64)
+            ranks = (tasks ^ labels * _MIXING_FACTOR) * _MIXING_FACTOR
+            members = members[np.lexsort(((ranks ^ ranks >> 32) * _MIXING_FACTOR, evaluations["period"][members]))]
         queries, buckets_per_label = evaluations["query"][members], 2 * len(ledger.header.models)
         buckets = cluster_labels[ledger.get_query_clusters(queries)].astype(np.int32) * buckets_per_label
         buckets += 2 * evaluations["model"][members] + (evaluations["is_routed"][members] > 0)
@@ -173,6 +183,9 @@ class CellCutter:
         cells["size"], cells["model"], cells["period"] = sizes, medians["model"], medians["period"]
         cells["flags"], cells["offsets"] = medians["is_routed"] * SumFlag.ROUTED.value, np.nan
         cells["cluster"] = ledger.queries.values["cluster"][medians["query"]]
+        if medians["task"].any():
+            has_tag = evaluations["task"][members] == medians["task"][member_cells]
+            cells["task"], cells["task_count"] = medians["task"], np.bincount(member_cells, has_tag)
         clusters = ledger.get_query_clusters(evaluations["query"][members])
         cell_clusters = proxies[ledger.get_query_clusters(medians["query"])]
         is_pooled = np.bincount(member_cells, clusters != cell_clusters[member_cells]) > 0
@@ -189,8 +202,15 @@ class CellCutter:
         member_offsets = evaluations["offsets"][members] + (own_scores - proxy_scores)
         scores = proxy_scores + np.clip(member_offsets, -_MAX_MEMBER_OFFSETS, _MAX_MEMBER_OFFSETS)
         offsets = _average_scores(scores, member_cells) - self._center_scores[cell_clusters, cells["model"]]
-        cells["offsets"] = np.rint(np.clip(offsets, -MAX_OFFSET, MAX_OFFSET) / OFFSET_STEP) * OFFSET_STEP
-        cells["offsets"] *= sizes[:, None]
+        cells["offsets"] = _sum_offsets(offsets, sizes)
+        if self._compute_task_scores:
+            scores = self._compute_task_scores(cell_clusters, cells["model"], cells["task"]) * ~np.isnan(offsets)
+            for name, sums in zip(TASK_OFFSET_FIELDS, _sum_offsets(scores, sizes).T, strict=True):
+                cells[name] = sums
+
+
+def _sum_offsets(offsets: Array, sizes: Array) -> Array:
+    return np.asarray(np.rint(np.clip(offsets, -MAX_OFFSET, MAX_OFFSET) / OFFSET_STEP) * OFFSET_STEP * sizes[:, None])
 
 
 def _average_scores(scores: Array, member_cells: Array) -> Array:

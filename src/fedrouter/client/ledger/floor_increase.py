@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedrouter.client.ledger.cell_costs import find_token_cells
 from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.formats.period_sums import SumFlag, has_flag
+from fedrouter.formats.period_sums import SumFlag, clear_tasks, has_flag
 from fedrouter.numerics.arrays import Array
 
 
@@ -81,6 +81,7 @@ def merge_records(records: GrowableArray, targets: Array, memberships: Array) ->
     if "offsets" in (values.dtype.names or ()):
         merged["offsets"] = 0
         np.add.at(merged["offsets"], targets, values["offsets"])
+        clear_tasks(merged, np.bincount(targets) > 1)
     records.replace(merged)
     is_member = memberships >= 0
     memberships[is_member] = targets[memberships[is_member]]

@@ -31,9 +31,9 @@ from fedrouter.numerics.arrays import Array
 LEDGER_FORMAT_VERSION = 6
 # Array name -> its current dtype, and the number of leading fields by format version.
 _RECORD_TYPES = {
-    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19}),
+    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19, 4: 21, 5: 21}),
     "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
-    "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12}),
+    "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12, 5: 14}),
 }
 # Up to version 4, the lower half of `withhold_reasons` was a flag, and the upper half an index of the first reason.
 _REASONS_BY_CAUSE = np.array(

@@ -74,7 +74,7 @@ def register_rows(
         new_evaluations[name] = np.where(has_values, values[first_rows], 0)
     new_evaluations["label_kinds"][window.timestamps_ms[first_rows] >= 0] |= DATED_BIT
     new_evaluations["label_kinds"][has_new_key[first_rows]] |= NEW_KEY_BIT
-    versions = window.table_versions[first_rows]
+    versions, new_evaluations["task"] = window.table_versions[first_rows], window.task_hashes[first_rows]
     # A version is a Unix time, and each price change publishes one, so it tells which price a routed row has paid.
     is_undated = (window.timestamps_ms[first_rows] < 0) & (versions != NOT_ROUTED)
     new_evaluations["time_ms"][is_undated] = np.minimum(versions[is_undated], now_ms)

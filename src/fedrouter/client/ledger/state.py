@@ -24,7 +24,7 @@ from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.period_sums import TOKEN_FIELDS
+from fedrouter.formats.period_sums import TASK_SUM_FIELDS, TOKEN_FIELDS
 from fedrouter.numerics.arrays import Array
 
 NO_INDEX = -1
@@ -50,7 +50,7 @@ VALUE_FIELDS = ("quality", "cost", *TOKEN_FIELDS)
 # the means in the last pass that had a row. They identify rows and are never transmitted.
 # `frozen_logged_cost` is the logged cost from which `cost` was computed, or NaN if an earlier format lacked it.
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
-# An evaluation with a `hold_id` other than 0 joins no cell.
+# An evaluation with a `hold_id` other than 0 joins no cell. `task` is `hash_task` of the first row's tag.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
@@ -58,7 +58,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("input_tokens", "<f4"), ("is_routed", "<u2"), ("absent_pass_count", "<u2"), ("period", "<i8")],
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
         *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<u4"), ("hold_id", "<u4")],
-        *[("cached_tokens", "<f4"), ("output_tokens", "<f4")],
+        *[("cached_tokens", "<f4"), ("output_tokens", "<f4"), ("task", "<u8")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
@@ -84,11 +84,13 @@ GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `has_shared_queries` has no sum of input tokens; see `ledger.token_sums`.
 # A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
 # model is retired. Its costs were divided by `price_factor`, the price that was known for the time `span_ms`.
+# `task` is the tag of one member, and the three sums after it are those of PERIOD_SUM_DTYPE.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
         *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
         *[("is_suspended", "<u4"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
+        *[("task", "<u4"), *[(name, "<f4") for name in TASK_SUM_FIELDS]],
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])

@@ -31,6 +31,7 @@ Role = Literal[
     "cached_tokens",
     "output_tokens",
     "reasoning_tokens",
+    "task",
     "table_version",
     "is_exploration",
     "expected_quality",

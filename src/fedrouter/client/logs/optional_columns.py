@@ -17,6 +17,7 @@ from fedrouter.client.logs.scalars import (
     parse_timestamps,
 )
 from fedrouter.formats.identifiers import parse_hash
+from fedrouter.formats.tasks import hash_task
 
 MAX_TOKEN_COUNT = 10**9
 # Cells pass through float64, which holds every integer up to this one.
@@ -72,6 +73,8 @@ def convert_optional_columns(
         fields["price_factors"] = np.where((factors > 0) & (factors < np.inf), factors, 0)
     if "text_digest" in batch.cells:
         fields["text_digests"] = map_cells(batch.cells["text_digest"], parse_hash, np.uint64)
+    if "task" in batch.cells:
+        fields["task_hashes"] = map_cells(batch.cells["task"], hash_task, np.uint32)
     return fields
 
 

@@ -54,7 +54,7 @@ _DECISION_PATHS = (
 )
 _DECISION_COLUMNS = {
     name: tuple(path + name for path in _DECISION_PATHS)
-    for name in ("table_version", "is_exploration", "expected_quality", "expected_cost")
+    for name in ("table_version", "is_exploration", "expected_quality", "expected_cost", "task")
 }
 
 PRESETS = {

@@ -203,8 +203,9 @@ class _Ingestion:
                 array.mark_settled()
         if self._predictor:
             self._predictor.add_evaluations(
-                old_evaluation_count + predicted, window.model_indices[predicted_rows], rows.embeddings[predicted_rows]
-            )
+                old_evaluation_count + predicted, window.model_indices[predicted_rows], rows.embeddings[predicted_rows],
+                window.task_hashes[predicted_rows],
+            )  # fmt: skip
         new_rows, proposal = candidates.new_row_indices, None
         if len(new_rows) and (assigner := self._clusters.assigner):
             proposal = create_proposal(rows.embeddings, new_rows, assigner.assign_rows(rows.embeddings, new_rows, None))

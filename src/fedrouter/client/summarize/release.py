@@ -14,13 +14,16 @@ from fedrouter.formats.period_sums import (
     INITIAL_PERIOD,
     OPTIONAL_SUM_FIELDS,
     PERIOD_SUM_DTYPE,
+    TASK_SUM_FIELDS,
     SumFlag,
+    clear_tasks,
     is_in_totals,
     merge_entries,
 )
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_list_prices
 from fedrouter.formats.summary import MAX_MEAN_COST, MAX_PERIOD_SUM_COUNT, RECENT_PERIOD_COUNT, Summary
 from fedrouter.formats.table import TableHeader
+from fedrouter.formats.tasks import NO_TASK, find_task_numbers
 from fedrouter.numerics.arrays import Array
 
 
@@ -31,6 +34,7 @@ def sum_live_evidence(
     pool: Sequence[ModelSpec],
     table_header: TableHeader | None,
     discarded_periods: Sequence[tuple[int, int]],
+    tasks: tuple[str, ...] = (),
 ) -> Summary:
     """Return the content of the next release, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
@@ -40,7 +44,7 @@ def sum_live_evidence(
     sums = sum_groups(ledger, live_groups, group_labels[live_groups])
     is_released = np.asarray(sums.any(axis=1))
 
-    entries = _describe_cells(ledger)
+    entries = _describe_cells(ledger, tasks)
     entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
     columns = np.array([models.index(name) if name in models else -1 for name in header.models])[entries["model"]]
     is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
@@ -64,7 +68,7 @@ def sum_live_evidence(
         np.bincount(parts["centroid"] * shape[1] + parts["model"], parts[name], shape[0] * shape[1]).reshape(shape)
         for name in ("count", "quality", "cost")
     )
-    is_listed = (entries["period"] != INITIAL_PERIOD) | (entries["flags"] > 0)
+    is_listed = (entries["period"] != INITIAL_PERIOD) | (entries["flags"] > 0) | (entries["task"] != NO_TASK)
     is_listed |= ~np.isnan([entries[name] for name in OPTIONAL_SUM_FIELDS]).all(axis=0)
     return Summary(
         firm_id=header.firm_id,
@@ -76,17 +80,21 @@ def sum_live_evidence(
         quality_sums=quality_sums.astype(np.float64),
         cost_sums=cost_sums.astype(np.float64),
         period_sums=entries[is_listed],
+        tasks=tasks if entries["task"].any() else (),
     )
 
 
-def _describe_cells(ledger: Ledger) -> Array:
+def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
     """Return one entry per cell, with its cluster index as `centroid` and the ledger's index of its model."""
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
     entries = np.empty(len(cells), PERIOD_SUM_DTYPE)
     entries["centroid"], entries["count"] = ledger.cluster_indices.values[cells["cluster"]], cells["size"]
     entries["quality_offset"], entries["cost_offset"] = cells["offsets"].T
-    for name in ("model", "period", "flags"):
+    for name in ("model", "period", "flags", *TASK_SUM_FIELDS):
         entries[name] = cells[name]
+    # A tag belongs to its query, as a prompt's length does, so the same cells could be subtracted. See `token_sums`.
+    entries["task"] = find_task_numbers(cells["task"], tasks) * (cells["has_shared_queries"] == 0)
+    clear_tasks(entries, entries["task"] == NO_TASK)
     # Bin 0 is for NO_INDEX.
     bins = evaluations["cell"].astype(np.intp) + 1
     for name in VALUE_FIELDS:
@@ -161,8 +169,10 @@ def _merge_old_periods(entries: Array, models: Sequence[str], table_header: Tabl
             entries["period"][is_selected] = starts[starts.searchsorted(entries["period"][is_selected], "right") - 1]
         entries = merge_entries(entries)
         if len(entries) <= MAX_PERIOD_SUM_COUNT:
-            break
-    return entries
+            return entries
+    # The smallest entries lose their tags. Half of the limit remains for the entries without one.
+    clear_tasks(entries, np.argsort(-entries["task_count"], kind="stable")[MAX_PERIOD_SUM_COUNT // 2 :])
+    return merge_entries(entries)
 
 
 def _mark_released(records: Array, is_sent: Array, sequence: int) -> None:

@@ -70,6 +70,7 @@ from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData
+from fedrouter.formats.tasks import parse_tasks
 from fedrouter.numerics.arrays import Array
 
 if TYPE_CHECKING:
@@ -118,12 +119,14 @@ def summarize_log(
     log_config: PathLike | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
     embedder: str | None = None,
+    tasks: Iterable[str] | None = None,
 ) -> Summary:
     """Summarize `log` and record the result as a release in the ledger in `state_directory`.
 
     `table` is the shared table in force. Without it, routed rows are not corrected for their selection or pooled.
     Without `embedding_space`, the space is the one that the log declares, or the default name at its dimension.
     With `embedder`, a value of `--embedder`, a text log is processed as in a federation that has that embedder.
+    `tasks` is the federation's list of task tags, by default that of `table`.
     """
     check_type("embedding_space", embedding_space, EmbeddingSpace | None)
     check_type("settings", settings, ReleaseSettings)
@@ -145,6 +148,7 @@ def summarize_log(
                 embedding_space=embedding_space,
                 settings=settings,
                 report_statistics=_log_withheld_counts,
+                tasks=tasks,
             )
     return summary
 
@@ -159,6 +163,7 @@ def summarize_with_ledger(
     embedding_space: EmbeddingSpace | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
     report_statistics: Callable[[ReleaseStatistics], None] | None = None,
+    tasks: Iterable[str] | None = None,
 ) -> Summary:
     """Do what `summarize_log` does with a ledger in memory, for simulations. Nothing is written to disk."""
     table_data = getattr(table, "data", None)
@@ -178,7 +183,8 @@ def summarize_with_ledger(
     elif isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
-    summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data)
+    task_list = parse_tasks(table_data.header.tasks if tasks is None and table_data else tasks or ())
+    summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data, (), task_list)
     if report_statistics:
         report_statistics(statistics)
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
@@ -252,6 +258,7 @@ def create_summary(
     settings: ReleaseSettings,
     table: TableData | None = None,
     discarded_periods: Sequence[tuple[int, int]] = (),
+    tasks: tuple[str, ...] = (),
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory from the log, and return the content of its next release.
 
@@ -285,7 +292,9 @@ def create_summary(
     coverage, groups, cells = _freeze_evidence(
         ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor
     )
-    summary = sum_live_evidence(ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods)
+    summary = sum_live_evidence(
+        ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods, tasks
+    )
     entries = summary.list_entries()
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
     withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)
@@ -369,7 +378,14 @@ def _freeze_evidence(
         GroupCutter(ledger, settings.min_centroid_size).finish_pass()
         groups = coverage.classify_groups()
     center_scores = predictor.compute_center_scores() if predictor else None
-    cutter = CellCutter(ledger, values, settings.min_cell_size, min_time_ms, center_scores)
+    cutter = CellCutter(
+        ledger,
+        values,
+        settings.min_cell_size,
+        min_time_ms,
+        center_scores,
+        predictor.compute_task_scores if predictor else None,
+    )
     bases = CostBases(ledger, pool, values, cutter.select_waiting_evaluations())
     is_cluster_released = _count_grouped_queries(ledger, groups) >= settings.min_centroid_size
     old_cell_count = ledger.cells.count

@@ -29,6 +29,7 @@ class Window(NamedTuple):
     table_versions: Array
     is_feedback: Array
     price_factors: Array
+    task_hashes: Array
     query_id_hashes: Array | None
     client_hashes: Array | None
     matter_hashes: Array | None
@@ -86,6 +87,7 @@ def _create_window(parts: list[tuple[LogBatch, slice]]) -> Window:
         join_column("table_versions", np.int64, NOT_ROUTED),
         join_column("is_feedback", np.bool_),
         join_column("price_factors", np.float64),
+        join_column("task_hashes", np.uint32),
         join_hashes("query_id_hashes"),
         join_hashes("client_hashes"),
         join_hashes("matter_hashes"),

@@ -60,6 +60,10 @@ class PeriodSums(ModelSums, frozen=True):
     input_token_sum: float | None
     cached_token_sum: float | None
     output_token_sum: float | None
+    task_count: float
+    task_quality_offset_sum: float
+    task_cost_offset_sum: float
+    task: str | None
     centroid_index: int
     period: int
     flags: list[str]
@@ -74,6 +78,7 @@ class Preview(msgspec.Struct, frozen=True, kw_only=True):
     latest_receipt: Receipt | None
     embedding_space: EmbeddingSpace
     models: tuple[str, ...]
+    tasks: tuple[str, ...]
     centroids: list[CentroidPreview]
     period_sums: list[PeriodSums]
     byte_count: int
@@ -143,11 +148,11 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
         CentroidPreview(size, [ModelSums(*cell) for cell in zip(summary.models, *sums, strict=True) if cell[1]], vector)
         for size, vector, *sums in zip(*(column.tolist() for column in columns), strict=True)
     ]
-    period_sums = []
-    for model, flags, centroid_index, period, count, quality, cost, *optional_sums in summary.period_sums.tolist():
-        sums = (None if math.isnan(value) else value for value in optional_sums)
+    period_sums, tasks = [], (None, *summary.tasks)
+    for model, flags, task, centroid_index, period, *values in summary.period_sums.tolist():
+        sums = (None if math.isnan(value) else value for value in values)
         names = [str(flag.name).lower() for flag in SumFlag(flags)]
-        fields: tuple[Any, ...] = summary.models[model], count, quality, cost, *sums, centroid_index, period, names
+        fields: tuple[Any, ...] = summary.models[model], *sums, tasks[task], centroid_index, period, names
         period_sums.append(PeriodSums(*fields))
     return Preview(
         firm_id=summary.firm_id,
@@ -156,6 +161,7 @@ def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None)
         latest_receipt=summary.latest_receipt,
         embedding_space=summary.embedding_space,
         models=summary.models,
+        tasks=summary.tasks,
         centroids=centroids,
         period_sums=period_sums,
         byte_count=len(content),

@@ -64,6 +64,7 @@ def finish_round(store: Store, round_id: int, prefetched: dict[str, Summary] | N
         parent_digest="",
         manifest_digest=compute_manifest_digest(round_id, manifest.uploads, list(reused)),
         sample_weights=build_input.sample_weights,
+        tasks=build_input.state.tasks,
     )
     reference = build_input.reference
     if reference and (reason := find_hold_reason(reference, result.data, summaries, build_input.approved_version)):

@@ -2,10 +2,11 @@
 
 `evidence` stacks the summaries, and `regions` clusters their centroids. `model` fits quality and cost to convergence,
 while `screening` excludes the sources that contradict the others. `bound` computes the margins, and `assembly` the
-table's arrays. `incremental` adds what depends on the previous table: changed models and exploration.
+table's arrays. `incremental` adds what depends on the previous table: changed models and exploration. `tasks`
+fits the effects of task tags to what the finished table leaves unexplained.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from concurrent.futures import Executor, ThreadPoolExecutor
 from dataclasses import replace
 from functools import partial
@@ -21,6 +22,7 @@ from fedrouter.formats.federation import ModelSpec, compute_next_identifier, get
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData, TableHeader
+from fedrouter.formats.tasks import parse_tasks
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
 from fedrouter.policy.builder.evidence import Evidence, stack_summaries
@@ -34,6 +36,7 @@ from fedrouter.policy.builder.screening import find_inverted_firms
 from fedrouter.policy.builder.screening.flags import describe_flags
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
+from fedrouter.policy.builder.tasks import add_task_arrays
 from fedrouter.policy.table.pricing import complete_input_costs, remove_cache_savings
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -48,11 +51,15 @@ class BuildResult(NamedTuple):
 
 
 def build_table(
-    summaries: Iterable[Summary], models: Iterable[str | ModelSpec], previous: RoutingTable | None = None
+    summaries: Iterable[Summary],
+    models: Iterable[str | ModelSpec],
+    previous: RoutingTable | None = None,
+    *,
+    tasks: Iterable[str] | None = None,
 ) -> RoutingTable:
     """Merge one summary per firm into an unsigned table for `models`, with a version above that of `previous`.
 
-    For a firm that has no new summary, pass its latest one.
+    For a firm that has no new summary, pass its latest one. The list of `tasks` defaults to that of `previous`.
     """
     if not isinstance(previous, RoutingTable | None):
         raise InvalidInputError(f"previous has type={type(previous).__name__}, expected a RoutingTable or None")
@@ -62,6 +69,7 @@ def build_table(
         previous.data if previous else None,
         version=compute_next_identifier(previous.version if previous else 0, get_time_ms()),
         parent_digest=compute_digest(previous.to_bytes()[:-SIGNATURE_SIZE]) if previous else "",
+        tasks=previous.header.tasks if tasks is None and previous else tasks or (),
     )
     return RoutingTable(result.data)
 
@@ -76,16 +84,17 @@ def build_table_data(
     manifest_digest: str = "",
     sample_weights: Mapping[str, int] | None = None,
     settings: PolicySettings = DEFAULT_SETTINGS,
+    tasks: Iterable[str] = (),
 ) -> BuildResult:
     """Build a table. On one machine, the result depends on neither the order of `summaries` nor the core count.
 
     `previous` supplies the known changes; one from another embedding space is ignored.
     `sample_weights` are the firms' registered weights, by firm ID.
     """
-    pool: Sequence[ModelSpec] = parse_model_pool(models)
+    pool, task_list = parse_model_pool(models), parse_tasks(tasks)
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
-        evidence = stack_summaries(summaries, pool, sample_weights or {}, executor)
+        evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
         header = TableHeader(
@@ -96,12 +105,14 @@ def build_table_data(
             parent_digest=parent_digest,
             manifest_digest=manifest_digest,
             firm_count=len(evidence.firm_ids),
+            tasks=task_list,
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
             previous = _fit_table(evidence, None, header, settings, executor).data
         result = _fit_table(evidence, previous, header, settings, executor)
-    return BuildResult(round_table(result.data), result.flagged_firms)
+        table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
+    return BuildResult(round_table(table), result.flagged_firms)
 
 
 def _fit_table(

@@ -97,7 +97,7 @@ def compute_bounds(
     # A margin cannot follow the queries within a region, so the limit there applies to the linear term itself.
     linear_gains = full_fit.linear_step - other_fit.linear_step
     squares = design.query_variance * ((design.linear_directions.T @ linear_gains) ** 2).sum(axis=0)
-    excess_shares = _compute_excess_shares(squares, _compute_pair_limit(design.firm_count, settings))
+    excess_shares = compute_excess_shares(squares, compute_pair_limit(design.firm_count, settings))
     coefficients = quality.linear.coefficients - excess_shares * linear_gains
     without_thin, trusted_variances = _refit_regions(quality, trusted_fit)
     log_costs = np.log(np.maximum(costs, costs.min(initial=1, where=costs > 0)))
@@ -193,7 +193,7 @@ def _limit_sources(
     # Without the dominant sources, the level rests more on the prior and is less certain.
     gains = gains - (prior.offsets + weights @ gains) * remaining_variances / prior.variances
     gains += np.minimum(_LEVEL_VARIANCE_PENALTY * (remaining_variances - full_variances), _MAX_LEVEL_PENALTY)
-    pair_limit = _compute_pair_limit(len(precisions), settings)
+    pair_limit = compute_pair_limit(len(precisions), settings)
     share_limits = ((precisions > 0).mean(axis=0) / _CREDIBLE_FIRM_SHARE) ** 2
     joint_limits = np.maximum(settings.max_prior_deviations * np.sqrt(prior.variances), share_limits)
     joint_limits += low_evidence_weights * (_THIN_PRIOR_DEVIATIONS * np.sqrt(prior.variances) - joint_limits)
@@ -201,17 +201,17 @@ def _limit_sources(
     return np.asarray(np.maximum(_compute_excess(gains, weights, pair_limit), joint_excess))
 
 
-def _compute_pair_limit(firm_count: int, settings: PolicySettings) -> float:
+def compute_pair_limit(firm_count: int, settings: PolicySettings) -> float:
     return settings.influence_limit * max(_LARGE_FIRM_COUNT / firm_count, 1) ** 2
 
 
 def _compute_excess(gains: Floats, weights: Floats, limits: Floats | float) -> Floats:
     """Return the part of the positive `gains` [K, M] that is not accepted."""
     gains = np.maximum(gains, 0)
-    return np.asarray(gains * _compute_excess_shares(weights @ gains**2, limits))
+    return np.asarray(gains * compute_excess_shares(weights @ gains**2, limits))
 
 
-def _compute_excess_shares(mean_squares: Floats, limits: Floats | float) -> Floats:
+def compute_excess_shares(mean_squares: Floats, limits: Floats | float) -> Floats:
     """Return the share [M] of a gain that is not accepted, given its mean square over the traffic.
 
     It is 0 within `limits`. At twice the limit, half the limit remains, so a larger claim earns less.

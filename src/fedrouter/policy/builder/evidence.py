@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Mapping, Sequence
 from concurrent.futures import Executor
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from itertools import repeat
 from typing import Any
 
@@ -11,7 +11,7 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means
@@ -60,6 +60,8 @@ class Evidence:
     is_reused: NDArray[np.bool_]  # By firm; its summary was made for an earlier round than the latest.
     has_token_costs: NDArray[np.bool_]  # [M]; the costs are the output tokens at the registered list price.
     bills: Bills  # Of the models that have token costs.
+    # The entries that have a listed tag, with the indices of the stacked centroids, the pool and the list of tasks.
+    tagged_cells: NDArray[Any] = field(default_factory=lambda: np.empty(0, PERIOD_SUM_DTYPE))
     unpriced_models: frozenset[str] = frozenset()  # Some firm has stated that it does not know their cost.
 
 
@@ -72,8 +74,9 @@ def is_evidence_thin(sample_counts: NDArray[Any], firm_counts: NDArray[Any]) -> 
 
 
 def stack_summaries(
-    summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int], executor: Executor
-) -> Evidence:
+    summaries: Iterable[Summary], models: Sequence[ModelSpec], sample_weights: Mapping[str, int], executor: Executor,
+    tasks: Sequence[str] = (),
+) -> Evidence:  # fmt: skip
     """Validate and stack `summaries`. Models are matched by name, and those outside `models` are ignored."""
     ordered = _sort_summaries(summaries)
     firms = np.repeat(np.arange(len(ordered)), [summary.sizes.size for summary in ordered])
@@ -89,10 +92,14 @@ def stack_summaries(
 
     def convert_batch(first_firm: int) -> dict[str, NDArray[Any]]:
         batch = ordered[first_firm : first_firm + _BATCH_FIRM_COUNT]
-        parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name)))
+        parts = list(map(_list_pool_entries, batch, starts[first_firm:], repeat(indices_by_name), repeat(tasks)))
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
-        return _convert_entries(np.frombuffer(b"".join(parts), PERIOD_SUM_DTYPE), credits, token_costs, prices)
+        entries = np.frombuffer(bytearray().join(parts), PERIOD_SUM_DTYPE)
+        if len(tagged_cells := entries[entries["task"] > 0]):
+            entries["task"] = 0
+            entries = merge_entries(entries)
+        return _convert_entries(entries, credits, token_costs, prices) | {"tagged_cells": tagged_cells}
 
     batches = list(executor.map(convert_batch, range(0, len(ordered), _BATCH_FIRM_COUNT)))
     columns = executor.map(np.concatenate, ([batch[name] for batch in batches] for name in batches[0]))
@@ -120,8 +127,10 @@ def stack_summaries(
     )
 
 
-def _list_pool_entries(summary: Summary, first_centroid: int, indices_by_name: Mapping[str, int]) -> bytes:
-    """Validate `summary`. Return its records for the pool's models, with the round's centroid and model indices."""
+def _list_pool_entries(
+    summary: Summary, first_centroid: int, indices_by_name: Mapping[str, int], tasks: Sequence[str]
+) -> bytes:
+    """Validate `summary`. Return its records for the pool's models, with the round's indices and task numbers."""
     try:
         summary.validate()
     except InvalidSummaryError as error:
@@ -129,6 +138,9 @@ def _list_pool_entries(summary: Summary, first_centroid: int, indices_by_name: M
     entries = summary.list_entries()
     indices = np.array([indices_by_name.get(name, -1) for name in summary.models])[entries["model"]]
     entries["centroid"], entries["model"] = entries["centroid"] + first_centroid, indices
+    entries["task"] = np.array([0, *(tasks.index(name) + 1 if name in tasks else 0 for name in summary.tasks)])[
+        entries["task"]
+    ]
     return (entries if (indices >= 0).all() else entries[indices >= 0]).tobytes()
 
 

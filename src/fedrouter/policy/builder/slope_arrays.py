@@ -13,7 +13,7 @@ from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.regions import Spectrum
 
 # A feature is kept if it moves the mean model's score by this standard deviation.
-_MIN_FEATURE_EFFECT = 0.01
+MIN_FEATURE_EFFECT = 0.01
 # Beyond their isotropic noise, single queries have about this multiple of the centroids' variance within regions.
 _QUERY_VARIANCE_RATIO = 3.0
 
@@ -49,7 +49,7 @@ def create_slope_arrays(
     deviations = np.sqrt(spectrum.query_variance + _QUERY_VARIANCE_RATIO * variances)[:, None]
     terms = np.concatenate([*parts, feature_map @ curvature_directions], axis=2) * deviations
     effects, components = np.linalg.eigh((terms @ terms.mT).mean(axis=0) / design.model_count)
-    feature_count = min(np.count_nonzero(effects > _MIN_FEATURE_EFFECT**2), settings.max_table_feature_count)
+    feature_count = min(np.count_nonzero(effects > MIN_FEATURE_EFFECT**2), settings.max_table_feature_count)
     components = components[:, ::-1][:, :feature_count]
     vectors, scales = quantize_features((components / deviations).T @ spectrum.directions)
     coefficients = np.pad(components.T @ terms / scales, ((0, 1), (0, 0), (0, 0))).astype(np.float32)

@@ -53,6 +53,8 @@ class LegalWorld:
     model_count: int | None = None
     # The probability that a firm pays 50% to 90% of the list price for a model that it has tried.
     discount_share: float = 0.0
+    # Whether logs have the column `task`.
+    has_tasks: bool = False
 
     def __post_init__(self) -> None:
         if not 1 <= self.min_row_count <= self.max_row_count:
@@ -161,6 +163,7 @@ class LegalFirm:
             self.get_labels(matter) if matter and has_labels else (None, None)
             for matter, has_labels in zip(matters, is_labeled, strict=True)
         ]
+        tasks = {"task": pa.array(TASKS).take(queries.tasks)} if self.world.has_tasks else {}
         return pa.table(
             {
                 "query_id": [f"q{round_index}-{row}" for row in range(len(rows))],
@@ -172,6 +175,7 @@ class LegalFirm:
                 "output_tokens": output_tokens,
                 "client": pa.array([client for client, _ in labels], pa.string()),
                 "matter": pa.array([matter for _, matter in labels], pa.string()),
+                **tasks,
             }
         )
 

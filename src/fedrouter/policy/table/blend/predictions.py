@@ -6,6 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.formats.table import TableData
+from fedrouter.formats.tasks import find_task_numbers
 from fedrouter.numerics.arrays import Floats
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
 from fedrouter.policy.table.reference import Estimates, compute_estimates
@@ -34,7 +35,11 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
     models = np.array([indices.get(name, -1) for name in blend.header.models], np.intp)[blend.model_indices]
     rows = np.flatnonzero(models >= 0)
     chunks = np.array_split(rows, len(rows) // _CHUNK_ROW_COUNT + 1)
-    parts = (compute_estimates(table, blend.queries[chunk], models=models[chunk]) for chunk in chunks)
+    tasks = find_task_numbers(blend.details.task_hashes if blend.details else np.zeros_like(models), table.header.tasks)
+    parts = (
+        compute_estimates(table, blend.queries[chunk], models=models[chunk], task_numbers=tasks[chunk])
+        for chunk in chunks
+    )
     estimates = Estimates(*(np.concatenate(column).ravel() for column in zip(*parts, strict=True)))
     table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
     values = estimates.quality, estimates.cost, estimates.output_cost, blend.quality[rows], blend.costs[rows]

@@ -24,7 +24,7 @@ class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
 
 
 class RowDetails(NamedTuple):
-    """The columns [n] that format version 2 added, and then the two of version 4. 0 stands for an unknown value."""
+    """The columns [n] that format version 2 added, and then the three of version 4. 0 stands for an unknown value."""
 
     input_tokens: NDArray[np.uint64]
     times_ms: NDArray[np.uint64]
@@ -34,14 +34,15 @@ class RowDetails(NamedTuple):
     matter_hashes: NDArray[np.uint64]
     output_tokens: NDArray[np.uint64]
     cached_tokens_plus_1: NDArray[np.uint64]
+    task_hashes: NDArray[np.uint64]
 
     def select_rows(self, selection: NDArray[Any]) -> "RowDetails":
         return RowDetails(*(column[selection] for column in self))
 
 
 # Version 3 has the layout of version 2, and more cautious margins.
-# Version 4 adds `label_sets` and _TOKEN_COLUMNS, each of which is stored only if it has a value.
-_TOKEN_COLUMNS = ("output_tokens", "cached_tokens_plus_1")
+# Version 4 adds `label_sets` and _OPTIONAL_COLUMNS, each of which is stored only if it has a value.
+_OPTIONAL_COLUMNS = ("output_tokens", "cached_tokens_plus_1", "task_hashes")
 _FORMAT = ContainerFormat("blend", b"FRBLEND\0", 4, BlendHeader, InvalidInputError)
 _EARLIER_FORMATS = {bytes([version, 0]): replace(_FORMAT, format_version=version) for version in (1, 2, 3)}
 _COLUMN_DTYPES: dict[str, Any] = {
@@ -87,7 +88,7 @@ class Blend:
         header, arrays = container.decode(content)
         detail_names = RowDetails._fields if container.format_version > 1 else ()
         if detail_names and "input_tokens" in arrays:
-            arrays = dict.fromkeys(_TOKEN_COLUMNS, np.zeros_like(arrays["input_tokens"])) | arrays
+            arrays = dict.fromkeys(_OPTIONAL_COLUMNS, np.zeros_like(arrays["input_tokens"])) | arrays
         if arrays.keys() - {"label_sets"} != {*_COLUMN_DTYPES, *detail_names}:
             raise InvalidInputError(f"blend has {len(arrays)} arrays, expected {[*_COLUMN_DTYPES, *detail_names]}")
         details = RowDetails(*map(arrays.pop, detail_names)) if detail_names else None
@@ -101,7 +102,7 @@ class Blend:
         container = replace(_FORMAT, format_version=self.format_version if self.details else 1)
         arrays = self._get_arrays().items()
         return container.encode(
-            self.header, {name: array for name, array in arrays if name not in _TOKEN_COLUMNS or array.any()}
+            self.header, {name: array for name, array in arrays if name not in _OPTIONAL_COLUMNS or array.any()}
         )
 
     def save(self, path: PathLike) -> None:
