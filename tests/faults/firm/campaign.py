@@ -157,8 +157,8 @@ def run_campaign(arguments):
         embedder = create_embedder_settings(world, simulation["base_url"])
         write_gateway_config(config_path, models, embedder, provider["base_url"], budgets, arguments)
         write_log(directory, world, simulation["embedding_space"])
-        # Without list prices, a table can put one model's cost above another's by more than the prompt cache saves.
-        pool = tuple(f"{model}={PRICES['input_price']}/{PRICES['output_price']}" for model in models)
+        suffix = f"={PRICES['input_price']}/{PRICES['output_price']}" if arguments.list_prices else ""
+        pool = tuple(model + suffix for model in models)
         settings = ClusterSettings(
             models=pool, worker_count=arguments.workers, replicated=arguments.replicated, gateway_count=2,
             embedding_space=simulation["embedding_space"], dimension=embedder.dimension,
@@ -190,6 +190,7 @@ def main():
     parser.add_argument("--gap-seconds", type=float, default=4, help="from a recovery to the next fault")
     parser.add_argument("--max-erasures", type=int, default=50, help="matters that are erased one after another")
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--list-prices", action="store_true", help="otherwise only gateway.toml states the prices")
     parser.add_argument("--firm-budget", type=float, default=1e9, help="in USD; a call costs about 4")
     parser.add_argument("--requests-per-second", type=float, default=30, help="to both gateways together")
     parser.add_argument("--stream-seconds", type=float, default=1, help="the mean duration of a stream")
