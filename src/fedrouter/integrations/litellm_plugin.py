@@ -37,7 +37,7 @@ from fedrouter.integrations.litellm_calls import (
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
-from fedrouter.integrations.rules.capabilities import ModelSettings
+from fedrouter.integrations.rules.capabilities import ModelSettings, list_stated_prices
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.restrictions import (
     FIELD_NAME,
@@ -114,6 +114,7 @@ class RoutingPlugin(CustomLogger):
             _convert_keywords(keywords, RoutingSettings, ""),
         )
         self._text_router = TextRouter(router, embedder, *settings)
+        router.set_prices([*router.settings.prices, *list_stated_prices(settings[0])])
         self._models, self._model_groups = dict(models), set(model_groups)
         self._text_router.provider_names = {name: model.split("/")[-1] for name, model in models.items()}
         self._pending_attempts: dict[str, PendingAttempt] = {}

@@ -28,6 +28,7 @@ from fedrouter.errors import (
 )
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import PathLike, create_private_directory, parse_path
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.decision import BatchDecision, Decision
@@ -47,6 +48,7 @@ from fedrouter.router.settings import (
     AuditFailurePolicy,
     NodeSettings,
     get_default_name,
+    parse_stated_prices,
 )
 from fedrouter.router.state.counters import create_counters
 from fedrouter.router.state.shared_state import SharedState
@@ -87,7 +89,8 @@ class Router:
 
     It is thread-safe and survives `fork`. All processes that use one `data_directory` form one node, with one
     version floor. The constructor waits up to `timeout_seconds` for a table, then raises RetryLaterError; with 0
-    it does not wait. The other keywords match the options of `fedrouter router serve`, except two. Nodes with the
+    it does not wait. The other keywords match the options of `fedrouter router serve`, except three. `prices` are
+    what the firm pays, as in `create_blend`. Nodes with the
     same `feedback_secret` accept feedback on each other's decisions; by default each has a random key. A server
     that reports metrics passes one row of `create_counters` as `counters`.
     """
@@ -105,6 +108,7 @@ class Router:
         exploration_rate: float = DEFAULT_EXPLORATION_RATE,
         max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE,
         blend_path: PathLike | None = None,
+        prices: Sequence[ModelSpec] = (),
         audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB,
         audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS,
         on_audit_failure: AuditFailurePolicy = "drop",
@@ -131,6 +135,7 @@ class Router:
             exploration_rate=exploration_rate,
             max_exploration_rate=max_exploration_rate,
             blend_path=None if blend_path is None else parse_path("blend_path", blend_path).absolute(),
+            prices=parse_stated_prices(prices),
             audit_size_mib=audit_size_mib,
             audit_retention_days=audit_retention_days,
             on_audit_failure=on_audit_failure,
@@ -196,6 +201,10 @@ class Router:
     def excluded_models(self) -> frozenset[str]:
         """The pool's models that the node may not choose, as of its latest call. `get_options` may read this."""
         return self._latest_engine.excluded_models
+
+    def set_prices(self, prices: Sequence[ModelSpec]) -> None:
+        """Replace `prices` within about a second. All processes of a node must state the same."""
+        self._loader.set_prices(parse_stated_prices(prices))
 
     def get_sync_state(self) -> SyncState:
         with self._mutex:

@@ -1,7 +1,7 @@
 """The settings of one routing node."""
 
 import socket
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 from numbers import Real
@@ -13,7 +13,7 @@ import msgspec
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import Credentials, load_credentials
-from fedrouter.formats.federation import Name
+from fedrouter.formats.federation import ModelSpec, Name, parse_model_pool
 from fedrouter.formats.files import BLEND_FILE_NAME
 from fedrouter.numerics.caching import cached_property
 
@@ -37,6 +37,16 @@ def get_default_name() -> str:
     return socket.gethostname()
 
 
+def parse_stated_prices(prices: Iterable[ModelSpec]) -> tuple[ModelSpec, ...]:
+    check_type("prices", prices, Iterable)
+    # One at a time, because a gateway may have more upstreams than a pool has models.
+    models = tuple(parse_model_pool([model])[0] for model in prices)
+    for model in models:
+        if model.input_price is None or model.output_price is None:
+            raise InvalidInputError(f"prices has model={model.name!r} without both input_price and output_price")
+    return models
+
+
 @dataclass(frozen=True, kw_only=True)
 class NodeSettings:
     """`docs/routing.md` describes each field under the name of its command-line option."""
@@ -51,6 +61,7 @@ class NodeSettings:
     exploration_rate: float = DEFAULT_EXPLORATION_RATE
     max_exploration_rate: float = DEFAULT_MAX_EXPLORATION_RATE
     blend_path: Path | None = None
+    prices: tuple[ModelSpec, ...] = ()  # What the firm pays. Only `Router` takes them.
     audit_size_mib: int = DEFAULT_AUDIT_SIZE_MIB
     audit_retention_days: int = DEFAULT_AUDIT_RETENTION_DAYS
     on_audit_failure: AuditFailurePolicy = "drop"

@@ -45,7 +45,7 @@ def shared_gateway(services, tmp_path_factory):
     """Serves `services.models`, which are in ascending order of price. The cheapest has a context of 16K tokens."""
     upstreams = {model: {"base_url": services.upstream.url} for model in services.models}
     upstreams[services.models[0]] |= {"context_tokens": 16_000, "api_key_variable": "MOCK_KEY"}
-    upstreams[services.models[0]] |= {"unsupported": ["audio", "logprobs"], "input_price": 100, "output_price": 1000}
+    upstreams[services.models[0]] |= {"unsupported": ["audio", "logprobs"], "input_price": 0.01, "output_price": 0.1}
     config_text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams})
     directory, environment = tmp_path_factory.mktemp("gateway"), {"MOCK_KEY": "provider-key"}
     with run_gateway(directory, services.federation, config_text, environment=environment) as gateway:

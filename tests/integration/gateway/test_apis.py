@@ -150,7 +150,7 @@ def test_feedback_needs_only_a_grade(gateway, upstream, fetch_decision, api, is_
     gateway.client.post("/feedback", body={"decision_id": decision["decision_id"], "quality": 0.5}, cast_to=object)
     (row,) = [row for row in read_feedback_rows(gateway.data_directory) if row["matter"] == matter]
     assert (row["client"], row["quality"], row["input_tokens"], row["output_tokens"]) == ("Acme", 0.5, 3, 2)
-    assert row["cost"] == pytest.approx((2 * 100 + 1 * 10 + 2 * 1000) / 1e6)
+    assert row["cost"] == pytest.approx((2 * 0.01 + 1 * 0.001 + 2 * 0.1) / 1e6)
     assert (row["cached_tokens"], row["cost_source"], row["price_version"]) == (1, "firm_price", None)
     assert b"Acme" not in upstream.requests[0][1]
 

@@ -49,11 +49,13 @@ def add_key(gateway, *arguments):
 def format_config(services, **settings):
     """The cheapest model is at "cloud", the second at "cloud" and "local", and the others at "local"."""
     cloud, local = ({"base_url": services.upstream.url, "provider": name} for name in ("cloud", "local"))
-    prices = {"input_price": 1000, "output_price": 1000, "cached_input_price": 1000}  # An answer costs 0.005.
-    upstreams = dict.fromkeys(services.models, local) | {services.models[0]: cloud | prices}
+    upstreams = dict.fromkeys(services.models, local) | {services.models[0]: cloud}
     upstreams[services.models[1]] = {
         "endpoints": [cloud | {"model": "second-cloud"}, local | {"model": "second-local"}]
     }
+    for rank, model in enumerate(services.models, 1):  # An answer of the cheapest costs 0.005.
+        prices = dict.fromkeys(("input_price", "output_price", "cached_input_price"), 1000 * rank)
+        upstreams[model] = upstreams[model] | prices
     upstreams["judge"] = {"endpoints": [cloud | {"model": "judge-cloud"}, local | {"model": "judge-local"}]}
     return format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams} | settings)
 

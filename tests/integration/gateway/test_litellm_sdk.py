@@ -429,6 +429,11 @@ for_each_stream = pytest.mark.parametrize(
 )
 
 
+def create_prices(services):
+    """The first model has PRICES, and stays the cheapest."""
+    return {model: dict.fromkeys(PRICES, rank * 1e4) for rank, model in enumerate(services.models, 1)}
+
+
 def create_stream_start(method):
     """Return the event that announces an answer, and events with 400 characters of content."""
     if method == "acompletion":
@@ -457,7 +462,7 @@ def send_call(runner, node):
 
 @for_each_stream
 def test_stream_has_the_providers_usage_before_it_ends(create_router, send_call, upstream, services, method, provider):
-    router, _ = create_router(provider=provider, model_settings={services.models[0]: PRICES})
+    router, _ = create_router(provider=provider, model_settings=create_prices(services))
     chunks, _, record = send_call(router, method, stream=True)
     assert (record.input_tokens, record.cached_tokens, record.output_tokens, record.is_estimate) == (3, 1, 2, False)
     if method == "acompletion":
@@ -474,7 +479,7 @@ def test_stream_without_the_providers_usage_is_an_estimate(create_router, send_c
         )
 
     upstream.handlers[model := services.models[0]] = refuse_stream_options
-    router, _ = create_router(model_settings={model: PRICES}, num_retries=0)
+    router, _ = create_router(model_settings=create_prices(services), num_retries=0)
     assert [send_call(router, stream=True)[2].is_estimate for _ in range(2)] == [True, True]
     assert upstream.requested_models == [model] * 3
 
@@ -556,7 +561,7 @@ def test_unsupported_messages_api_excludes_a_model(create_router, send_call, ser
 def test_cache_writes_are_priced_in_every_api(create_router, send_call, upstream, services, method):
     events = [event.replace(b"cache_read", b"cache_creation") for event in create_messages_answer("mock")[1]]
     upstream.handlers[services.models[0]] = reply_with_events(*events)
-    router, _ = create_router(provider="anthropic", model_settings={services.models[0]: PRICES})
+    router, _ = create_router(provider="anthropic", model_settings=create_prices(services))
     assert send_call(router, method, stream=True)[2].cost == pytest.approx((2 + 1.25 + 2) / 100)
 
 
@@ -624,7 +629,7 @@ def test_firms_prices_override_litellms(create_router, send_call, services, monk
 def test_stream_has_the_providers_own_cost(create_router, send_call, upstream, services):
     events = encode_chunk("mock", "one", "stop"), encode_chunk("mock", usage=USAGE | {"cost": 0.5}), DONE_EVENT
     upstream.handlers[services.models[0]] = reply_with_events(*events)
-    assert send_call(create_router(model_settings={services.models[0]: PRICES})[0], stream=True)[2].cost == 0.5
+    assert send_call(create_router(model_settings=create_prices(services))[0], stream=True)[2].cost == 0.5
 
 
 def test_error_that_quotes_stream_options_does_not_end_their_use(create_router, send_call, upstream, services):
@@ -759,7 +764,7 @@ def test_configured_cooldown_gives_a_restricted_request_a_retryable_error(create
 
 
 def test_batch_with_one_metadata_dictionary_records_every_answer(create_router, runner, upstream, services, node):
-    router, _ = create_router(model_settings={services.models[0]: PRICES})
+    router, _ = create_router(model_settings=create_prices(services))
     costs = [sum_costs(node.data_directory)]
     for models in (["auto"], ["auto", "auto", "backup", "auto"]):
         replies = runner.run(router.abatch_completion(models, MESSAGES, metadata={"fedrouter": {"client": "Acme"}}))

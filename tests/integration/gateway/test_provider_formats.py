@@ -78,7 +78,7 @@ def test_filtered_empty_answer_falls_back_is_billed_and_teaches_nothing(gateway,
     assert upstream.requested_models == list(services.models[:2]) * 4
     rows = create_report(gateway.data_directory, get_month(time.time())).rows
     (row,) = [row for row in rows if (row.model, row.matter) == (model, matter)]
-    assert (row.request_count, row.cost) == (0, pytest.approx(4 * 3 * 100 / 1e6))
+    assert (row.request_count, row.cost) == (0, pytest.approx(4 * 3 * 0.01 / 1e6))
     # Without another model, the caller gets the provider's reply.
     response = post_request(gateway, path, model, **fields)
     assert response.status_code == 200 and ("content_filter" in response.text or "refusal" in response.text)

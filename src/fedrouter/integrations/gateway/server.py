@@ -31,6 +31,7 @@ from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.reloading import ActiveConfig, ConfigReloader
 from fedrouter.integrations.gateway.settings import GatewayConfig
 from fedrouter.integrations.grading.judge import Judge, load_exclusions
+from fedrouter.integrations.rules.capabilities import list_stated_prices
 from fedrouter.integrations.shared_memory import get_circuit_memory
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
@@ -111,6 +112,7 @@ class GatewayServer:
         self._close_listeners()
         counters = self._metrics.start_worker(index, self._settings)
         keywords: dict[str, Any] = self._node_keywords | {"timeout_seconds": 0, "counters": counters}
+        keywords["prices"] = list_stated_prices(self._reloader.active.settings.upstreams)
         with Router(self._credentials_path, self._data_directory, feedback_secret=self._token, **keywords) as router:
             gc.freeze()
             gc.set_threshold(_GC_THRESHOLD)
@@ -120,8 +122,8 @@ class GatewayServer:
         def apply_config(config: ActiveConfig) -> None:
             settings = config.settings
             text_router.apply_settings(settings.upstreams, settings, config.upstreams)
+            router.set_prices(list_stated_prices(settings.upstreams))
             text_router.provider_names = {name: entries[0].upstream_model for name, entries in config.upstreams.items()}
-            text_router.embedder_provider = config.embedder_provider
             self._metrics.set_models(config.model_names)
             access.set_teams(settings.teams)
             completions.apply_config(config)

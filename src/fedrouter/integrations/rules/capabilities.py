@@ -1,7 +1,7 @@
 """Which models can serve a request: by declaration, and by the refusals of similar requests."""
 
 import functools
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 from typing import Annotated
 
 import msgspec
@@ -48,6 +48,14 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
             self, context_tokens=min(filter(None, (self.context_tokens, spec.context_tokens)), default=None),
             input_price=input_price, cached_input_price=cached_price, output_price=output_price,
         )  # fmt: skip
+
+
+def list_stated_prices(models: Mapping[str, ModelSettings]) -> list[ModelSpec]:
+    return [
+        ModelSpec(name, None, (), entry.input_price, entry.output_price, entry.cached_input_price)
+        for name, entry in models.items()
+        if entry.input_price is not None
+    ]
 
 
 def estimate_context_tokens(profile: RequestProfile) -> int:

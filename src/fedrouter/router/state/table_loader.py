@@ -5,21 +5,26 @@ import functools
 import logging
 import os
 import time
-from collections.abc import Container
+from collections.abc import Container, Iterable
+from dataclasses import replace
 from io import FileIO
 from pathlib import Path
 
+import msgspec
 import numpy as np
 
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidTableError, NotFoundError
 from fedrouter.firm_store import files
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.migrations.table_views import convert_to_version_2, limit_format_version
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import TableData, decode_table
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
+from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, list_segments, read_header
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
@@ -40,7 +45,7 @@ class ErasedBlendError(NotFoundError):
 class TableLoader:
     """Verifying, blending and packing would block a worker, so the follower does them once and stores the result.
 
-    The name of such a *prepared* file identifies the table and the state of the blend file.
+    The name of such a *prepared* file identifies the table, the state of the blend file and the node's own prices.
     """
 
     def __init__(self, settings: NodeSettings) -> None:
@@ -55,16 +60,22 @@ class TableLoader:
         self._loaded_path = self._prepared_path = ""
         self._loaded_table: RoutingTable | None = None
         self._unstored_blend: Blend | None = None
+        self.set_prices(settings.prices)
         self._load_stored_table = functools.lru_cache(8)(self._fetch_stored_table)
         self._load_served_table = functools.lru_cache(8)(
             functools.partial(load_served_table, settings.data_directory, settings.credentials)
         )
 
+    def set_prices(self, prices: Iterable[ModelSpec]) -> None:
+        """They replace those of the blend, and enter its digest and its stored copy, so their decisions replay."""
+        self._prices = {model.name: model for model in prices}
+        self._price_suffix = f"-{compute_digest(msgspec.json.encode(self._prices))[:16]}" if self._prices else ""
+
     def prepare_table(self, table: RoutingTable) -> None:
         """Make `load_table` fast for a verified table, and fetch its embedder."""
         self.embedders.fetch_files(table.header.embedder)
         self._prepared_path = path = self._get_prepared_path(table.version)
-        blend = self._read_blend()
+        blend = self._read_blend(table)
         # Blending takes about half a second, which a restart must not wait for.
         if blend and _read_prepared_table(path, table.version):
             return
@@ -82,15 +93,15 @@ class TableLoader:
         """Prepare the active table again if the blend file has changed. A full disk delays that."""
         self._store_blend()
         if self._prepared_path not in ("", self._get_prepared_path(version)):
-            self._read_blend()
+            self._read_blend(table := self._store.load_table(version)[0])
             self._store_blend()  # Without the copy, the blend's decisions could never be replayed.
-            self.prepare_table(self._store.load_table(version)[0])
+            self.prepare_table(table)
 
     def store_blend_copy(self, digest: str) -> None:
         """Raise OSError if a blend is in force without the copy that a replay needs, and the disk is still full."""
         if not _get_blend_path(self._settings.data_directory, digest).exists():
             self._store_blend()
-            self._read_blend()
+            self._read_blend(self._loaded_table)
             self._store_blend()
 
     def has_new_blend(self, version: int) -> bool:
@@ -100,8 +111,9 @@ class TableLoader:
 
     def load_table(self, version: int) -> RoutingTable:
         path = self._get_prepared_path(version)
-        table = _read_prepared_table(path, version)
-        table = table or _blend_table(self._store.load_table(version)[0], self._read_blend())
+        if (table := _read_prepared_table(path, version)) is None:
+            table = self._store.load_table(version)[0]
+            table = _blend_table(table, self._read_blend(table))
         self._loaded_path, self._loaded_table = path, table
         return table
 
@@ -138,20 +150,25 @@ class TableLoader:
         return None
 
     def _get_prepared_path(self, version: int) -> str:
-        return f"{self._prepared_directory}/{get_file_signature(self._blend_path) or 'shared'}-{version}"
+        signature = get_file_signature(self._blend_path) or "shared"
+        return f"{self._prepared_directory}/{signature}{self._price_suffix}-{version}"
 
-    def _read_blend(self) -> Blend | None:
+    def _read_blend(self, table: RoutingTable | None) -> Blend | None:
         """Also create or repair the copy that a replay needs after the file is replaced. Keep an erased copy."""
-        if not self._blend_path.exists():
-            return None
         try:
-            blend = load_blend(self._blend_path)
+            blend = load_blend(self._blend_path) if self._blend_path.exists() else None
         except InvalidInputError as error:
             _logger.error("blend is unreadable, so the shared table is served", extra={"error": str(error)})
-            return None
-        self._unstored_blend = blend
-        with contextlib.suppress(OSError):
-            self._store_blend()
+            blend = None
+        if table is not None and (prices := self._prices):
+            if blend is None or blend.header.embedding_space != table.embedding_space:
+                blend = create_empty_blend(table.embedding_space)
+            prices = {model.name: model for model in blend.header.prices} | prices
+            blend = replace(blend, header=msgspec.structs.replace(blend.header, prices=tuple(prices.values())))
+        if blend is not None:
+            self._unstored_blend = blend
+            with contextlib.suppress(OSError):
+                self._store_blend()
         return blend
 
     def _store_blend(self) -> None:

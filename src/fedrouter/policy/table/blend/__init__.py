@@ -14,11 +14,12 @@ from threadpoolctl import threadpool_limits
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
-from fedrouter.policy.table.blend.costs import apply_prices, correct_costs
+from fedrouter.policy.table.blend.costs import correct_costs
 from fedrouter.policy.table.blend.planning import add_uncertainty
 from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior
 from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows, predict_rows
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
+from fedrouter.policy.table.blend.stated_prices import apply_prices, price_unlisted_models
 from fedrouter.policy.table.blend.topics import add_preferences
 from fedrouter.policy.table.exploration import select_firm_bonuses
 
@@ -28,7 +29,8 @@ __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
 def apply_blend(table: TableData, blend: Blend) -> TableData:
     """Return `table` with the firm's preferences, margins, costs and own prices. The version stays the same."""
     with threadpool_limits(1):
-        return _apply_grades(blend, *apply_costs(table, blend))
+        table, rows, grades = apply_costs(table, blend)
+        return _apply_grades(blend, table, rows, grades) if len(blend.quality) else table
 
 
 def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Grades) -> TableData:
@@ -60,8 +62,9 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
     details = get_details(blend).select_rows(predictions.blend_rows)
     format_version = max(table.header.format_version, EXTENDED_FORMAT_VERSION)
     header = msgspec.structs.replace(table.header, blend_digest=blend.digest, format_version=format_version)
-    table = TableData(header, table.arrays)
-    table = apply_prices(correct_costs(table, predictions, details, blend.header.prices), blend.header.prices)
+    shared, prices = TableData(header, table.arrays), blend.header.prices
+    table = apply_prices(correct_costs(shared, predictions, details, prices), prices)
+    table = price_unlisted_models(table, shared, predictions, details, prices)
     return table, *select_grades(table, blend, predictions)
 
 

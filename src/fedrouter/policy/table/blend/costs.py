@@ -1,4 +1,4 @@
-"""What this firm pays: its stated prices, and the lengths, cache use and prices that its log shows."""
+"""What this firm pays: the lengths, cache use and prices that its log shows."""
 
 from collections.abc import Sequence
 from dataclasses import replace
@@ -6,13 +6,14 @@ from dataclasses import replace
 import msgspec
 import numpy as np
 
-from fedrouter.formats.federation import ModelSpec, PriceChange
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData, get_price_factors
 from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import invert_matrix, sum_pairwise
 from fedrouter.policy.table.blend.bills import MAX_COST_RATIO, MIN_FACTOR, BilledRows, fit_paid_factors
 from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows
 from fedrouter.policy.table.blend.rows import RowDetails
+from fedrouter.policy.table.blend.stated_prices import apply_prices
 from fedrouter.policy.table.pricing import get_cache_savings
 
 # Prior variances of relative differences from the table: of one model's costs, and of each factor that all share.
@@ -62,22 +63,6 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
         typical_input_tokens=arrays.typical_input_tokens * np.float32(length_factor),
     )
     return TableData(table.header, arrays)
-
-
-def apply_prices(table: TableData, prices: Sequence[ModelSpec]) -> TableData:
-    """Append each of `prices` to its model's price changes. Models without both list prices are skipped."""
-    prices_by_name, pool = {model.name: model for model in prices}, list(table.header.models)
-    changes = table.header.model_changes
-    for index, model in enumerate(pool):
-        if (own := prices_by_name.get(model.name)) and model.input_price and model.output_price:
-            factor = ((own.input_price or 0) / model.input_price + (own.output_price or 0) / model.output_price) / 2
-            time_ms = max([0, *(change.effective_time_ms for change in model.price_changes)])
-            change = PriceChange(
-                time_ms, min(max(factor, 1e-6), 1e6), own.input_price, own.output_price, own.cached_input_price
-            )
-            pool[index] = msgspec.structs.replace(model, price_changes=(*model.price_changes, change))
-            changes = tuple(entry for entry in changes if not (entry.is_billed and entry.model == model.name))
-    return TableData(msgspec.structs.replace(table.header, models=tuple(pool), model_changes=changes), table.arrays)
 
 
 def _estimate_cached_shares(table: TableData, rows: Predictions, details: RowDetails) -> Array | None:

@@ -132,6 +132,13 @@ class Blend:
         return {name: getattr(self, name) for name in names} | (self.details._asdict() if self.details else {})
 
 
+def create_empty_blend(space: EmbeddingSpace) -> Blend:
+    columns: dict[str, Any] = {name: np.zeros(0, dtype) for name, dtype in _COLUMN_DTYPES.items()}
+    columns["queries"] = np.zeros((0, space.dimension), np.int8)
+    details = RowDetails(*np.zeros((len(RowDetails._fields), 0), np.uint64))
+    return Blend(BlendHeader((), space), **columns, details=details)
+
+
 def load_blend(path: PathLike) -> Blend:
     try:
         return Blend.from_bytes(Path(path).read_bytes())
