@@ -40,6 +40,12 @@ The dearest call is in the store, so a restart gives the same answer. The price:
 In the closed-loop campaign, whose dearest call is 2% to 4% of a budget, refusals began at 97.3% to 99.9%. Its check had demanded 100% and set no upper limit, so it now checks both sides of the new rule.
 A review by a second model accepted that, and tightened the upper limit. It had allowed all growth of the dearest call since the budget was set, which in a first period is nearly a whole call. It now allows only that call's excess over the second dearest.
 
+That rule still refused a request whose *dearest* model did not fit, although a cheaper one did: with answers of 0.01 and 0.30, a budget of 0.80 stopped at 0.60. A refusal now states the
+largest amount that would fit, and the request is admitted again for the models below it, which reaches 0.80. A tool exchange and a stated `max_quality_loss` keep their models, and are refused instead.
+
+What remains is a call that is itself too large. With 3% left and a cheapest reservation of 5%, the answer may cost 1% or 5%, and only the provider knows which. Lowering the request's output limit to what
+remains would meet both bounds, but it would cut an answer that the caller then pays for.
+
 ## Admission comes before the decision
 
 A reservation depends on the model. Deciding first would leave an audit record for each refusal, and a decision that waits 60 s can name a model that has been blocked since.

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.errors import NoEligibleModelError
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.usage import Caller, UsageRecord, create_free_record
@@ -28,6 +29,8 @@ from fedrouter.integrations.rules.request_profile import RequestProfile, compute
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError
+from fedrouter.policy.decision import apply_defaults, find_models_beyond_limit
 from fedrouter.router.options import DecisionReason, RouteOptions
 
 # The budget reserves this for an answer whose request sets no limit.
@@ -103,6 +106,7 @@ class RoutedRequest(ModelChoice):
         Without `may_add_model`, only the other endpoints of the models that have been tried remain.
         """
         owner, result, self._may_add_model = self._owner, None, may_add_model
+        budget_error: BudgetExhaustedError | None = None
         await self.find_previous_turn()
         while result is None:
             # A request that no model can serve is refused before it is embedded.
@@ -114,9 +118,15 @@ class RoutedRequest(ModelChoice):
                 embedded_text = await owner.embed_messages(embedder, messages) if may_embed else (None, [])
                 self._embedding, self._text_records = embedded_text
                 self._space = embedder.embedding_space
-            reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
+            try:
+                reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
+            except BudgetExhaustedError as error:
+                self._restrict_to_budget(budget_error := error)
+                continue
             try:
                 result = self._decide(now := time.monotonic())
+            except NoEligibleModelError as error:
+                raise budget_error or error from None
             finally:
                 if result is None:
                     owner.usage.release_budget(reservation)
@@ -224,6 +234,21 @@ class RoutedRequest(ModelChoice):
         record = create_free_record("embedding", "", provider, self._options.client or "", self._options.matter or "")
         self._owner.usage.append_record(replace(record, **self.caller._asdict()))
         await self._owner.usage.wait_until_logged()
+
+    def _restrict_to_budget(self, error: BudgetExhaustedError) -> None:
+        """Allow only the models whose call fits the rest of the budget, or raise `error`."""
+        owner, models, turn = self._owner, self._capable_models, self.previous_turn
+        if turn and turn.model in models and (self.profile.is_tool_result or self.profile.has_provider_state()):
+            models = [turn.model]
+        elif (max_loss := self._options.max_quality_loss) is not None:
+            limits = apply_defaults(self._options.cost_weight, max_loss)
+            beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
+            models = [name for name in models if name not in beyond_names]
+        models = [name for name in models if name in owner.tariffs or name in owner.usage.highest_costs]
+        models = [name for name in models if self._compute_reservation(name) < error.max_amount]
+        if len(models) in (0, len(self._capable_models)):
+            raise error
+        self._options = replace(self._options, allowed_models=tuple(models))
 
     def _compute_highest_reservation(self) -> float:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""

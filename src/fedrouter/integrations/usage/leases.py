@@ -49,13 +49,17 @@ class _Account(msgspec.Struct, eq=False, gc=False):
 
 
 class Reservation(msgspec.Struct, eq=False, gc=False):
-    """`amount` is what one call can cost at most. `scope` is the one that has caused the `verdict`."""
+    """`amount` is what one call can cost at most. `scope` is the one that has caused the `verdict`.
+
+    After a refusal, a call with an amount below `max_amount` may still be admitted.
+    """
 
     accounts: dict[AccountKey, _Account]
     amount: float
     verdict: Verdict = Verdict.WAITING
     scope: str = ""
     is_held: bool = False
+    max_amount: float = 0.0
 
 
 class Renewal(NamedTuple):
@@ -170,6 +174,11 @@ class Leases:
             del self._waiting[reservation]
             if verdicts[key] is Verdict.SPENT:
                 reservation.verdict = Verdict.SPENT
+                reservation.max_amount = min(
+                    _compute_max_amount(account, states[key])
+                    for key, account in reservation.accounts.items()
+                    if verdicts[key] is Verdict.SPENT
+                )
             else:
                 self._set_held(reservation, True)
                 granted.append(reservation)
@@ -210,6 +219,11 @@ class Leases:
 def _compute_room(account: _Account, state: ScopeState) -> float:
     """Return how much this writer may hold beyond its spend."""
     return account.limit * (1 - _ROUNDING_SHARE) - state.other_claims - account.spent
+
+
+def _compute_max_amount(account: _Account, state: ScopeState) -> float:
+    rest = _compute_room(account, state) + state.other_held
+    return rest + _TOLERANCE_SHARE * account.limit if rest > 0 else 0.0
 
 
 def _decide_admission(account: _Account, state: ScopeState, amount: float) -> Verdict:

@@ -41,10 +41,11 @@ _logger = logging.getLogger(__name__)
 
 
 class BudgetExhaustedError(FedRouterError):
-    """A monthly budget that is a ceiling has too little left for the call."""
+    """A monthly budget that is a ceiling has too little left for the call. One below `max_amount` USD may fit."""
 
     code = "budget_spent"
     http_status = 402
+    max_amount = 0.0
 
 
 class UsageRecorder:
@@ -64,7 +65,7 @@ class UsageRecorder:
         self.budget_cost_weight = 0.0
         self.prices: Mapping[str, Prices] = {}
         self.highest_costs: dict[str, float] = {}
-        self.periodic_callback: Callable[[], object] = lambda: None  # Called by the syncing thread.
+        self.periodic_callback: Callable[[bool], object] = lambda is_offline: None  # Called by the syncing thread.
 
     def set_firm_budget(self, monthly_budget: float | None, is_ceiling: bool = True) -> None:
         self._firm_budget = monthly_budget
@@ -220,7 +221,8 @@ class UsageRecorder:
         scope = reservation.scope
         budget = f"monthly_budget={writer.leases.limits.get(scope)}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
         if reservation.verdict is Verdict.SPENT:
-            raise BudgetExhaustedError(f"{budget} is spent")
+            (error := BudgetExhaustedError(f"{budget} is spent")).max_amount = reservation.max_amount
+            raise error
         if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:
             is_offline = not (writer.can_renew() and writer.may_lease)
             cause = "the firm store cannot renew its lease" if is_offline else "calls in progress may spend the rest"
@@ -252,7 +254,7 @@ class UsageRecorder:
             with contextlib.suppress(FedRouterError, OSError):
                 writer.compact_log(self._erasure_log.get_erased_set())
             with contextlib.suppress(FedRouterError, OSError):
-                self.periodic_callback()
+                self.periodic_callback(writer.is_offline)
             first_sync_event.set()
             if self._stop_event.is_set():
                 return
