@@ -50,3 +50,17 @@ The lookup's time includes the commit, which a turn shares with its usage record
 
 With a shared store, every later turn asks it, also after a hit in memory: the same prompt may have been answered again elsewhere. Comparing the two ages was wrong at first, because the local one was taken before the query.
 One machine keeps the table in memory, so that no prompt's hash reaches its disk and no reply waits for SQLite. The file of IDs is gone.
+
+## A slow or failed store
+
+At 300 requests a second, the loss of one gateway doubled the other's load, and 4 turns there left their model although the store was up. A lookup that had failed, or was skipped
+after a commit had taken 2 s, counted as an unknown conversation. In the 12 s of a failover in the same run, over 100 more did, which the checker excused.
+
+| Option | Verdict |
+|---|---|
+| Route the turn anew at once | Costs no time, but another provider may refuse a tool result. That is a failed call that was not open on the lost machine |
+| Each turn waits for its own 30 s | In an outage of an hour, every turn of every agent loop would take 30 s |
+| **Wait only during the first 30 s of an outage** (chosen), and 5 s if only the prompt cache is at stake | A failover costs time, and a long outage costs what it did before |
+
+After the store returns, a turn from the outage is still on the other gateway. Asking which writers are behind was tried first, but a lost machine stays behind for an hour. A miss is now repeated for 10 s.
+Only the most specific key ends the wait: the first version took the hash of the prompt, which another conversation on this machine shared, and its test got the wrong model.

@@ -4,7 +4,9 @@ One machine's processes share a hash table in memory. The firm store has the key
 shared, for a day also the keys that depend on a prompt. See journal/conversations.md.
 """
 
+import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -24,6 +26,11 @@ from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT
 
 _HALF_WORD_MASK = 2**32 - 1
 _PROMPT_KEY_SECONDS = 86_400
+# How long a turn waits for a slow or failed store. Another model may refuse a tool result, so that outlasts a failover.
+# Any other turn loses only its prompt cache. See journal/conversations.md.
+EXCHANGE_TIMEOUT_SECONDS, _CACHE_TIMEOUT_SECONDS, _RETRY_SECONDS = 30.0, 5.0, 0.25
+# After an outage, the other gateways have this long to reconnect and send their turns.
+_RECOVERY_SECONDS = 10.0
 # A nonzero tag has a second entry in the hash table, with the same time.
 _TAG_KEY_MASK = compute_key("tag")
 
@@ -36,6 +43,7 @@ class ConversationIndex:
         self._entries = open_shared_map(data_directory, "conversations")
         self._hashes_by_model: dict[str, int] = {}
         self._models_by_hash: dict[int, str] = {}
+        self._online_time, self._recovery_time = time.monotonic(), -math.inf
         self._lookup = SharedLookup[int, Turn](
             "conversations", lambda keys: store.run(conversations.find_turns, keys), TIMEOUT_TICK_COUNT
         )
@@ -66,8 +74,14 @@ class ConversationIndex:
 
     async def find_turn(self, keys: Sequence[int], has_identifiers: bool) -> PreviousTurn | None:
         """Return the latest turn under the first of `keys` that has any. Concurrent calls share a query."""
-        needs_store = self._store.is_shared or (has_identifiers and not any(map(self._find_local_turn, keys)))
-        stored_turns = await self._find_stored_turns(keys) if needs_store else {}
+        signed_keys = [_to_signed(key) for key in keys]
+        stored_turns: Mapping[int, Turn] = {}
+        if self._store.is_shared:
+            timeout_seconds = EXCHANGE_TIMEOUT_SECONDS if has_identifiers else _CACHE_TIMEOUT_SECONDS
+            is_known = self._find_local_turn(keys[0]) is not None
+            stored_turns = await self._find_shared_turns(signed_keys, 0 if is_known else timeout_seconds)
+        elif has_identifiers and not any(map(self._find_local_turn, keys)):
+            stored_turns = await self._find_lone_turns(signed_keys)
         for key in keys:
             turn = self._find_local_turn(key)
             if (stored := stored_turns.get(_to_signed(key))) and stored.model in self._hashes_by_model:
@@ -78,9 +92,11 @@ class ConversationIndex:
                 return turn
         return None
 
-    def repair_files(self) -> None:
-        """A read restores a deleted table, which a new process needs even while this one gets no request."""
+    def maintain_index(self, is_offline: bool) -> None:
+        """Call this about once a second, in a thread that may block."""
+        # A read restores a deleted table, which a new process needs even while this one gets no request.
         self._entries.get_entry(1)
+        self._record_store_state(is_offline)
         migrate_conversations(self._store, self._data_directory, self._hashes_by_model)
 
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
@@ -91,15 +107,36 @@ class ConversationIndex:
             )
         return None
 
-    async def _find_stored_turns(self, keys: Sequence[int]) -> Mapping[int, Turn]:
-        """Without the store, a conversation keeps its model only on the machine of its last turn."""
-        writer = self._usage.start_syncing()
-        if not (self._store.is_shared or writer.is_offline):
+    async def _find_lone_turns(self, keys: Sequence[int]) -> Mapping[int, Turn]:
+        if not (writer := self._usage.start_syncing()).is_offline:
             await writer.wait_for_commit(writer.start_commit())  # The hash table may have dropped a recent turn.
-        if not (self._store.is_shared and writer.is_offline):
-            with contextlib.suppress(FedRouterError):
-                return await self._lookup.find_values([_to_signed(key) for key in keys])
+        with contextlib.suppress(FedRouterError):
+            return await self._lookup.find_values(keys)
         return {}
+
+    async def _find_shared_turns(self, keys: Sequence[int], timeout_seconds: float) -> Mapping[int, Turn]:
+        """Wait while the first key may be out of reach. In an outage, the timeout counts from its start."""
+        writer = self._usage.start_syncing()
+        deadline = (self._online_time if writer.is_offline else time.monotonic()) + timeout_seconds
+        while True:
+            now = self._record_store_state(writer.is_offline)
+            if not writer.is_offline:
+                with contextlib.suppress(FedRouterError):
+                    turns = await self._lookup.find_values(keys)
+                    if now >= self._recovery_time or keys[0] in turns:
+                        return turns
+            if time.monotonic() >= deadline:
+                return {}
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    def _record_store_state(self, is_offline: bool) -> float:
+        """Return the present time."""
+        now = time.monotonic()
+        if is_offline:
+            self._recovery_time = now + _RECOVERY_SECONDS
+        else:
+            self._online_time = now
+        return now
 
 
 def _to_signed(key: int) -> int:

@@ -76,13 +76,13 @@ class TextRouter:
         self.flush_records = self.usage.flush_records
         self._answers = AnswerFinder(node.store, node.data_directory)
         self.conversations = ConversationIndex(node.store, node.data_directory, self.usage)
-        self.usage.periodic_callback = self.conversations.repair_files
+        self.usage.periodic_callback = self.conversations.maintain_index
         self.on_grade: Callable[[str, float], object] = lambda model, quality: None
         self.tariffs: dict[str, Tariff] = {}
         # The names that providers use for the models, where those differ from the pool's.
         self.provider_names: Mapping[str, str] = {}
         # The provider of a hosted embedder, which receives text too.
-        self.embedder_provider: str | None = None
+        self.embedder_provider = embedder.provider if embedder else None
         self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
         self.apply_settings(models, settings, {name: [ModelEndpoint(name)] for name in models})
 

@@ -6,7 +6,7 @@ import csv
 import itertools
 import json
 import shutil
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import httpx
 import psutil
@@ -203,6 +203,23 @@ def test_outage_lets_completions_go_on_and_refuses_grades(start_gateways, postgr
     assert sum_costs(None, store_url) == 22 * ANSWER_COST
     assert len(read_grades(store_url, tmp_path / "state")) == 22
     wait_until(lambda: run_statement(store_url, "SELECT count(*) FROM usage_writers WHERE NOT is_closed") == [(2,)])
+
+
+def test_tool_exchange_keeps_its_model_on_another_gateway_across_an_outage(
+    start_gateways, services, upstream, postgres_server, store_url
+):
+    (first, second), model, call_id = start_gateways(), services.models[2], "call_abcdefgh"
+    upstream.handlers[model] = reply_with_answer(call_id)
+    call = {"id": call_id, "type": "function", "function": {"name": "search", "arguments": "{}"}}
+    result = {"role": "tool", "tool_call_id": call_id, "content": "found"}
+    with ThreadPoolExecutor() as executor:
+        with stop_database(postgres_server, store_url):
+            fetch_decision(first, routing={"allowed_models": [model]})
+            future = executor.submit(
+                fetch_decision, second, [QUESTION, {"role": "assistant", "tool_calls": [call]}, result]
+            )
+            assert fetch_decision(second)["model"] != model and not wait([future], 1).done
+        assert (future.result()["model"], future.result()["reasons"]) == (model, ["held_for_tool_exchange"])
 
 
 def test_lone_gateway_joins_the_store_with_its_spend_and_grades(start_gateways, store_url, tmp_path):

@@ -8,7 +8,8 @@ from unittest import mock
 import pytest
 
 from fedrouter.firm_store import conversations, usage
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.integrations import conversation_index
 from fedrouter.integrations.conversation_index import ConversationIndex
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from tests.support.cluster import wait_until
@@ -73,3 +74,25 @@ def test_latest_turn_of_any_machine_wins_and_an_outage_leaves_the_own(open_index
     turns = store.run(conversations.find_turns, [ID_KEY])
     store.run(usage.delete_expired_rows, turns[ID_KEY].time + 2 * 86_400)
     assert store.run(conversations.find_turns, [ID_KEY, -1]) == turns
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_failed_lookup_is_repeated_and_a_long_outage_delays_no_later_turn(open_index, monkeypatch):
+    def fail_first_lookup(target, *arguments):
+        if target is conversations.find_turns and errors:
+            raise errors.pop()
+        return run(target, *arguments)
+
+    (first, first_recorder, _), (second, second_recorder, store) = open_index("a"), open_index("b")
+    first.record_turn({ID_KEY: 10}, [ID_KEY], "b")
+    first_recorder.start_syncing().commit_now()
+    errors, run = [StoreUnavailableError("the session's idle timeout has passed")], store.run
+    with mock.patch.object(store, "run", fail_first_lookup):
+        assert (find_turn(second, ID_KEY), errors) == (("b", 10, 0), [])
+    monkeypatch.setattr(conversation_index, "EXCHANGE_TIMEOUT_SECONDS", 0.5)
+    with stop_store(store):
+        wait_until(lambda: second_recorder.start_syncing().is_offline)
+        assert find_turn(second, ID_KEY) is None
+        with mock.patch.object(asyncio, "sleep", side_effect=AssertionError):
+            assert find_turn(second, ID_KEY) is None

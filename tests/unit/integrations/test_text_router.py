@@ -46,7 +46,7 @@ MESSAGES = [{"role": "user", "content": "word " * 600}]
 
 
 def create_slow_embedder(**attributes):
-    return SimpleNamespace(is_inline=False, word_filter=None, extract_text=str, **attributes)
+    return SimpleNamespace(provider=None, is_inline=False, word_filter=None, extract_text=str, **attributes)
 
 
 @pytest.mark.parametrize(
