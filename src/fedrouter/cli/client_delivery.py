@@ -7,8 +7,9 @@ import threading
 from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
+from fedrouter.client.logs.recipients import send_recipients
 from fedrouter.errors import FedRouterError
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
 from fedrouter.firm_store.erasures import add_erasures, find_missing_ids
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
 from fedrouter.router.client import RouterClient
@@ -27,7 +28,7 @@ class ErasureSender:
     ) -> None:  # fmt: skip
         self._log, self._list_directories = ErasureLog(state_directory), list_directories
         self._open_client, self._public_key = open_client, public_key
-        self._store = store
+        self._store, self._state_directory = store, state_directory
         self._get_inbox = functools.cache(ErasureInbox)
         self._cache: tuple[str | None, dict[str, ErasureEntry]] = None, {}
 
@@ -41,7 +42,7 @@ class ErasureSender:
             functools.partial(self._send_to_directory, path) for path in self._list_directories()
         ]
         errors = []
-        for send in (*senders, self._send_to_urls, self._send_to_store):
+        for send in (*senders, self._send_to_urls, self._send_to_store, self._send_recipients):
             try:
                 send()
             except (FedRouterError, OSError) as error:
@@ -80,6 +81,14 @@ class ErasureSender:
     def _send_to_store(self) -> None:
         if self._store is not None and (missing_ids := self._store.run(find_missing_ids, self._cache[1])):
             self._store.run(add_erasures, [self._cache[1][key] for key in missing_ids])
+
+    def _send_recipients(self) -> None:
+        """The list for counsel is that of the shared store, or else of the first node."""
+        if self._store is not None:
+            send_recipients(self._state_directory, self._store)
+        elif (directories := self._list_directories()) and not (directories[0] / SHARED_MARKER_NAME).exists():
+            with FirmStore(None, directories[0]) as store:
+                send_recipients(self._state_directory, store)
 
     def _send_to_urls(self) -> None:
         if self._open_client is not None:

@@ -50,6 +50,7 @@ class Embedder(abc.ABC):
     """
 
     is_inline = False
+    provider: str | None = None  # The host of a service that receives the texts.
 
     def __init__(
         self, embedding_space: EmbeddingSpace, model_dimension: int, word_filter: WordFilter | None = None

@@ -54,6 +54,7 @@ class EndpointEmbedder(ConfiguredEmbedder):
         headers, proxy = create_request_headers(settings.api_key_variable), _get_environment_proxy(url)
         context = create_client_tls_context(url.scheme == "https", settings.ca_certificate)
         self._url, self._name = str(url), f"the embeddings endpoint at {url.host}"
+        self.provider = url.host
         self._model = settings.deployment or settings.model
         self._header_lines, self._timeout_seconds = encode_headers(headers), settings.timeout_seconds
         self._client = httpx.Client(

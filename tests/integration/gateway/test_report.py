@@ -12,9 +12,11 @@ import httpx
 import pytest
 import yaml
 
+from fedrouter.embedders import EmbedderSettings, create_embedder
 from tests.support.browser import open_browser_page
 from tests.support.cluster import run_command, wait_until
-from tests.support.gateway import create_completion, read_feedback_rows
+from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_federation, run_gateway
+from tests.support.logs import create_question, write_config, write_json_lines
 from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_events, reply_with_json
 from tests.support.usage_history import MARKUP_CLIENT
 
@@ -59,6 +61,41 @@ def test_counsel_sees_every_provider_that_received_a_clients_text(services, star
         ("Acme", "judging"): {"judge": 3},
         ("Acme; Beta", "counting"): {"token_count": 1},
     }
+
+
+def test_counsel_sees_the_hosted_embedder_that_received_log_texts(services, upstream, store_url, tmp_path):
+    def list_counts(client):
+        output = run_command("gateway", "report", store_option, f"--client={client}", "--json")
+        return [(entry["provider"], entry["call_counts"]) for entry in json.loads(output.stdout)["recipients"]]
+
+    rows = [
+        {"query": create_question(index), "client": client, "model": "a", "quality": 0.5, "cost": 0.01}
+        for index, client in enumerate(("Acme", "Beta", "Walled Off") * 40)
+    ]
+    log_path, space = (
+        write_json_lines(tmp_path / "log.jsonl", rows),
+        create_embedder(EmbedderSettings(**services.embedder)).embedding_space,
+    )
+    config_path = write_config(tmp_path, f'exclude.clients = ["Walled Off"]\n{services.embeddings.config}')
+    (tmp_path / "data").mkdir()
+    store_option = f"--store-url={store_url}" if store_url else f"--data-directory={tmp_path / 'data'}"
+    with run_federation(tmp_path, ["a", "b"], space, 1) as federation:
+        federation.admin.set_firm_weight("firm-000", 80)
+        federation.firms[0].save(tmp_path / "firm.json")
+        state_options = f"--state-directory={tmp_path / 'state'}", f"--credentials={tmp_path / 'firm.json'}"
+        # The preview sends the texts, and the uploads find their vectors in the cache.
+        run_command("client", "preview", log_path, f"--log-config={config_path}", *state_options)
+        for _ in range(2):
+            federation.admin.open_round(600)
+            run_command("client", "upload", log_path, f"--log-config={config_path}", *state_options, store_option)
+            federation.admin.close_round()
+        config = {"embedder": services.embedder, "upstreams": {"a": {"base_url": upstream.url}}}
+        with run_gateway(tmp_path, federation, format_toml(config | ({"store_url": store_url} if store_url else {}))):
+            pass
+        assert list_counts("ACME") == list_counts("Beta") == [("127.0.0.1", {"embedding": 1})]
+        assert list_counts("Walled Off") == []
+        run_command("client", "erase", "--client=Beta", "--unattributed=keep", *state_options, store_option)
+    assert list_counts("Beta") == [] and list_counts("Acme")
 
 
 def test_partner_opens_the_page_with_a_key(services, start_gateway, upstream):

@@ -11,6 +11,7 @@ from numpy.typing import NDArray
 from fedrouter.client.erasure.erased_texts import EarlierErasedTexts
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.logs.labels import Labels, join_labels
+from fedrouter.client.logs.recipients import record_recipient
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import ConvertedBatch
 from fedrouter.client.logs.texts import extract_texts
@@ -30,10 +31,12 @@ class CachedTexts:
         erased_hashes: frozenset[int],
         space_names: Sequence[str],
         party_words: frozenset[str],
+        state_directory: Path | None = None,
     ) -> None:
         """`erased_hashes` are those of the erased texts, each in one of the spaces `space_names`."""
         self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
         self._spaces, self._party_words = list(map(EmbeddingSpace, space_names)), party_words
+        self._state_directory = state_directory
         self._erased_texts: set[str] = set()
         self._erased_text_hashes: set[int] = set()
 
@@ -81,6 +84,9 @@ class CachedTexts:
             cache.delete_outdated_vectors(set(texts.values()) - self._erased_texts)
             cache.record_identifiers(entries := _list_text_identifiers(batch))
             cache.record_earlier_identifiers(entries, self._spaces)
+            if (provider := self._embedder.provider) and self._state_directory:
+                new_rows = [row for row, text in texts.items() if not cache.has_text(text)]
+                record_recipient(self._state_directory, provider, _list_client_hashes(batch, new_rows))
             batch.rows.embeddings[list(texts)] = cache.embed_texts(
                 [*texts.values()], [batch.inputs[row] for row in texts]
             )
@@ -105,6 +111,12 @@ class CachedTexts:
             with EmbeddingCache(self._embedder, self._directory) as cache:
                 cache.delete_texts(self._erased_texts, self._spaces)
             self._erased_texts.clear()
+
+
+def _list_client_hashes(batch: ConvertedBatch, rows: list[int]) -> list[int]:
+    """The result has 0 if one of `rows` has no client."""
+    clients = batch.labels["client"]
+    return [*clients.hashes[np.isin(clients.rows, rows)].tolist(), *[0] * (not np.isin(rows, clients.rows).all())]
 
 
 def _list_text_identifiers(batch: ConvertedBatch) -> list[tuple[int, str]]:

@@ -247,7 +247,9 @@ class FileLog:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
         party_words = word_list.list_party_words() if word_list else frozenset()
         directory = directory or self._cache_directory
-        return CachedTexts(embedder, directory, self.erased_set.text_digests, space_names, party_words)
+        return CachedTexts(
+            embedder, directory, self.erased_set.text_digests, space_names, party_words, self._cache_directory
+        )
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
         return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)

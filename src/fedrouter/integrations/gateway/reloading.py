@@ -47,7 +47,6 @@ class ActiveConfig(NamedTuple):
     upstreams: dict[str, list[Upstream]]
     models_by_name: dict[str, str]
     client_rules: ClientRules
-    embedder_provider: str | None
     model_names: list[str]
 
 
@@ -71,9 +70,7 @@ def activate_config(settings: GatewayConfig, earlier_names: list[str]) -> Active
     if len(model_names) > MAX_MODEL_NAME_COUNT:
         raise InvalidInputError(f"over {MAX_MODEL_NAME_COUNT} upstreams have been configured since the start")
     models_by_name |= {name: name for name in upstreams}
-    return ActiveConfig(
-        settings, upstreams, models_by_name, ClientRules(settings.clients), embedder_provider, model_names
-    )
+    return ActiveConfig(settings, upstreams, models_by_name, ClientRules(settings.clients), model_names)
 
 
 class ConfigReloader:

@@ -19,6 +19,7 @@ from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import hash_text
 from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
+from fedrouter.client.logs.recipients import record_recipient, send_recipients
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.embedders.excerpts import create_excerpts
@@ -131,6 +132,10 @@ class Calibration:
         plan = plan_calibration(queries, query_count, names, erased_set, used_ids, stored.routed_counts, bool(table))
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         plan = plan.omit_queries(_find_restricted_queries(config, plan.list_queries()))
+        if (provider := source.embedder.provider) and not is_dry_run:
+            hashes = {value for query in plan.list_queries() for value in query.client_hashes or [0]}
+            record_recipient(state_directory, provider, hashes)
+            send_recipients(state_directory, node.store)
         # A dry run sends no text to a hosted embedder.
         if source.erased_set and not (is_dry_run and source.config.embedder and source.config.embedder.base_url):
             plan = plan.omit_queries(self._find_erased_queries(source, plan.list_queries()))
