@@ -31,7 +31,7 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | Partitions | A TCP proxy per node and store server, which holds bytes or closes in place of a reply | A packet filter, which needs root and cannot lose only a commit's reply |
 | Old disks | The kill waits until a block, an erasure, a revocation and a round have followed the copy | A fixed delay, after which the old disk may lack nothing |
 | Times | Three allowances for a busy machine: 10 s for a running worker to read a change that no command confirmed, 2 s to reconnect, 2 s for a judge's call in transit. A restarted node gets none | None at all. The product promises a polling rate, not a deadline |
-| The machine's own disk | A probe records each `fsync` over 2 s, which then counts as an outage of the store and permits `audit_failed` | Trusting the refusal's text. Three unrelated clusters once refused in the same 8 s, but a false stall would read the same |
+| The machine's own disk | A probe records each `fsync` over 2 s, which then counts as an outage of the store. One over 6 s permits `audit_failed`. A run fails if one stall lasts 20 s, or all cover a quarter of the load | Trusting the refusal's text: a false stall would read the same. Excusing stalls without a bound, as at first, under which a machine that always stalls passes |
 | A store from a backup | A subset of the checks, for what the nodes give back | Excusing each lost write in each check |
 
 ## Bugs in the product
@@ -42,6 +42,8 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | After a kill, 21 of 21 cut streams ended as normal HTTP replies | A request with `Connection: close` got no chunks, so the close marked the end |
 | Keys spent up to 20.52 of 18 around outages of the store | An offline worker admitted one call on any rest of a lease |
 | After that fix, still 20.52 of 18.10 | A key without an earlier call had no dearest call for the lease to cover |
+| Follow-ups left their model after a new table | The table [ignored the gateway's prices](stated-prices.md) |
+| 4 turns left their model as a killed gateway's calls moved to the other, with the store up | One failed or slow lookup counted as an unknown conversation |
 | After a restore of the store, 52 requests of spent keys waited 60 s for 503 instead of getting 402 | The restored spend was below the workers' own |
 
 ## Planted bugs
@@ -71,7 +73,7 @@ All ran on one 32-core virtual machine whose load average was 60 to 200.
 
 | Run | Completed calls | Result |
 |---|---|---|
-| Full load on the replicated store: 285 requests a second during the faults, up to 1,682 open streams, prompts up to 400 KB. A gateway lost its disk during a coordinator outage, and then the primary did | 34,337, with 7,508 grades | No call's cost and no grade was lost, and no budget exceeded. 33 audit records were lost, all within 5 s. The run failed for 3 follow-ups that left their model: a new table put its cost 2.3 to 6.7 above another's, more than the cache saved. The pool has had list prices since, and this run was not repeated |
+| Full load on the replicated store: 285 requests a second during the faults, up to 1,682 open streams, prompts up to 400 KB. A gateway lost its disk during a coordinator outage, and then the primary did | 34,337, with 7,508 grades | No call's cost and no grade was lost, and no budget exceeded. 33 audit records were lost, all within 5 s. The run failed for 3 follow-ups that left their model: a new table put its cost 2.3 to 6.7 above another's, more than the cache saved. The pool then got list prices, which hid the fault. They are now the option `--list-prices`, and [stated-prices.md](stated-prices.md) has the cause |
 | 22 random faults at 30 requests a second, before the disk probe existed | | Budgets, bills, grades, blocks, keys and erasures held. The machine's disk stalled for up to 19 s, which caused 1,470 refusals and moved one tool exchange. One upload crashed because the source tree was changed under it |
 | 8 faults on the replicated store, with a firm budget that ran out | | No violation |
 | A store from a backup, and then an empty one | | Versions, blocks, keys, erasures, audit records and the ledger survived. A repeat after the last fixes timed out at a load average of 200 |

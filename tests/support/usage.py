@@ -8,7 +8,6 @@ from sqlalchemy import delete, update
 
 from fedrouter.firm_store import conversations, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.usage.call_log import open_logs
@@ -54,9 +53,7 @@ def delete_stored_turns(data_directory):
         statement = delete(conversations.turns)
         with FirmStore(None, data_directory) as store:
             store.run(
-                conversations.TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)(
-                    lambda connection: connection.execute(statement).rowcount
-                )
+                conversations.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount)
             )
 
 

@@ -76,7 +76,11 @@ class SqliteDatabase:
     a statement with the execution option `is_erasure`.
     """
 
-    def __init__(self, path: Path, erased_tables: Collection[Table] = (), may_create: bool = False) -> None:
+    def __init__(
+        self, path: Path, erased_tables: Collection[Table] = (), may_create: bool = False,
+        busy_timeout_seconds: float = BUSY_TIMEOUT_SECONDS,
+    ) -> None:  # fmt: skip
+        self._busy_timeout_seconds = busy_timeout_seconds
         self._path, self._erased_tables, self._may_create = path.absolute(), erased_tables, may_create
         self._wal_path = f"{path.resolve()}-wal"
         self._lock_path = f"{path.resolve()}.lock"
@@ -100,7 +104,7 @@ class SqliteDatabase:
 
     def _connect(self) -> sqlite3.Connection:
         connection = sqlite3.connect(
-            self._uri, uri=True, timeout=BUSY_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
+            self._uri, uri=True, timeout=self._busy_timeout_seconds, isolation_level=None, check_same_thread=False
         )
         for pragma in _PRAGMAS:
             connection.execute(f"PRAGMA {pragma}")

@@ -34,6 +34,8 @@ STORE_FILE_NAME = "firm.sqlite"
 SHARED_MARKER_NAME = "shared-store"
 # Bounds the connections that one process opens for its event loop.
 THREAD_COUNT = 4
+# SQLite has no other server to try, and its lock is held through each flush, so a blocking call outwaits a disk stall.
+SQLITE_TIMEOUT_SECONDS = 60.0
 _SCHEMA_LOCK_NAME = "schema"
 _UNDEFINED_TABLE_STATE = "42P01"
 _EMPTY_TOPIC = Topic("core")
@@ -96,12 +98,13 @@ class FirmStore:
 
         After StoreUnavailableError the outcome is unknown, so `target` must be safe to repeat.
         """
-        return self._run_until(time.monotonic() + target.timeout_seconds, target, *args, **kwargs)
+        timeout_seconds = target.timeout_seconds if self.is_shared else SQLITE_TIMEOUT_SECONDS
+        return self._run_until(time.monotonic() + timeout_seconds, target, *args, **kwargs)
 
     def submit(
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> Future[ResultT]:
-        """`run` in one of the store's threads. The wait for a thread counts toward the timeout."""
+        """`run` in one of the store's threads, under `target`'s timeout also on SQLite. The wait for one counts."""
         deadline = time.monotonic() + target.timeout_seconds
         return self._executor.submit(lambda: self._run_until(deadline, target, *args, **kwargs))
 
@@ -133,7 +136,7 @@ class FirmStore:
     def _create_database(self) -> Database:
         if not self._url:
             assert self._data_directory is not None
-            return SqliteDatabase(self._data_directory / STORE_FILE_NAME, may_create=True)
+            return SqliteDatabase(self._data_directory / STORE_FILE_NAME, (), True, SQLITE_TIMEOUT_SECONDS)
         if not self._url.startswith(("postgresql://", "postgres://")):
             raise InvalidInputError("store_url must start with postgresql://; omit it to use SQLite")
         # Importing psycopg takes 0.1 s, which a process on SQLite avoids.
@@ -164,7 +167,7 @@ class FirmStore:
             self._check_schema(topic, "read", _get_remaining_seconds(deadline))
             return 0.0
         start_time = time.monotonic()
-        self._check_schema(topic, "exclusive", LONG_TIMEOUT_SECONDS)
+        self._check_schema(topic, "exclusive", max(LONG_TIMEOUT_SECONDS, deadline - start_time))
         return time.monotonic() - start_time
 
     def _check_schema(self, topic: Topic, lock: LockMode, timeout_seconds: float) -> None:

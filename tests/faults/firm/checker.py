@@ -12,7 +12,7 @@ import numpy as np
 from tests.faults.checker import check_anomalies, check_history
 from tests.faults.firm import service_checks, usage_checks
 from tests.faults.firm.history import JUDGE_MODEL, Delivery, Grade, LedgerUpload, load_firm_history
-from tests.faults.firm.timeline import Timeline
+from tests.faults.firm.timeline import Timeline, get_duration
 from tests.faults.history import Fault, StoreRestore
 
 
@@ -54,7 +54,7 @@ def describe_load(timeline):
         "lost_audit_records": sum(
             c.decision_id not in timeline.final_state.audit_records for c in timeline.decided_calls
         ),
-        "disk_stall_seconds": round(sum(stall.end_time - stall.start_time for stall in timeline.disk_stalls)),
+        "disk_stall_seconds": round(sum(map(get_duration, timeline.disk_stalls))),
         "calls_that_avoided_a_model": sum(bool(call.avoided_models) for call in calls),
         "incomplete_calls": dict(failures.most_common()),
         "grade_statuses": dict(Counter(grade.status for grade in timeline.get_events(Grade))),
@@ -72,6 +72,7 @@ CHECKS = (*usage_checks.CHECKS, *service_checks.CHECKS, check_activity, check_an
 RESTORE_CHECKS = (
     usage_checks.check_report_counts_each_record_once,
     service_checks.check_only_calls_on_a_failed_machine_fail,
+    service_checks.check_disk_stalls_are_bounded,
     service_checks.check_versions_never_fall,
     service_checks.check_rebooted_nodes_serve_the_firms_version,
     service_checks.check_blocks_hold,

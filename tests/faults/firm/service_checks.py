@@ -4,8 +4,8 @@ import math
 
 import numpy as np
 
-from tests.faults.firm.history import JUDGE_MODEL, Grade, LedgerUpload
-from tests.faults.firm.timeline import overlaps
+from tests.faults.firm.history import JUDGE_MODEL, STORE_ROLE, Grade, LedgerUpload
+from tests.faults.firm.timeline import get_duration, overlaps
 from tests.faults.firm.usage_checks import may_lack_lease
 from tests.faults.history import Event
 from tests.faults.timeline import find_decreases, group_by
@@ -15,6 +15,12 @@ MAX_LOST_AUDIT_SECONDS = 5
 _JUDGE_TRANSIT_SECONDS = 2
 # A fault ends when each node has polled the store. The node's other workers reconnect by themselves.
 _RECONNECTION_SECONDS = 2
+# A node refuses a decision after 8 s. The probe can notice a stall late, and a busy disk recovers gradually.
+_MIN_REFUSING_STALL_SECONDS = 6
+# A tool result waits for 30 s of an outage. Reconnecting takes some of that.
+_MAX_AWAITED_OUTAGE_SECONDS = 25
+# Stalls excuse violations, so a history with more of them proves too little.
+_MAX_STALL_SECONDS, _MAX_STALL_SHARE = 20, 0.25
 
 
 def is_overloaded(call):
@@ -30,9 +36,8 @@ def check_only_calls_on_a_failed_machine_fail(timeline):
         if call.status == 401:
             is_expected = call.user in revocations and call.end_time > revocations[call.user].start_time
         elif call.status == 503 and call.error.startswith("audit_failed:"):
-            is_expected = overlaps(
-                call, timeline.disk_stalls + timeline.list_interruptions(call.node), _RECONNECTION_SECONDS
-            )
+            stalls = [stall for stall in timeline.disk_stalls if get_duration(stall) >= _MIN_REFUSING_STALL_SECONDS]
+            is_expected = overlaps(call, stalls + timeline.list_interruptions(call.node), _RECONNECTION_SECONDS)
         elif call.status == 422:
             is_expected = _may_be_blocked(timeline, blocks, call, call.required_model)
         elif call.status == 503 and call.error.startswith(("usage_failed:", "budget_reserved:")):
@@ -50,7 +55,10 @@ def check_cut_streams_do_not_look_complete(timeline):
 
 
 def check_conversations_and_tool_exchanges_keep_their_model(timeline):
-    """While a gateway cannot reach the store, only the machine of the previous turn must remember it."""
+    """While a gateway cannot reach the store, only the machine of the previous turn must remember it.
+
+    A tool exchange must also outlast a short outage of the store itself, if the machine of its previous turn survives.
+    """
     blocks = _list_blocks(timeline)
     for call in (call for call in timeline.decided_calls if call.previous_id):
         previous = timeline.calls[call.previous_id]
@@ -61,8 +69,26 @@ def check_conversations_and_tool_exchanges_keep_their_model(timeline):
         span = Event(start_time=previous.start_time, end_time=call.end_time)
         is_same_machine = call.node == previous.node and not overlaps(span, timeline.list_disk_losses(call.node))
         isolations = timeline.list_isolations(call.node) + timeline.list_isolations(previous.node)
+        if call.kind == "tool_result" and not overlaps(span, timeline.list_interruptions(previous.node)):
+            isolations = [
+                event
+                for event in isolations
+                if getattr(event, "role", STORE_ROLE) != STORE_ROLE or get_duration(event) > _MAX_AWAITED_OUTAGE_SECONDS
+            ]
         if is_same_machine or not overlaps(span, isolations, _RECONNECTION_SECONDS):
             yield f"{call} left the model of {previous}"
+
+
+def check_disk_stalls_are_bounded(timeline):
+    start_times = [call.start_time for call in timeline.gateway_calls]
+    start_time, end_time, stall_seconds = min(start_times), max(start_times), 0
+    for stall in timeline.disk_stalls:
+        seconds = max(min(stall.end_time, end_time) - max(stall.start_time, start_time), 0)
+        stall_seconds += seconds
+        if seconds > _MAX_STALL_SECONDS:
+            yield f"{stall} excuses {seconds:.0f} s of the load, expected <= {_MAX_STALL_SECONDS}"
+    if stall_seconds > _MAX_STALL_SHARE * (end_time - start_time):
+        yield f"stalls excuse {stall_seconds:.0f} of {end_time - start_time:.0f} s, expected <= {_MAX_STALL_SHARE:.0%}"
 
 
 def check_versions_never_fall(timeline):
@@ -178,6 +204,7 @@ CHECKS = (
     check_only_calls_on_a_failed_machine_fail,
     check_cut_streams_do_not_look_complete,
     check_conversations_and_tool_exchanges_keep_their_model,
+    check_disk_stalls_are_bounded,
     check_versions_never_fall,
     check_rebooted_nodes_serve_the_firms_version,
     check_blocks_hold,

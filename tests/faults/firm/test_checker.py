@@ -135,6 +135,7 @@ CORRUPTIONS = {
     ],
     "check_budgets_refuse_only_when_spent": [
         lambda example: example.change_event("setup", budgets={"user:limited": 10, "firm": 1e6}),
+        lambda example: example.change_event("setup", budgets={"user:limited": 2.5, "firm": 1e6}),
         lambda example: example.add_failure("refused", 200, 402),
     ],
     "check_acknowledged_grades_are_kept_once": [
@@ -156,6 +157,14 @@ CORRUPTIONS = {
         lambda example: example.change_event("revoked", user="ann"),
         lambda example: example.add_failure("refused", 200, 503, error="usage_failed: no lease"),
         lambda example: example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
+        lambda example: (
+            example.events.update(stall=DiskStall(**during(198, 201))),
+            example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
+        ),
+    ],
+    "check_disk_stalls_are_bounded": [
+        lambda example: example.events.update(stall=DiskStall(**during(40, 61))),
+        lambda example: example.events.update(first=DiskStall(**during(40, 55)), second=DiskStall(**during(70, 85))),
     ],
     "check_cut_streams_do_not_look_complete": [lambda example: example.change_event("interrupted", status=200)],
     "check_conversations_and_tool_exchanges_keep_their_model": [
@@ -164,6 +173,10 @@ CORRUPTIONS = {
         lambda example: (
             example.add_fault("store", "kill", "postgres", 15, 25),
             example.change_event("follow_up", model="c", node="g0"),
+        ),
+        lambda example: (
+            example.add_fault("store", "kill", "postgres", 50, 65),
+            example.change_event("tool_result", model="c"),
         ),
     ],
     "check_versions_never_fall": [lambda example: example.add_answer("late", 70, node="g1", table_version=1)],

@@ -23,6 +23,10 @@ _INTERRUPTING_KINDS = ("kill", "kill_child", "pause", "reboot", "old_disk", "emp
 _INTERRUPTING_KINDS += ("partitioned_disk_loss", "disk_loss_without_commands")
 
 
+def get_duration(event):
+    return event.end_time - event.start_time
+
+
 def overlaps(event, intervals, seconds_after=0):
     return any(event.end_time >= i.start_time and event.start_time <= i.end_time + seconds_after for i in intervals)
 

@@ -75,7 +75,7 @@ def check_budgets_refuse_only_when_spent(timeline):
         disturbed_scopes.discard("firm")
     for call in (call for call in timeline.gateway_calls if call.status == 402):
         if not any(
-            scope in disturbed_scopes or timeline.billed_costs[scope] + 2 * highest_costs[scope] >= budgets[scope]
+            scope in disturbed_scopes or timeline.billed_costs[scope] + highest_costs[scope] >= budgets[scope]
             for scope in budgets.keys() & list_scopes(call)
         ):
             yield f"no budget is spent for {call}"

@@ -5,6 +5,7 @@ import multiprocessing
 import socket
 import threading
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from sqlalchemy import Column, Integer, Table, Text, delete, func, insert, select
@@ -108,6 +109,25 @@ def test_event_loop_runs_during_a_transaction(firm_store):
         return await task
 
     assert asyncio.run(run_both())
+
+
+def test_sqlite_call_outwaits_a_stalled_writer_but_an_event_loop_does_not(tmp_path):
+    def hold_lock(connection):
+        locked_event.set()
+        release_event.wait(60)
+
+    locked_event, release_event = threading.Event(), threading.Event()
+    quick_append = TOPIC.procedure("exclusive", 0.5)(append_note.function)
+    with FirmStore(None, tmp_path) as first, FirmStore(None, tmp_path) as second, ThreadPoolExecutor() as executor:
+        assert second.run(quick_append) == 0
+        executor.submit(first.run, TOPIC.procedure("exclusive")(hold_lock))
+        assert locked_event.wait(60)
+        future = executor.submit(second.run, quick_append)
+        with pytest.raises(StoreUnavailableError):
+            asyncio.run(first.run_async(quick_append))
+        assert not wait([future], 1).done
+        release_event.set()
+        assert future.result() == 1
 
 
 def test_erasure_leaves_no_bytes_in_sqlite_files(tmp_path):

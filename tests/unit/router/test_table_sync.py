@@ -32,10 +32,15 @@ def shorten_retry_interval(monkeypatch):
 
 
 def get_version(router):
-    try:
-        return router.route(EMBEDDING).table_version
-    except RetryLaterError:
-        return None
+    """Return None if the node has no table. A refusal for a stalled disk says nothing of that, so it is repeated."""
+
+    def try_route():
+        try:
+            return [router.route(EMBEDDING).table_version]
+        except RetryLaterError as error:
+            return [] if error.code == "audit_failed" else [None]
+
+    return wait_until(try_route)[0]
 
 
 def serve_version(publisher, open_router, version):
