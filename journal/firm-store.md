@@ -55,15 +55,31 @@ candidate for every erasure. At 35,000 records a second, ten million decisions a
 
 Importing SQLAlchemy adds 0.27 s to the 1.3 s that a node's imports took under that load, also on a lone node.
 
-## What the store did not make needless
+## A stalled disk
 
-The plan was to delete the copies in `/dev/shm`. Each has a history that still needs it:
+SQLite holds its write lock through the flush. With every `fsync` delayed to the end of a stall of 8 s, a transaction that only waited for that lock, or opened a connection, gave up after its 3 s, so a command exited 75.
+A test's set-up had got a longer timeout for that, which hid it. The 3 s exist so that a caller moves to PostgreSQL's next primary, and SQLite has none. A blocking call there now waits for 60 s. A request keeps its short timeout.
 
-| File | Lone node | With a shared store |
+## What the store made needless
+
+| Deleted | Replaced by |
+|---|---|
+| `usage.sqlite3`, the spend snapshot and the budget's state | The topics `usage`, `leases` and `budget`, on either store |
+| The file of conversations' IDs | The topic `conversations` |
+| With a shared store, the coordinator's copy of the blocks | The topic `controls`. Nodes went on sending that copy, although nothing of the store may go to the coordinator |
+| Links, `rsync`, a command for each node, and moving the state directory for an erasure | `--store-url` |
+
+The plan was to delete the copies in `/dev/shm` too. Each exists for a history in which the store is no witness: SQLite is restored, full or stalled together with the data directory, and PostgreSQL may be down.
+
+| Stays | Lone node | With a shared store |
 |---|---|---|
-| Second floor, table copy | A restart during a coordinator outage | A restart while the store is down |
+| Second floor and its table | A restart during a coordinator outage; a full data disk | A restart while the store is down; a full data disk |
 | Second block list and erasure log | A restored data directory | The same, while the store is down |
-| Third floor | A snapshot of `--floor-directory` | The same, while the store is down |
-| The coordinator's copy of the blocks; the client's delivery of erasures | A reboot on an old disk | Not needed, but it is the same code |
-
-So `router/` grew. What went is the procedure for users: links, `rsync`, a command for each node, and moving the state directory for an erasure.
+| Third floor, only with `--floor-directory` | A snapshot that holds both directories | The same, while the store is down |
+| The coordinator's copy of the blocks; the client's delivery of erasures | A reboot on an old disk | Not used |
+| Table of conversations | Keeps hashes of prompts off the disk | The machine's own turns while the store is down |
+| Table of circuits | Read for every request, and true only of this machine's network | The same |
+| Second usage log | Written only while the data disk is full or stalled | The same |
+| Ledger checkpoint | The state directory and the coordinator are both restored | The store is restored too |
+| `keys.json`, in the data directory | `firm.sqlite` alone is restored, and lacks a revocation | A restart while the store is down |
+| A lone node's table, blocks, audit log and grades as files | SQLite on the same disk proves nothing more, and doubles each write | They are the local log from which the store is filled |

@@ -161,6 +161,8 @@ def test_block_reaches_every_node_before_the_command_ends_and_names_a_paused_one
     assert all(model not in list_offered_models(get_first_answer(node)) for node in nodes)
     paused_node.send_signal(signal.SIGCONT)
     wait_until(lambda: get_first_answer(paused_node)["model"] != model)
+    firm.publisher.wait_for_polls(6)
+    assert not any(poll.node.blocks for poll in firm.publisher.polls)
 
     error = json.loads(
         run_command(

@@ -1,6 +1,6 @@
 """The models that the firm has blocked on one node, in a file that every process of the node watches.
 
-The follower keeps one copy beside the second floor and one at the coordinator, and adds those of a shared firm store.
+The follower keeps one copy beside the second floor and one at the coordinator, or else in a shared firm store.
 For each model, the latest change in any copy counts, so a restore lifts no block, and a change may start from an
 outdated copy. But the coordinator's copy lifts no block of a list that it has yet to confirm. A change writes both
 files on the node, so either can replace a damaged other one.

@@ -82,6 +82,7 @@ class Synchronizer:
         self._trusted = TrustedVersion()
         self._table: SignedTable | None = None
         self._has_delta_failed = False
+        self._coordinator_blocks: Blocks = {}
         # The coordinator's last stated time, and this machine's uptime then.
         self._coordinator_clock: tuple[int, float] | None = None
 
@@ -185,6 +186,9 @@ class Synchronizer:
         return table if table is not None and table.proof.version >= self._trusted.min_version else None
 
     def _read_blocks(self) -> Blocks:
+        """A shared store has the blocks, so the coordinator only gets back those from the node's time without one."""
+        if self._firm is not None:
+            return self._coordinator_blocks
         try:
             return self.block_list.read_blocks()
         except RetryLaterError:  # The node answers no request until the file is repaired, but its table stays current.
@@ -220,6 +224,7 @@ class Synchronizer:
         if reply.blocks:
             with self._lock_changes():
                 self.block_list.update_copies(reply.blocks)
+            self._coordinator_blocks = reply.blocks
         if reply.changes:
             self._save_change_log(self._change_log.extend(reply.changes))
         if reply.delta is not None and self._table is not None:

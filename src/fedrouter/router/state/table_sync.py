@@ -145,7 +145,7 @@ class TableFollower:
                     if self._erasures.needs_finish:
                         self._ensure_thread("erasures", self._erasures.finish_entries)
                     self._delete_old_files()
-                    if not self._synchronizer.block_list.update_copies():
+                    if not self._synchronizer.block_list.update_copies() and self._firm is None:
                         self._ensure_thread("blocks", self._back_up_blocks)
                 finally:  # An error above must not keep an erased blend in force.
                     if version := self._state.get_word(ACTIVE_VERSION):
