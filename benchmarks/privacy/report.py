@@ -58,11 +58,13 @@ def format_report(firms: Sequence[FirmScores]) -> str:
         for decoder, rates in zip(DECODERS, all_rates, strict=True):
             cells = " | ".join(f"{rate:.1%}" for rate in rates[:, 0])
             lines.append(f"| | Beats a decoy: {decoder} | {cells} | 50% ± {rates[:, 1].max():.1%} |")
+        # A decoder that loses to the decoys wins once it is inverted.
+        all_rates[..., 0] = np.maximum(all_rates[..., 0], 1 - all_rates[..., 0])
         maxima = zip(
             all_rates[..., 0].max(axis=0), (all_rates @ [1, _UPPER_LIMIT_ERROR_COUNT]).max(axis=0), strict=True
         )
         cells = " | ".join(f"{rate:.1%} ({limit:.1%})" for rate, limit in maxima)
-        lines.append(f"| | Best decoder (upper limit) | {cells} | |")
+        lines.append(f"| | Best decoder, also inverted (upper limit) | {cells} | |")
     lines += ["", "| Kind, in matters of 200 or more | Decoded blindly | Control | Beats a decoy, best decoder |"]
     lines.append("|---" * 4 + "|")
     for kind in sorted({word.kind for words, _ in firms for word in words}):

@@ -384,6 +384,18 @@ def test_party_that_is_named_after_a_term_is_removed_also_where_it_opens_a_sente
     assert all("landlord" in text for text in texts[:400])
 
 
+@pytest.mark.parametrize(("suffix", "matter"), [("for target", "Target v. Roe"), ("for Target and target", "7")])
+def test_partys_word_stays_in_other_matters_that_use_it_so_that_its_absence_is_no_hint(tmp_path, suffix, matter):
+    rows = create_scattered_rows("target") + create_rows(400) + create_rows(300, 2, suffix, matter=matter)
+    has_word = np.array(["target" in text for text in list_inputs(open_text_log(tmp_path, rows))])
+    assert has_word[:30].mean() > 0.5 and has_word[430:].mean() == pytest.approx(30 / 430, abs=0.05)
+
+
+def test_opponent_that_many_matters_have_in_their_labels_is_removed_everywhere(tmp_path):
+    rows = [row | {"matter": f"Target v. {row['client']}"} for row in create_scattered_rows("target")]
+    assert open_text_log(tmp_path, create_rows(400) + rows).word_list.uses["target"].removal_reason.value == "party"
+
+
 def test_term_that_many_matters_capitalize_stays(tmp_path):
     assert all("Landlord" in text for text in list_inputs(open_text_log(tmp_path, create_rows(400, 0, "of Landlord"))))
 

@@ -191,7 +191,7 @@ class FileLog:
                 )
                 convert = partial(convert_words, self._create_converter(part, (), space))
                 for _, (texts, digests, labels) in part.map_batches(request, convert, selection):
-                    counts.add_parties(labels)
+                    counts.add_labels(labels)
                     counts.add_texts(texts, digests)
 
         self.fill_totals("word-counts", counts, add_segments, (), space)

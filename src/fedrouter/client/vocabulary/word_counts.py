@@ -3,7 +3,7 @@
 journal/firm-word-list.md has the options and the measurements.
 """
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -19,13 +19,16 @@ from fedrouter.client.vocabulary.word_list import (
 from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
 from fedrouter.embedders.words import NAME_BIT_COUNT
+from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.numerics.arrays import Array
 
+_LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 # A word is concentrated if this many clients or matters hold most of its uses...
 _TOP_COUNT = 3
 # ... and use it this many times as often as the other texts do.
 _MIN_RATE_RATIO = 3
-# A party's word, such as "bank", stays if this share of the labeled texts outside its top labels uses it.
+# A party's word, such as "bank", stays if this share of the labeled texts outside its top labels uses it, or if that
+# many texts do in clients and matters that neither capitalize it nor have it in their labels.
 _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
 # A word with fewer uses is removed. That needs a log with this many distinct texts.
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
@@ -48,16 +51,26 @@ class WordCounts:
         # By each name of an unlabeled text. The last row counts the texts.
         self._counts_by_name = np.zeros((word_count + 1, NAME_BIT_COUNT), np.int64)
         self._sparse_text_count = np.zeros(1, np.int64)
-        self._is_party, self._is_forced = np.zeros((2, word_count), np.bool_)
+        # By client and by matter, a bit for each bucket in which a word may be a party.
+        self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
+    def add_labels(self, labels: Iterable[str]) -> None:
+        """Record that the words of each client or matter are parties in its own texts."""
+        for label, words in self._find_words(labels):
+            for buckets, kind in zip(self._party_buckets, _LABEL_KINDS, strict=True) if words else ():
+                buckets[words] |= np.uint64(1 << hash_identifier(kind, label) % BUCKET_COUNT)
+
     def add_parties(self, names: Iterable[str], is_forced: bool = False) -> None:
-        """With `is_forced`, the words are removed even if they are terms or in wide use."""
-        words = (word for name in self._word_filter.encode_texts(list(names)) for word in split_words(name.decode()))
-        indices = (self._lexicon.indices.get(fold_word(word)) for word in words)
-        is_selected = np.isin(self._lexicon.folded_words, [index for index in indices if index is not None])
-        self._is_party |= is_selected
-        self._is_forced |= is_selected & is_forced
+        """These may be parties in any text. With `is_forced`, even terms and words in wide use are removed."""
+        words = [word for _, words in self._find_words(names) for word in words]
+        self._party_buckets[:, words] = np.iinfo(np.uint64).max
+        self._is_forced[words] |= is_forced
+
+    def _find_words(self, names: Iterable[str]) -> Iterator[tuple[str, list[int]]]:
+        for name, content in zip(names := list(names), self._word_filter.encode_texts(names), strict=True):
+            indices = (self._lexicon.indices.get(fold_word(word)) for word in split_words(content.decode()))
+            yield name, [index for index in indices if index is not None]
 
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
         """A text with the digest of an earlier one is skipped."""
@@ -127,8 +140,15 @@ class WordCounts:
         keep_rates = np.stack([clients.compute_keep_rates(False), matters.compute_keep_rates(is_suspect)], axis=1)
         keep_rates[is_general[used]], is_ordinary = 1, np.zeros_like(is_general)
         is_ordinary[used] = clients.is_ordinary & matters.is_ordinary & names.is_ordinary
+        party_buckets = self._party_buckets[:, lexicon.folded_words]
+        is_in_label = party_buckets[:, used, None] >> np.arange(BUCKET_COUNT, dtype=np.uint64) & 1 == 1
+        # Removing such a word from all texts would show the party by its absence.
+        has_other_use = clients.has_other_use(is_in_label[0])
+        has_other_use &= matters.has_other_use(is_in_label[1] | (self._name_counts[used, :-1] > 0))
+        is_ordinary[used] |= has_other_use
         # Where a word is mostly capitalized, its lower case is probably a name too, even if the glossary has it.
         is_named = self._name_counts[used] >= np.maximum(self._use_counts[1, used], 1)
+        is_named[:, :-1] |= is_in_label[1] & (has_other_use & ~is_term[used])[:, None]
         is_concentrated, is_rare = np.zeros_like(is_general), (use_counts < _MIN_USE_COUNT) & ~is_general
         is_concentrated[used] = np.any(keep_rates.max(axis=2) == 0, axis=1)
         np.minimum(keep_rates[:, 1], matters.thin_buckets(is_named), out=keep_rates[:, 1])
@@ -137,15 +157,16 @@ class WordCounts:
             # Without an earlier vocabulary, the texts of so small a log would lose most of their words.
             is_rare &= earlier_common_words is not None
             is_rare &= ~np.isin(lexicon.word_hashes, np.frombuffer(earlier_common_words or b"", "<u4"))
+        is_party = party_buckets.any(axis=0)
         conditions = {
-            RemovalReason.PARTY: (self._is_party & ~is_term & ~is_ordinary) | self._is_forced,
+            RemovalReason.PARTY: (is_party & ~is_term & ~is_ordinary) | self._is_forced[lexicon.folded_words],
             RemovalReason.CAPITALIZED: (name_counts >= np.maximum(use_counts, 1)) & ~is_ordinary & ~is_term,
             RemovalReason.CONCENTRATED: is_concentrated,
             RemovalReason.RARE: is_rare,
         }
         reasons = [None, *conditions]
         reason_indices = np.select(list(conditions.values()), list(range(1, len(reasons))))
-        words, is_listed = list(lexicon.indices), (use_counts > 0) | (self._is_party & ~lexicon.is_capitalized)
+        words, is_listed = list(lexicon.indices), (use_counts > 0) | (is_party & ~lexicon.is_capitalized)
         uses = {
             words[index]: WordUse(reasons[reason_indices[index]], int(use_counts[index]))
             for index in np.flatnonzero(is_listed).tolist()
@@ -193,6 +214,12 @@ class _Concentration:
         )
         # A repeat client or opponent is in a dozen matters, and an ordinary word in a part of all.
         self.is_ordinary &= 2 * np.count_nonzero(ranked_uses, axis=1) > np.count_nonzero(text_counts[:-1])
+
+    def has_other_use(self, is_party: Array) -> Array:
+        """Return whether several labeled buckets outside `is_party` [word, bucket] use each word."""
+        use_counts = self._use_counts[:, :-1] * ~is_party
+        is_spread = np.count_nonzero(use_counts, axis=1) > _TOP_COUNT
+        return np.asarray(is_spread & (use_counts.sum(axis=1) >= _MIN_ORDINARY_USE_COUNT))
 
     def compute_keep_rates(self, is_suspect: Array | bool) -> Array:
         """Return [word, bucket]. The concentrating buckets and the unlabeled texts keep a word at the others' rate.
