@@ -98,15 +98,15 @@ def wait_until_ready(url, timeout_seconds=120):
 
 
 @contextlib.contextmanager
-def open_federation(texts_path=None):
+def open_federation(texts_path=None, model_count=None):
     """Start the benchmark's cluster. The first use runs a round; delete build/routing-benchmark to repeat that.
 
     With `texts_path`, the federation has the default embedder, and there is a blend of its largest firm.
     """
     for load_kernel in SERVER_KERNELS:  # Otherwise the first nodes would be measured while they compile.
         load_kernel()
-    world = create_world(seed=101, scale=LOG_SCALE)
-    directory = BUILD_DIRECTORY / ("text-cluster" if texts_path else "cluster")
+    world = create_world(seed=101, scale=LOG_SCALE, model_count=model_count)
+    directory = BUILD_DIRECTORY / f"{'text-' * bool(texts_path)}cluster{model_count or ''}"
     keywords = {"embedder": "default"} if texts_path else {"embedding_space": world.embedding_space.name}
     if not (directory / "benchmark-node.json").exists():
         shutil.rmtree(directory, ignore_errors=True)

@@ -36,6 +36,7 @@ from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import (
     AUDIT_FAILURE_COUNT,
     REFUSAL_END_NS,
+    REQUESTED_VERSION,
     assign_model_counters,
     load_decision_counting,
 )
@@ -148,6 +149,14 @@ class DecisionEngine:
             table.version, table.embedding_space, table.header.models, allowed_models, table.region_count,
             table.blend_digest, table.header.tasks,
         )  # fmt: skip
+
+    def check_version(self, table: RoutingTable, options: SharedOptions) -> None:
+        """Call this before any other check against the table, whose error would end the call of a failover client."""
+        if (version := options.min_table_version or 0) > int(self._counters[REQUESTED_VERSION]):
+            self._counters[REQUESTED_VERSION] = min(version, table.version + 1)
+        if table.version < version:
+            message = f"table_version={table.version} is below min_table_version={version}"
+            raise RetryLaterError(message, "table_too_old")
 
     def check_vector_options(self, options: SharedOptions) -> None:
         """Call this for a request with vectors that the caller has computed."""
@@ -332,7 +341,7 @@ class DecisionEngine:
         self._snapshot, self._blocked_models = snapshot, controls.blocked_models
 
     def _convert_options(self, table: RoutingTable, options: SharedOptions) -> Array:
-        options.check_version(table.version)
+        self.check_version(table, options)
         *limits, allowed_mask, _ = table.parse_parameters(
             options.cost_weight, options.min_quality, options.max_cost, options.allowed_models, False,
             options.max_quality_loss,
@@ -344,7 +353,7 @@ class DecisionEngine:
     def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self.embedder = self._loader.embedders.get_embedder(table.header)
         self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
-        self._parameters_by_key = {}
+        self._parameters_by_key, self._counters[REQUESTED_VERSION] = {}, 0
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         self._retired_mask = self._state.get_retired_mask(table.version)
         self._node_mask &= ~(table.get_allowed_mask(self._blocked_models) | self._retired_mask)

@@ -8,7 +8,7 @@ from typing import Any, TypedDict
 import msgspec
 import numpy as np
 
-from fedrouter.errors import InvalidInputError, RetryLaterError
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import Name
 
 
@@ -29,13 +29,6 @@ class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     client: Name | None = None
     matter: Name | None = None
     task: Name | None = None
-
-    def check_version(self, table_version: int) -> None:
-        """Call this before any other check against the table, whose error would end the call of a failover client."""
-        if table_version < (self.min_table_version or 0):
-            raise RetryLaterError(
-                f"table_version={table_version} is below min_table_version={self.min_table_version}", "table_too_old"
-            )
 
 
 class RouteOptions(SharedOptions, frozen=True, kw_only=True):

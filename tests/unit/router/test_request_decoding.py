@@ -162,7 +162,7 @@ def test_deeply_nested_body_is_refused():
 )
 def test_invalid_url_parameters_are_refused(query):
     with pytest.raises(InvalidInputError):
-        decode_raw_batch(memoryview(bytes(12)), query, 5, 3)
+        decode_raw_batch(memoryview(bytes(12)), query, 3)
 
 
 def decode_batch(body):

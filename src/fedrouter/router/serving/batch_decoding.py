@@ -122,10 +122,9 @@ def _decode_base64(body: memoryview, position: int, parts: list[bytes]) -> Gener
     return position + 1
 
 
-def decode_raw_batch(body: memoryview, query: bytes, table_version: int, dimension: int) -> Batch:
+def decode_raw_batch(body: memoryview, query: bytes, dimension: int) -> Batch:
     """`body` is rows of float32, and then one uint32 for each row for each of TOKEN_FLAGS that the URL sets."""
     options, row_dimension, has_input_tokens, has_cached_tokens = decode_query_options(query)
-    options.check_version(table_version)
     # Without it, one row of 512 values would read as two of 256.
     if body and row_dimension != dimension:
         message = f"the raw form needs the URL parameter dimension, which must be the table's {dimension}"

@@ -13,7 +13,12 @@ from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, get_json_head
 from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.serving.batch_decoding import decode_json_batch, decode_raw_batch, is_raw_batch
+from fedrouter.router.serving.batch_decoding import (
+    decode_json_batch,
+    decode_query_options,
+    decode_raw_batch,
+    is_raw_batch,
+)
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state.counters import RequestCounters
 from fedrouter.router.text_records import TextRecord, embed_and_record
@@ -114,14 +119,15 @@ class BatchRouter:
         engine = self._engine
         table = engine.get_table()
         if is_raw_batch(head):
+            engine.check_version(table, decode_query_options(head.query)[0])
             rows, options, input_tokens, cached_tokens = decode_raw_batch(
-                body, head.query, table.version, table.embedding_space.dimension
+                body, head.query, table.embedding_space.dimension
             )
         else:
             rows, options, input_tokens, cached_tokens = yield from decode_json_batch(
                 body, table.embedding_space.dimension
             )
-            options.check_version(engine.get_table().version)
+            engine.check_version(engine.get_table(), options)
         embedder, embeddings, text_records = None, rows, list[TextRecord]()
         # Between two steps, a new table may come into force, and with it another embedder.
         while True:

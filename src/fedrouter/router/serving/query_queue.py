@@ -202,7 +202,7 @@ class QueryQueue:
             await self._audit_log.wait_until_finished(replies.first_sequence)
             return self._confirm_replies(replies).content
         embedder, request = None, decode_route_request(body)
-        request.check_version(table.version)
+        engine.check_version(table, request)
         query = Query(request, request.query)
         if request.query is None:
             query.embedding = np.frombuffer(decode_embedding(request.embedding, table.embedding_space.dimension), "<f4")

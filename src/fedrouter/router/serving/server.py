@@ -29,6 +29,7 @@ from fedrouter.router.state.counters import START_COUNT, RequestCounters, check_
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.shared_state import SharedState
 from fedrouter.router.state.sync_state import get_sync_state
+from fedrouter.router.state.table_hold import TableHold
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.state.table_sync import TableFollower
 
@@ -64,8 +65,10 @@ class RouterServer:
         choose_key(settings)  # Cached before the fork, so that a replacement worker does not wait for it.
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)
-        self._follower = TableFollower(settings, self._state, self._loader.prepare_table, self._loader.refresh_blend)
         self._counters = create_counters(worker_count)
+        self._follower = TableFollower(
+            settings, self._state, self._loader.prepare_table, self._loader.refresh_blend, TableHold(self._counters)
+        )
         with skip_blas_import():
             warm_up_kernels(SERVER_KERNELS)
         # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.

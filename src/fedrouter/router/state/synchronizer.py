@@ -37,6 +37,7 @@ from fedrouter.router.state.shared_state import (
     read_stored_word,
     write_stored_word,
 )
+from fedrouter.router.state.table_hold import TableHold
 from fedrouter.router.state.table_store import SignedTable, TableStore, save_changed_file
 from fedrouter.router.state.version_floor import open_floors, open_volatile_floor, raise_floors
 from fedrouter.router.state.version_rules import TrustedVersion, derive_trusted_version
@@ -61,8 +62,9 @@ class Synchronizer:
         prepare_table: Callable[[RoutingTable], None],
         lock_changes: Callable[[], AbstractContextManager[None]],
         firm: StoreFollower | None = None,
+        hold: TableHold | None = None,
     ) -> None:
-        self._firm = firm
+        self._firm, self._hold = firm, hold
         self._settings = settings
         self._state = state
         self._prepare_table = prepare_table
@@ -265,6 +267,8 @@ class Synchronizer:
 
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
+        if self._hold is not None:
+            self._hold.start_timeout()
         # Persist first: otherwise a restart could load a version below one already served.
         try:
             self.store.save_table(version, table.table.to_bytes())
@@ -289,7 +293,9 @@ class Synchronizer:
         self._trusted = TrustedVersion(version, table.proof, is_confirmed=True)
         self._state.repair_words()
         self._state.confirm_floor_directory()
-        if version > self._state.get_word(ACTIVE_VERSION):
+        if version > (active_version := self._state.get_word(ACTIVE_VERSION)):
+            if self._hold is not None:
+                self._hold.wait_for_release(active_version)
             self._state.set_word(ACTIVE_VERSION, version)
             _logger.info("table activated", extra={"table_version": version})
 

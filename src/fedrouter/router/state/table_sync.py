@@ -31,6 +31,7 @@ from fedrouter.router.state.shared_state import (
     SharedState,
 )
 from fedrouter.router.state.synchronizer import Synchronizer
+from fedrouter.router.state.table_hold import TableHold
 
 _POLL_WAIT_SECONDS = 10.0
 _RETRY_SECONDS = 1.0
@@ -58,6 +59,7 @@ class TableFollower:
         state: SharedState,
         prepare_table: Callable[[RoutingTable], None],
         maintain_table: Callable[[int], None] = lambda version: None,
+        hold: TableHold | None = None,
     ) -> None:
         """`prepare_table` is called with each stored table before it becomes active, and may refuse it.
 
@@ -67,7 +69,7 @@ class TableFollower:
         self._settings = settings
         self._state = state
         self._firm = StoreFollower(settings, state) if settings.store.is_shared else None
-        self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes, self._firm)
+        self._synchronizer = Synchronizer(settings, state, prepare_table, self._lock_changes, self._firm, hold)
         self._erasures = ErasureFollower(settings)
         self._lock_files: dict[Path, FileIO] = {}
         self._heartbeat = self._silent_interval_count = 0

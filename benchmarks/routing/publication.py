@@ -1,0 +1,46 @@
+"""Latency around publications: busy nodes with a blend, and one `AsyncRouterClient` that sends batches of texts.
+
+Each node has one CPU, and the client the remaining ones. Batches let one client process load several nodes.
+"""
+
+import argparse
+import contextlib
+import os
+import tempfile
+from pathlib import Path
+
+from benchmarks.routing.failover import Load
+from benchmarks.routing.failover_local import measure_phases
+from benchmarks.routing.federation import TOKEN, open_federation
+from benchmarks.routing.load import BUILD_DIRECTORY
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--texts", type=Path, required=True)
+    parser.add_argument("--models", type=int, help="by default the pool has 14")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--rate", type=float, default=70_000, help="decisions per second")
+    parser.add_argument("--batch-size", type=int, default=32)
+    parser.add_argument("--seconds", type=int, default=8, help="of each phase")
+    parser.add_argument("--repeats", type=int, default=3)
+    arguments, cpus = parser.parse_args(), sorted(os.sched_getaffinity(0))
+    phases = [("cold start", 2, None), ("steady", arguments.seconds, None)]
+    phases += [("new table", arguments.seconds, "publish")] * arguments.repeats
+    with open_federation(arguments.texts, arguments.models) as federation, contextlib.ExitStack() as stack:
+        table_path = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY)), "table")
+        table_path.write_bytes(federation.admin.download_table(federation.get_latest_version()))
+        nodes = [
+            stack.enter_context(federation.run_node(1, f"--blend={federation.blend_path}", cpus=[cpu]))
+            for cpu in cpus[: arguments.nodes]
+        ]
+        load = Load(
+            [node.url for node in nodes], TOKEN, None, table_path, cpus[arguments.nodes :], arguments.rate,
+            sum(seconds for _, seconds, _ in phases), arguments.batch_size, texts=arguments.texts,
+            blend=federation.blend_path,
+        )  # fmt: skip
+        measure_phases(federation, nodes, load, phases)
+
+
+if __name__ == "__main__":
+    main()
