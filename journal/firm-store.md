@@ -51,7 +51,7 @@ added its own decisions. The other nodes searched that copy's identifiers again,
 Erasing 9,090 of 909,000 records took 113 s under the profiler, of which 54 s compared every record with every erased query in the search for unattributed ones. An audit record with
 another client's label can never be one, so it is now skipped, and the command takes 26 s. The rest is six passes over the store: loading, hashing each decision ID, and converting the
 queries. An index of labels per chunk was not built. A chunk holds a second of mixed traffic, so a client with 1% of 100 requests a second is in 63% of them, and one unlabeled request makes a chunk a
-candidate for every erasure. At 35,000 records a second, ten million decisions a day for 30 days take over two hours, so a firm of that size needs a shorter retention or a scan of the labels alone.
+candidate for every erasure. At 35,000 records a second, ten million decisions a day for 30 days take over two hours, so [indexes were built after all](erasure-index.md).
 
 Importing SQLAlchemy adds 0.27 s to the 1.3 s that a node's imports took under that load, also on a lone node.
 

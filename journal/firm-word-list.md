@@ -114,7 +114,7 @@ Three leaks appeared on seed 2 and in tests. The shares are of the uses of a fac
 A party that is named after a common word showed through its lowercase spellings (66% at 200 queries, ± 4.6). A word is now also thinned in
 each matter that mostly capitalizes it, even a word of the glossary. On seed 301 (24 firms of up to 6,000 rows), the hint of absence is gone: 42% and 45% at 200 and 1,000 queries.
 But the best of seven decoders still finds such a party 61% and 57% of the time (± 3.4). The probable cause is that the scenario also names parties after the allowlist's terms, such as
-"Tenant", which pass capitalized and are now exempt. That stays open. Removing a row's own label words from it would close it where labels are names.
+"Tenant", which pass capitalized and are now exempt. [The last section](#parties-that-are-named-after-common-words) closes that.
 
 With only feedback (the same seed and sizes), a fact beats a decoy 53% and 54% of the time at 200 and 1,000 queries (± 2.3), where it was 75% and 89%.
 Without labels too, it is 53% for both. Parties of 1,000 queries reach 57% and 58% (± 3.4), as do case numbers, which no vector holds, so these runs cannot decide a target of 55%.
@@ -138,3 +138,29 @@ that only ever grow would be simpler, but would miss a relabeled row, and a repe
 | The ledger keeps hashes of the 4,096 most frequent words that a large log kept unthinned | Chosen, at most 16 KB. In a small log, any other word needs 6 uses |
 
 An erasure empties that set, because a word can be frequent only in the erased rows. Until the log is large again, every rare word outside the glossary is then removed.
+
+## Parties that are named after common words
+
+Decoders need hundreds of firms to resolve two points. So I tuned on a direct measure: the share of a matter's embedded texts with its party's word, less that share in the other texts (seed 2, 12 firms of 3,000 rows).
+
+| Queries in the matter | 5 | 20 | 50 | 200 | 1,000 |
+|---|---|---|---|---|---|
+| A party named after an everyday word | 3% | 1% | 1% | 0% | 0% |
+| After a term, before | 73% | 66% | 72% | 72% | 70% |
+| After a term, now | 9% | 6% | 1% | 1% | 0% |
+
+Removing a row's own label words would have helped only the firms whose labels are names. A table of the capitalized words of each matter would have been a second mechanism. Instead, a term's capitalized spelling
+is a word of its own, which loses its exemption if half of its uses stand inside a sentence. The existing rules then remove or thin it. "Draft" opens sentences and stays, and so does a "Landlord" that many matters capitalize.
+
+**The first result was too good.** With 160 firms, the best decoder won 53.7% at 1,000 queries, but the whitened filter won only 43.7%. An attacker inverts such a decoder and wins 56.3%. The report had never counted that; it now does.
+The cause was the removal of a party's word from all of the firm's texts unless 1% of them, in half of the buckets, used it. A small firm rarely reaches that.
+
+| Share of the word's uses in other matters that stay, by the party's matter | 5 | 50 | 200 | 1,000 |
+|---|---|---|---|---|
+| Labels are names, before | 59% | 61% | 48% | 32% |
+| Labels are numbers, before | 100% | 99% | 91% | 40% |
+| Labels are names, now | 98% | 98% | 96% | 87% |
+| Labels are numbers, now | 100% | 99% | 97% | 93% |
+
+The counts now record in which buckets a label has the word. If 10 texts in 4 other buckets use it, and none of those capitalizes it, it is an everyday word of the firm, and only the party's buckets are thinned.
+The price is that a party stays if several other matters mention it, only ever in lower case. A word of `party_list` or `[exclude]` has no buckets, so the stricter rule still applies to it.

@@ -1,11 +1,13 @@
 """What a decision's digest and excerpt reveal inside the firm. See journal/feedback-excerpts.md."""
 
 import os
+import shutil
 import time
 
 import pytest
 
 from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.errors import NotFoundError
 from fedrouter.formats.identifiers import parse_hash
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.feedback.decision_ids import decrypt_token
@@ -46,12 +48,19 @@ def test_feedback_row_does_not_confirm_a_guessed_name(open_router, tmp_path):
     assert parse_hash(row["text_digest"]) not in map(compute_text_digest, guesses)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one key encrypts the IDs of all clients, and stays")
-def test_stored_decision_id_reveals_nothing_after_an_erasure(open_router, tmp_path):
-    decision_id = open_router().route_text(TEXT, client="Acme").decision_id
-    run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
-    record = decrypt_token(load_keys(tmp_path / "data"), *parse_decision_id(decision_id))
-    assert record is None or "breach the lease" not in record.excerpt
+def test_erased_decision_id_is_refused_and_unreadable_once_its_key_is_destroyed(open_router, tmp_path):
+    """A node with the old secret and an empty disk must accept the ID, because it cannot know of the erasure."""
+    with open_router(feedback_secret=b"old") as router:
+        decision_id = router.route_text(TEXT, client="Acme").decision_id
+        run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
+        with pytest.raises(NotFoundError, match="erased"):
+            router.record_feedback(decision_id, 1, 0.01)
+    assert "Okafor" not in repr(record := decrypt_token(load_keys(tmp_path / "data"), *parse_decision_id(decision_id)))
+    assert record.client == "Acme"
+    shutil.rmtree(tmp_path / "data" / "decision-keys")
+    with open_router(feedback_secret=b"new") as router:
+        router.record_feedback(router.route_text(TEXT).decision_id, 1, 0.01)
+    assert (keys := load_keys(tmp_path / "data")) and not decrypt_token(keys, *parse_decision_id(decision_id))
 
 
 @pytest.mark.parametrize("is_shared", [False, pytest.param(True, marks=pytest.mark.replicated)])
