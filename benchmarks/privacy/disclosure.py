@@ -2,7 +2,7 @@
 
 python -m benchmarks.privacy.disclosure OUTPUT_DIRECTORY [--scenario NAME] [--python RELEASE_CHECKOUT/.venv/bin/python]
 
-Uploads that OUTPUT_DIRECTORY already holds are reused, so use one directory per release, scenario and seed.
+Uploads and scores that OUTPUT_DIRECTORY already holds are reused, so use one directory per release, scenario and seed.
 """
 
 import argparse
@@ -23,12 +23,16 @@ _BACKGROUND_FIRM_COUNT = 16
 
 def score_trial(trial: Trial, paths: list[Path]) -> FirmScores:
     """Score the firm's words. The background is the uploads of the firms that follow it in `paths`."""
+    words, score_path = trial.list_words(), paths[trial.firm_index].with_suffix(".scores.npz")
+    if score_path.exists():
+        return FirmScores(words, dict(np.load(score_path)))
     own, *others = (
         list_observations(load_uploads(paths[(trial.firm_index + offset) % len(paths)])).centroids
         for offset in range(min(_BACKGROUND_FIRM_COUNT + 1, len(paths)))
     )
-    words, model = trial.list_words(), load_public_model(trial.scenario.embedder)
-    return FirmScores(words, score_guesses(model, own, np.vstack(others), [word.text for word in words]))
+    model = load_public_model(trial.scenario.embedder)
+    np.savez(score_path, **(scores := score_guesses(model, own, np.vstack(others), [word.text for word in words])))
+    return FirmScores(words, scores)
 
 
 def create_parser(description: str) -> argparse.ArgumentParser:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from benchmarks.privacy.calibration import add_trained_decoder
 from benchmarks.privacy.decoders import BLIND_DECODERS, DECODERS
 from benchmarks.privacy.trials import MATTER_SIZES, NAME_KINDS, Word
 from fedrouter.embedders.decoding import MIN_WORD_SCORE
@@ -49,13 +50,15 @@ def select_words(kinds: Sequence[str], sizes: Sequence[int]) -> Callable[[Word],
 
 
 def format_report(firms: Sequence[FirmScores]) -> str:
+    add_trained_decoder(firms, WORD_CLASSES.values())
+    decoders = *DECODERS, "trained"
     lines = [f"| Words | Measure | {' | '.join(map(str, MATTER_SIZES))} | Control |", "|---" * 9 + "|"]
     for label, kinds in WORD_CLASSES.items():
         recalls = [compute_recall(firms, select_words(kinds, [size])) for size in (*MATTER_SIZES, 0)]
         lines.append(f"| {label} | Decoded blindly | {' | '.join(f'{recall:.1%}' for recall in recalls)} |")
         selectors = [select_words(kinds, [size]) for size in MATTER_SIZES]
-        all_rates = np.array([[compute_win_rate(firms, name, entry) for entry in selectors] for name in DECODERS])
-        for decoder, rates in zip(DECODERS, all_rates, strict=True):
+        all_rates = np.array([[compute_win_rate(firms, name, entry) for entry in selectors] for name in decoders])
+        for decoder, rates in zip(decoders, all_rates, strict=True):
             cells = " | ".join(f"{rate:.1%}" for rate in rates[:, 0])
             lines.append(f"| | Beats a decoy: {decoder} | {cells} | 50% ± {rates[:, 1].max():.1%} |")
         # A decoder that loses to the decoys wins once it is inverted.
@@ -69,7 +72,7 @@ def format_report(firms: Sequence[FirmScores]) -> str:
     lines.append("|---" * 4 + "|")
     for kind in sorted({word.kind for words, _ in firms for word in words}):
         is_selected = select_words([kind], MATTER_SIZES[-2:])
-        rate, error = max((compute_win_rate(firms, name, is_selected) for name in DECODERS), key=lambda pair: pair[0])
+        rate, error = max((compute_win_rate(firms, name, is_selected) for name in decoders), key=lambda pair: pair[0])
         recall, control = compute_recall(firms, is_selected), compute_recall(firms, select_words([kind], [0]))
         lines.append(f"| {kind} | {recall:.1%} | {control:.1%} | {rate:.1%} ± {error:.1%} |")
     return "\n".join(lines)
