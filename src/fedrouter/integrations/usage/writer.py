@@ -21,7 +21,7 @@ from fedrouter.formats.usage import Turn, UsageRecord, get_month
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
 from fedrouter.integrations.usage.leases import Leases, Renewal
 from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, create_batch, ship_log
-from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
+from fedrouter.router.storage.record_log import REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT, RecordLog
 
 _HEARTBEAT_SECONDS = 1.5
 # Beyond this, the oldest entries leave the memory, and are read from the log once the store is back.
@@ -51,8 +51,11 @@ class Writer:
         self._has_dropped_entries = self._is_renewal_due = self._has_renewal_failed = False
         self._heartbeat_time = -math.inf
         self._snapshot_state: object = None
+        # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
+        # both attempts of a commit, and a store that is only slow does not pass for a failed one.
+        tick_count = REFUSAL_TICK_COUNT if store.is_shared else TIMEOUT_TICK_COUNT
         self._commits = RecordLog[None](
-            "usage_store", self._commit_group, refusal_tick_count=TIMEOUT_TICK_COUNT, full_group_size=MAX_BATCH_SIZE
+            "usage_store", self._commit_group, refusal_tick_count=tick_count, full_group_size=MAX_BATCH_SIZE
         )
         self.wait_until_logged, self.abandon_files = self._log.wait_until_written, self._log.abandon_files
 
