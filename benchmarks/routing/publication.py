@@ -13,6 +13,21 @@ from benchmarks.routing.failover import Load
 from benchmarks.routing.failover_local import measure_phases
 from benchmarks.routing.federation import TOKEN, open_federation
 from benchmarks.routing.load import BUILD_DIRECTORY
+from fedrouter.router.audit.reader import find_start_time_ms
+from fedrouter.router.audit.segments import list_segments
+
+
+def print_switch_times(nodes, first_version):
+    """From the audit logs: when each node first decided with each new table, whose version is its time."""
+    segment_lists = [(node.data_directory, list_segments(node.data_directory)) for node in nodes]
+    for version in sorted(
+        {entry.table_version for _, segments in segment_lists for entry in segments} - {first_version}
+    ):
+        delays = [
+            find_start_time_ms(directory, [entry for entry in segments if entry.table_version >= version]) - version
+            for directory, segments in segment_lists
+        ]
+        print(f"first switch after {min(delays)} ms, last {max(delays) - min(delays)} ms later")
 
 
 def main():
@@ -40,6 +55,7 @@ def main():
             blend=federation.blend_path,
         )  # fmt: skip
         measure_phases(federation, nodes, load, phases)
+        print_switch_times(nodes, load.min_version)
 
 
 if __name__ == "__main__":

@@ -67,7 +67,7 @@ def serve_router(
     blend: Annotated[Path | None, typer.Option(help="The firm's blend. By default DATA_DIRECTORY/firm.blend.")] = None,
     audit_size_mib: Annotated[int, typer.Option(help="Older audit records are deleted.")] = DEFAULT_AUDIT_SIZE_MIB,
     audit_retention_days: Annotated[
-        int, typer.Option(help="A shared store keeps the audit records this long.")
+        int, typer.Option(help="The node and a shared store delete older audit records.")
     ] = DEFAULT_AUDIT_RETENTION_DAYS,
     on_audit_failure: Annotated[
         AuditFailurePolicy, typer.Option(help="On a full disk, serve unrecorded (drop) or reply 503 (block).")

@@ -12,8 +12,8 @@ from tests.support.cluster import wait_until
 from tests.support.routing import create_embeddings
 
 
-def measure_hold(monkeypatch, rate, get_requested_version):
-    """Return the simulated seconds from a table's arrival to its release. Preparing it takes 0.5 s."""
+def measure_hold(monkeypatch, rate, get_requested_version, preparation_seconds=0.5):
+    """Return the simulated seconds from a table's arrival to its release."""
     counters, clock = create_counters(2), SimpleNamespace(seconds=0.0)
 
     def sleep(seconds):
@@ -24,7 +24,7 @@ def measure_hold(monkeypatch, rate, get_requested_version):
     functions = {"monotonic": lambda: clock.seconds, "time": lambda: 1000.25 + clock.seconds, "sleep": sleep}
     monkeypatch.setattr(table_hold, "time", SimpleNamespace(**functions))
     hold = TableHold(counters)
-    sleep(0.5)
+    sleep(preparation_seconds)
     hold.wait_for_release(5)
     return clock.seconds
 
@@ -42,6 +42,11 @@ def measure_hold(monkeypatch, rate, get_requested_version):
 )
 def test_only_a_busy_node_waits_and_only_for_its_clients(monkeypatch, rate, get_requested_version, expected_seconds):
     assert measure_hold(monkeypatch, rate, get_requested_version) == pytest.approx(expected_seconds, abs=0.01)
+
+
+def test_node_with_a_long_preparation_still_waits_for_the_others(monkeypatch):
+    seconds = measure_hold(monkeypatch, 2 * MIN_BUSY_RATE, lambda seconds: 5, preparation_seconds=10)
+    assert seconds == pytest.approx(10 + HOLD_SECONDS / 2 + 0.75, abs=0.01)
 
 
 def test_hold_ends_before_another_follower_takes_over():

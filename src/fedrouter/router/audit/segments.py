@@ -12,7 +12,7 @@ import os
 import re
 import struct
 import time
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from functools import partial
 from io import FileIO
 from pathlib import Path
@@ -36,6 +36,9 @@ _ROTATED_STREAMS_FILE_NAME = "rotated-streams.1"
 
 HEADER_SIZE = _HEADER.size
 
+# The table's version, the blend's digest and the audit format version.
+TableKey = tuple[int, str, int]
+
 
 class SegmentState(enum.IntEnum):
     OPEN = 0  # Its writer is running, or crashed.
@@ -55,7 +58,7 @@ class SegmentHeader(NamedTuple):
     model_count: int  # 0 before format version 5.
     format_version: int = AUDIT_FORMAT_VERSION
 
-    def get_table_key(self) -> tuple[int, str, int]:
+    def get_table_key(self) -> TableKey:
         """Return the arguments of `load_served_table` that identify this segment's table."""
         return self.table_version, self.blend_digest, self.format_version
 
@@ -85,6 +88,13 @@ def has_header(file: FileIO) -> bool:
 
 def read_header(file: FileIO) -> SegmentHeader:
     return parse_header(os.pread(file.fileno(), HEADER_SIZE, 0), str(file.name))
+
+
+def read_table_key(data_directory: Path, segment: Segment) -> TableKey | None:
+    """Return None if the segment is gone, or its header is damaged or not yet written."""
+    with contextlib.suppress(InvalidAuditLogError, FileNotFoundError), FileIO(segment.get_path(data_directory)) as file:
+        return read_header(file).get_table_key()
+    return None
 
 
 def parse_header(content: bytes, name: str) -> SegmentHeader:
@@ -122,12 +132,17 @@ def parse_segment_names(names: Iterable[str]) -> list[Segment]:
     return sorted(Segment(match[1], int(match[2]), int(match[3])) for match in matches if match)
 
 
-def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
-    """Delete the least recently written segments until `max_size` bytes are left. Return the others in that order."""
+def delete_old_segments(
+    data_directory: Path, max_size: int, is_expired: Callable[[Segment, float], bool] = lambda *_: False
+) -> list[Segment]:
+    """Delete the least recently written segments until `max_size` bytes are left. Return the others in that order.
+
+    Also delete those for which `is_expired` holds, which gets the Unix time of the last write.
+    """
     statuses = {}
     for segment in list_segments(data_directory):
         with contextlib.suppress(FileNotFoundError):
-            statuses[segment] = segment.get_path(data_directory).stat()
+            statuses[segment] = os.stat(f"{data_directory}/audit/{segment.get_name()}")
     total_size = sum(status.st_size for status in statuses.values())
     # Even after the clock was set back, a segment is deleted after the earlier ones of its stream.
     write_times, latest_times = {}, dict[str, int]()
@@ -142,8 +157,8 @@ def delete_old_segments(data_directory: Path, max_size: int) -> list[Segment]:
                 os.utime(segment.get_path(data_directory), ns=(time_ns, time_ns))
     last_segments = {segment.stream_id: segment for segment in statuses}
     for segment in segments:
-        if total_size <= max_size:
-            break
+        if total_size <= max_size and not is_expired(segment, write_times[segment] / 1e9):
+            continue
         is_last = last_segments[segment.stream_id] == segment
         if delete_expired_file(
             segment.get_path(data_directory), partial(_record_deletion, data_directory, segment, is_last)

@@ -11,7 +11,8 @@ import time
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.state.counters import DECISION_COUNT, REQUESTED_VERSION
 
-# From a table's arrival. With the rounding below, the wait stays shorter than the silence that replaces a follower.
+# From a table's arrival, and at least half of it from the end of its preparation. With the rounding below, the wait
+# stays shorter than the silence that replaces a follower.
 HOLD_SECONDS = 4.0
 # Decisions per second and worker. Below this, one node can carry the traffic of twenty.
 MIN_BUSY_RATE = 1000
@@ -28,15 +29,16 @@ class TableHold:
     def start_timeout(self) -> None:
         """Call this when a table arrives."""
         self._start_time, self._first_count = time.monotonic(), self._count_decisions()
-        # Nodes with synchronized clocks mostly reach the same whole second, and then need no client to release them.
-        self._timeout_seconds = math.ceil((now := time.time()) + HOLD_SECONDS) - now
 
     def wait_for_release(self, active_version: int) -> None:
         """Wait while the node is busy, and the highest version that its clients require is `active_version`."""
-        while active_version == self._counters[:, REQUESTED_VERSION].max() > 0:
-            seconds = time.monotonic() - self._start_time
-            is_busy = self._count_decisions() - self._first_count > MIN_BUSY_RATE * len(self._counters) * seconds
-            if not is_busy or seconds >= self._timeout_seconds:
+        now = time.monotonic()
+        end_time, offset = max(self._start_time + HOLD_SECONDS, now + HOLD_SECONDS / 2), time.time() - now
+        # Nodes with synchronized clocks mostly reach the same whole second, and then need no client to release them.
+        end_time = math.ceil(end_time + offset) - offset
+        while active_version == self._counters[:, REQUESTED_VERSION].max() > 0 and (now := time.monotonic()) < end_time:
+            count = (self._count_decisions() - self._first_count) / len(self._counters)
+            if count <= MIN_BUSY_RATE * (now - self._start_time):
                 return
             time.sleep(_POLL_SECONDS)
 

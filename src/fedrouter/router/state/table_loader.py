@@ -4,10 +4,8 @@ import contextlib
 import functools
 import logging
 import os
-import time
 from collections.abc import Container, Iterable
 from dataclasses import replace
-from io import FileIO
 from pathlib import Path
 
 import msgspec
@@ -26,10 +24,10 @@ from fedrouter.numerics.compilation import allocate_arrays
 from fedrouter.policy.table.blend import Blend, load_blend
 from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
-from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, list_segments, read_header
+from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, TableKey, list_segments, read_table_key
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
 from fedrouter.router.migration.blend_rules import LAST_AUDIT_FORMAT_VERSION, apply_released_rules
-from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
+from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.table_store import TableStore, get_table_path
@@ -87,7 +85,6 @@ class TableLoader:
             for old_path in sorted(self._prepared_directory.iterdir(), key=os.path.getmtime)[:-1]:
                 old_path.unlink()
             write_file_atomically(path, content)
-            self._delete_old_blends()
 
     def refresh_blend(self, version: int) -> None:
         """Prepare the active table again if the blend file has changed. A full disk delays that."""
@@ -142,8 +139,8 @@ class TableLoader:
     def _find_local_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
         blend_digest = ""
         if any(blend_prefix):
-            paths = (self._settings.data_directory / "blends").glob(f"{blend_prefix.hex()}*.blend")
-            if not (blend_digest := next((path.stem for path in paths), "")):
+            paths = (self._settings.data_directory / "blends").glob(f"{blend_prefix.hex()}*")
+            if not (blend_digest := next((path.stem.partition("-")[0] for path in paths), "")):
                 return None
         with contextlib.suppress(FedRouterError):
             return self._load_served_table(version, blend_digest) if self._store.get_path(version).exists() else None
@@ -179,16 +176,6 @@ class TableLoader:
                 blend.save(path)
             path.touch()
             self._unstored_blend = None
-
-    def _delete_old_blends(self) -> None:
-        """Keep the blends that were in force within the feedback window, and those that the audit log needs."""
-        directory, min_time = self._settings.data_directory, time.time() - FEEDBACK_WINDOW_SECONDS
-        paths = [path for path in (directory / "blends").glob("*.blend") if path.stat().st_mtime < min_time]
-        if digests := {path.stem for path in sorted(paths, key=os.path.getmtime)[:-1]}:
-            digests -= {digest for _, digest, _ in _list_audited_tables(directory)}
-        for digest in digests:
-            for path in sorted((directory / "blends").glob(f"{digest}*")):
-                path.unlink()
 
 
 def _blend_table(table: RoutingTable, blend: Blend | None) -> RoutingTable:
@@ -237,25 +224,23 @@ def fetch_table_data(credentials: Credentials, version: int) -> TableData:
 def save_blended_tables(data_directory: Path, blend_digests: Container[str]) -> None:
     """Store the tables that these blends gave to the audit log, so that it replays after the blends are erased.
 
-    A blended table holds estimates per region, and no row. A damaged file or a full disk must not stop an erasure.
+    A blended table holds estimates per region, and no row.
     """
-    for version, digest, format_version in _list_audited_tables(data_directory):
-        if digest in blend_digests:
-            with contextlib.suppress(FedRouterError, OSError):
-                data = decode_table(get_table_path(data_directory, version).read_bytes())[0]
-                write_file_atomically(
-                    _get_blended_table_path(data_directory, digest, version, format_version),
-                    _restore_table(data_directory, data, digest, format_version).to_bytes(),
-                    template=_get_blend_path(data_directory, digest),
-                )
+    for key in {read_table_key(data_directory, segment) for segment in list_segments(data_directory)}:
+        if key is not None and key[1] in blend_digests:
+            save_blended_table(data_directory, key)
 
 
-def _list_audited_tables(data_directory: Path) -> set[tuple[int, str, int]]:
-    keys = set()
-    for segment in list_segments(data_directory):
-        with contextlib.suppress(FedRouterError, FileNotFoundError), FileIO(segment.get_path(data_directory)) as file:
-            keys.add(read_header(file).get_table_key())
-    return keys
+def save_blended_table(data_directory: Path, key: TableKey) -> None:
+    """Do nothing if a file is damaged or the disk is full."""
+    version, digest, format_version = key
+    with contextlib.suppress(FedRouterError, OSError):
+        data = decode_table(get_table_path(data_directory, version).read_bytes())[0]
+        write_file_atomically(
+            get_blended_table_path(data_directory, key),
+            _restore_table(data_directory, data, digest, format_version).to_bytes(),
+            template=_get_blend_path(data_directory, digest),
+        )
 
 
 def convert_table(data: TableData, audit_format_version: int) -> TableData:
@@ -269,12 +254,14 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
     data = convert_table(data, audit_format_version)
     if not blend_digest:
         return RoutingTable(data)
-    if (path := _get_blend_path(data_directory, blend_digest)).exists() and path.stat().st_size == 0:
-        table_path = _get_blended_table_path(data_directory, blend_digest, data.header.version, audit_format_version)
-        if not table_path.exists():
+    path = _get_blend_path(data_directory, blend_digest)
+    if not (is_stored := path.exists()) or path.stat().st_size == 0:
+        table_path = get_blended_table_path(data_directory, (data.header.version, blend_digest, audit_format_version))
+        if table_path.exists():
+            # An earlier release stored this table with a `format_version` whose rules it did not apply.
+            return RoutingTable(convert_table(load_table(table_path).data, audit_format_version))
+        if is_stored:
             raise ErasedBlendError(f"blend_digest={blend_digest} held an erased query, and was deleted")
-        # An earlier release stored this table with a `format_version` whose rules it did not apply.
-        return RoutingTable(convert_table(load_table(table_path).data, audit_format_version))
     blend = load_blend(path)
     if blend.digest != blend_digest:
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
@@ -287,5 +274,6 @@ def _get_blend_path(data_directory: Path, digest: str) -> Path:
     return data_directory / "blends" / f"{digest}.blend"
 
 
-def _get_blended_table_path(data_directory: Path, digest: str, version: int, audit_format_version: int) -> Path:
+def get_blended_table_path(data_directory: Path, key: TableKey) -> Path:
+    version, digest, audit_format_version = key
     return data_directory / "blends" / f"{digest}-{version}-{audit_format_version}.table"

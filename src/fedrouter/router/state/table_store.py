@@ -1,5 +1,6 @@
 """The signed tables in a node's data directory."""
 
+import glob
 from collections.abc import Container
 from pathlib import Path
 from typing import NamedTuple
@@ -12,7 +13,7 @@ from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.state.identity import find_floor_path
 from fedrouter.router.state.shared_state import UNSAVED_FLOOR, read_stored_word
 
-_RETAINED_TABLE_COUNT = 8
+RETAINED_TABLE_COUNT = 8
 
 
 class SignedTable(NamedTuple):
@@ -45,8 +46,8 @@ class TableStore:
 
     def list_versions(self) -> list[int]:
         """Return the stored versions, the highest first."""
-        paths = self._directory.glob("*.table")
-        return sorted((int(path.stem) for path in paths if path.stem.isdecimal()), reverse=True)
+        stems = (name.removesuffix(".table") for name in glob.glob("*.table", root_dir=self._directory))
+        return sorted(map(int, filter(str.isdecimal, stems)), reverse=True)
 
     def load_table(self, version: int) -> SignedTable:
         """Return the verified table, or raise InvalidInputError."""
@@ -69,7 +70,7 @@ class TableStore:
 
     def delete_old_tables(self, audited_versions: Container[int]) -> None:
         """Keep the newest tables and those that a replay of the audit log needs."""
-        for version in self.list_versions()[_RETAINED_TABLE_COUNT:]:
+        for version in self.list_versions()[RETAINED_TABLE_COUNT:]:
             if version not in audited_versions:
                 self.get_path(version).unlink(missing_ok=True)
         for path in self._directory.glob(".*.tmp"):  # Left by a crash during `save_table`.

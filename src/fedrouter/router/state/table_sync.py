@@ -14,15 +14,13 @@ from pathlib import Path
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError, SignatureError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.audit.reader import find_start_time_ms
-from fedrouter.router.audit.segments import delete_old_segments
 from fedrouter.router.erasure.follower import ErasureFollower
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.follower import StoreFollower
 from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.retention import DirectoryRetention
 from fedrouter.router.state.shared_state import (
     ACTIVE_VERSION,
-    AUDIT_START_MS,
     FOLLOWER_SLOT_COUNT,
     HEARTBEAT,
     LAST_CONTACT_MS,
@@ -77,7 +75,7 @@ class TableFollower:
         self._threads: dict[str, threading.Thread] = {}
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
-        self._directory_change_times: list[int] = []
+        self._retention = DirectoryRetention(settings, state, self._synchronizer.store)
         self._logged_errors: set[type] = set()
         self.last_error: FedRouterError | OSError | None = None
 
@@ -146,7 +144,7 @@ class TableFollower:
                     self._erasures.merge_copies()
                     if self._erasures.needs_finish:
                         self._ensure_thread("erasures", self._erasures.finish_entries)
-                    self._delete_old_files()
+                    self._retention.delete_old_files()
                     if not self._synchronizer.block_list.update_copies() and self._firm is None:
                         self._ensure_thread("blocks", self._back_up_blocks)
                 finally:  # An error above must not keep an erased blend in force.
@@ -179,18 +177,6 @@ class TableFollower:
     def _back_up_blocks(self) -> None:
         if not self._try_step(self._synchronizer.back_up_blocks):
             self._stop_event.wait(_RETRY_SECONDS)
-
-    def _delete_old_files(self) -> None:
-        directories = [self._settings.data_directory / name for name in ("audit", "tables")]
-        # Listing and examining every segment takes about a millisecond, and is needed only after a new file.
-        change_times = [path.stat().st_mtime_ns for path in directories if path.exists()]
-        if change_times != self._directory_change_times:
-            self._directory_change_times = change_times
-            segments = delete_old_segments(self._settings.data_directory, self._settings.audit_size_mib << 20)
-            self._state.set_word(AUDIT_START_MS, find_start_time_ms(self._settings.data_directory, segments))
-            self._synchronizer.store.delete_old_tables(
-                {self._state.get_word(ACTIVE_VERSION), *(entry.table_version for entry in segments)}
-            )
 
     def _try_step(self, step: Callable[[], None]) -> bool:
         """Return whether `step` succeeded. A failure is counted, and logged once until the next successful poll."""

@@ -1,0 +1,172 @@
+"""Rounds with a new table and a new blend each, on a simulated clock."""
+
+import contextlib
+import functools
+import os
+import shutil
+import time
+from unittest import mock
+
+import pytest
+
+from fedrouter.firm_store import files
+from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.replay import replay_log
+from fedrouter.router.audit.segments import list_segments
+from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.options import RouteOptions
+from fedrouter.router.queries import Query
+from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
+from fedrouter.router.shared_store.audit import AuditUploader, StoredSegments
+from fedrouter.router.shared_store.tables import load_stored_table, record_table
+from fedrouter.router.state import retention
+from fedrouter.router.state.counters import create_counters
+from fedrouter.router.state.retention import RETAINED_BLEND_COUNT, DirectoryRetention
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, COORDINATOR_TIME_MS, SharedState
+from fedrouter.router.state.table_loader import TableLoader, load_served_table
+from fedrouter.router.state.table_store import TableStore
+from tests.support.routing import create_blend, create_embeddings
+from tests.support.samples import create_table_data
+from tests.unit.router.test_stored_formats import FIXTURE_DIRECTORY
+
+DAY_SECONDS = 86400
+DIMENSION = 8
+
+
+class SimulatedNode:
+    """The node's own classes without its threads. The coordinator's time, over a year ago, is the simulated clock."""
+
+    def __init__(self, publisher, directory, retention_days, store_url=None):
+        self.publisher, self.directory, self.time = publisher, directory / "data", time.time() - 500 * DAY_SECONDS
+        self.directory.mkdir()
+        self.settings = NodeSettings(
+            credentials=publisher.credentials, data_directory=self.directory, floor_directory=directory / "floor",
+            audit_retention_days=retention_days, store_url=store_url,
+        )  # fmt: skip
+        self.state, self.loader = SharedState(self.settings), TableLoader(self.settings)
+        self.tables = TableStore(self.directory, publisher.credentials.public_key)
+        self.retention = DirectoryRetention(self.settings, self.state, self.tables)
+        self.engine = DecisionEngine(self.settings, self.state, self.loader, create_counters(1)[0])
+        self.uploader = AuditUploader(self.settings) if store_url else None
+        self.decisions = []
+
+    def run_round(self, seconds, clock_offset_seconds=0):
+        """One decision has the new table and the previous blend, and one the new blend."""
+        self.advance_clock(seconds)
+        data = create_table_data(int(1000 * self.time), seed=len(self.decisions), dimension=DIMENSION)
+        table = RoutingTable.from_bytes(data.to_bytes(self.publisher.private_key))
+        if self.uploader:
+            with mock.patch("fedrouter.router.shared_store.tables.get_time_ms", lambda: table.version):
+                record_table(self.settings, table)
+        self.tables.save_table(table.version, table.to_bytes())
+        self.state.set_word(ACTIVE_VERSION, table.version)
+        for blend in (None, create_blend(table, seed=len(self.decisions))):
+            if blend:
+                blend.save(self.directory / "firm.blend")
+            self.loader.prepare_table(table)
+            served_table = self.engine._switch_table(self.loader.load_table(table.version))
+            query = Query(RouteOptions(), None, create_embeddings(1, DIMENSION, len(self.decisions))[0])
+            self.decisions.append(self.engine.flush_decision(self.engine.route_queries(served_table, [query])[0]))
+        paths = [segment.get_path(self.directory) for segment in list_segments(self.directory)[-3:]]
+        for path in paths:
+            os.utime(path, (self.time + clock_offset_seconds,) * 2)
+        if self.uploader:
+            self.uploader.upload_segments()
+            for _ in range(2):
+                self.uploader.delete_expired_records()
+        for _ in range(3):
+            self.retention.delete_old_files()
+
+    def advance_clock(self, seconds):
+        self.time += seconds
+        self.state.set_word(COORDINATOR_TIME_MS, int(1000 * self.time))
+
+    def count_files(self):
+        patterns = "audit/*.audit", "tables/*", "blends/*.blend", "blends/*.table", "prepared/*"
+        return [len(list(self.directory.glob(pattern))) for pattern in patterns]
+
+    def replay_directory(self):
+        """Without a coordinator, which could supply a missing table."""
+        credentials = self.publisher.credentials
+        with mock.patch("fedrouter.router.state.table_loader.fetch_table_data", side_effect=AssertionError):
+            return replay_log(self.directory, functools.partial(load_served_table, self.directory, credentials))
+
+    def close(self):
+        self.engine.close()
+        self.state.close()
+        self.settings.store.close()
+
+
+@pytest.fixture
+def open_node(publisher, tmp_path):
+    with contextlib.ExitStack() as stack:
+        yield lambda *options: stack.enter_context(contextlib.closing(SimulatedNode(publisher, tmp_path, *options)))
+
+
+def test_directory_stops_growing_and_its_whole_retention_replays(open_node):
+    node, counts = open_node(10), []
+    for _ in range(50):
+        node.run_round(DAY_SECONDS / 2 + 1)
+        counts.append(node.count_files())
+    assert counts[25:] == [[41, 21, RETAINED_BLEND_COUNT, 11, 2]] * 25
+    report = node.replay_directory()
+    assert (report.is_verified, report.replayed_count, [gap.cause for gap in report.gaps]) == (True, 41, ["rotated"])
+    decision = node.decisions[-40]
+    assert not (node.directory / f"blends/{decision.blend_digest}.blend").exists()
+    table = node.loader.find_table(decision.table_version, get_blend_prefix(decision.blend_digest))
+    assert (table.version, table.blend_digest) == (decision.table_version, decision.blend_digest)
+
+
+def test_records_expire_without_a_further_round(open_node):
+    node = open_node(10)
+    for _ in range(3):
+        node.run_round(300)
+    for days, expected_count in ((9.9, 6), (0.2, 1)):  # The last segment is open.
+        node.advance_clock(days * DAY_SECONDS)
+        node.retention.delete_old_files()
+        assert len(list_segments(node.directory)) == expected_count
+
+
+def test_node_clock_that_was_behind_deletes_no_record(open_node):
+    node = open_node(10)
+    for offset_seconds in (-100 * DAY_SECONDS, -100 * DAY_SECONDS, 0):
+        node.run_round(300, offset_seconds)
+    assert node.replay_directory().replayed_count == 6
+
+
+def test_records_of_an_earlier_release_never_expire(open_node):
+    node = open_node(10)
+    for path in (FIXTURE_DIRECTORY / "data-v4/audit").glob("*.audit"):
+        os.utime(shutil.copyfile(path, node.directory / "audit" / path.name), (1, 1))
+    segments = list_segments(node.directory)
+    node.advance_clock(499 * DAY_SECONDS)
+    node.retention.delete_old_files()
+    assert list_segments(node.directory) == segments != []
+
+
+def test_blend_stays_until_its_tables_are_stored(open_node):
+    node = open_node(30)
+    with mock.patch.object(retention, "save_blended_table") as save_table:  # As on a full disk.
+        for _ in range(RETAINED_BLEND_COUNT + 1):
+            node.run_round(10)
+    assert (node.count_files()[2], save_table.call_count) == (RETAINED_BLEND_COUNT + 1, 2)
+    node.advance_clock(3601)
+    for _ in range(3):
+        node.retention.delete_old_files()
+    assert node.count_files()[2:4] == [RETAINED_BLEND_COUNT, 2]
+    assert node.replay_directory().is_verified
+
+
+@pytest.mark.replicated
+def test_store_stops_growing_and_its_whole_retention_replays(open_node, postgres_database_url):
+    node, counts = open_node(10, postgres_database_url), []
+    store, window_count = node.settings.store, FEEDBACK_WINDOW_SECONDS // (2 * DAY_SECONDS) + 1
+    for _ in range(30):
+        node.run_round(2 * DAY_SECONDS + 1)
+        counts.append((len(StoredSegments(store).list_segments()), len(store.run(files.list_file_names, ""))))
+    assert {count for count, _ in counts[window_count:]} == {11}
+    assert max(count for _, count in counts) <= window_count + 13
+    load_table = functools.partial(load_stored_table, store, node.publisher.credentials)
+    report = replay_log(StoredSegments(store), load_table)
+    assert (report.is_verified, report.replayed_count) == (True, 11)
