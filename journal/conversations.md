@@ -62,5 +62,8 @@ after a commit had taken 2 s, counted as an unknown conversation. In the 12 s of
 | Each turn waits for its own 30 s | In an outage of an hour, every turn of every agent loop would take 30 s |
 | **Wait only during the first 30 s of an outage** (chosen), and 5 s if only the prompt cache is at stake | A failover costs time, and a long outage costs what it did before |
 
+The next run had no such change of a tool exchange in the failover, but one in 30,000 calls with the store up: a commit took over 2 s, so the worker counted the store as down, and ended its next replies without one.
+A reply now waits for both attempts of a commit, which take 6 s at the start of a partition.
+
 After the store returns, a turn from the outage is still on the other gateway. Asking which writers are behind was tried first, but a lost machine stays behind for an hour. A miss is now repeated for 10 s.
 Only the most specific key ends the wait: the first version took the hash of the prompt, which another conversation on this machine shared, and its test got the wrong model.

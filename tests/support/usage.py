@@ -1,5 +1,6 @@
 """Writes and reads usage records."""
 
+import asyncio
 import time
 from datetime import UTC, datetime
 from unittest import mock
@@ -35,6 +36,12 @@ def write_records(store, directory, records):
 
 def stop_store(store):
     return mock.patch.object(store, "run", side_effect=StoreUnavailableError("the store is down"))
+
+
+def commit_records(recorder):
+    """Return once the store has the entries and the leases are renewed, however long the disk stalls."""
+    writer = recorder.start_syncing()
+    wait_until(lambda: asyncio.run(writer.wait_for_commit(writer.start_commit(should_renew=True))))
 
 
 def age_heartbeats(store):

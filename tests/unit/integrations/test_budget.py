@@ -23,7 +23,7 @@ from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRec
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
-from tests.support.usage import FEBRUARY, age_heartbeats, create_record, stop_store, write_records
+from tests.support.usage import FEBRUARY, age_heartbeats, commit_records, create_record, stop_store, write_records
 
 _call_numbers = itertools.count()
 
@@ -132,8 +132,8 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monke
 def test_idle_writer_admits_no_call_beyond_its_lease_during_an_outage(open_recorder, firm_store, monkeypatch):
     idle_recorder, recorder = open_recorder(18), open_recorder(18)
     assert asyncio.run(spend_budget(recorder, 1.5, 1.49)) == 12
-    for writer in (recorder.start_syncing(), idle_recorder.start_syncing()):
-        writer.commit_now()
+    for entry in (recorder, idle_recorder):
+        commit_records(entry)
     monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
     with stop_store(firm_store):
         wait_until(lambda: idle_recorder.start_syncing().is_offline)
@@ -153,7 +153,7 @@ def test_running_writers_keep_a_budget_spent_after_a_restore_of_the_store(open_r
     monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 10)
     recorder = open_recorder(1)
     assert asyncio.run(spend_budget(recorder, 1, 0.5)) == 2
-    recorder.start_syncing().commit_now()
+    commit_records(recorder)
     statement = update(usage.spend).values(cost=0)
     firm_store.run(usage.TOPIC.procedure("exclusive")(lambda connection: connection.execute(statement).rowcount))
     assert asyncio.run(spend_budget(open_recorder(1), 1, 0.5)) == 0

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import os
+import time
 from unittest import mock
 
 import pytest
@@ -15,7 +16,7 @@ from fedrouter.integrations.usage.recorder import UsageRecorder
 from tests.support.cluster import wait_until
 from tests.support.gateway import clear_volatile_state
 from tests.support.routing import fail_writing
-from tests.support.usage import stop_store
+from tests.support.usage import commit_records, stop_store
 
 PROMPT_KEY, ID_KEY = 2**64 - 1, 7
 
@@ -69,7 +70,7 @@ def test_latest_turn_of_any_machine_wins_and_an_outage_leaves_the_own(open_index
         assert find_turn(first, ID_KEY) == ("a", 10, 0)
         second.record_turn({ID_KEY: 20, PROMPT_KEY: 5}, [ID_KEY], "b")
         asyncio.run(second_recorder.flush_records())
-    first_recorder.start_syncing().commit_now()
+    commit_records(first_recorder)
     assert [find_turn(index, ID_KEY) for index in (first, second)] == [("b", 20, 0)] * 2
     turns = store.run(conversations.find_turns, [ID_KEY])
     store.run(usage.delete_expired_rows, turns[ID_KEY].time + 2 * 86_400)
@@ -86,7 +87,7 @@ def test_failed_lookup_is_repeated_and_a_long_outage_delays_no_later_turn(open_i
 
     (first, first_recorder, _), (second, second_recorder, store) = open_index("a"), open_index("b")
     first.record_turn({ID_KEY: 10}, [ID_KEY], "b")
-    first_recorder.start_syncing().commit_now()
+    commit_records(first_recorder)
     errors, run = [StoreUnavailableError("the session's idle timeout has passed")], store.run
     with mock.patch.object(store, "run", fail_first_lookup):
         assert (find_turn(second, ID_KEY), errors) == (("b", 10, 0), [])
@@ -96,3 +97,18 @@ def test_failed_lookup_is_repeated_and_a_long_outage_delays_no_later_turn(open_i
         assert find_turn(second, ID_KEY) is None
         with mock.patch.object(asyncio, "sleep", side_effect=AssertionError):
             assert find_turn(second, ID_KEY) is None
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_reply_waits_for_a_slow_store_to_have_its_turn(open_index):
+    def run_slowly(target, *arguments):
+        time.sleep(2.5 * bool(target is usage.add_live_batch and arguments[0].turns))
+        return run(target, *arguments)
+
+    (first, recorder, store), (second, *_) = open_index("a"), open_index("b")
+    run = store.run
+    with mock.patch.object(store, "run", run_slowly):
+        first.record_turn({ID_KEY: 10}, [ID_KEY], "b")
+        asyncio.run(recorder.flush_records())
+        assert find_turn(second, ID_KEY) == ("b", 10, 0)

@@ -1,12 +1,13 @@
 """Keys and rate limits across workers, on each kind of store."""
 
 import asyncio
+import contextlib
 import random
 from pathlib import Path
 
 import pytest
 
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.keys import GatewayKey, change_keys, compute_key_digest, generate_key, load_keys, save_keys
 from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.gateway.key_copy import KeyCopy
@@ -63,13 +64,19 @@ def test_copy_of_version_1_opens(tmp_path):
 def test_workers_together_admit_the_limit_however_the_load_is_spread(firm_store, worker_weights):
     """The load is five times the limit. In a minute, a limit admits its burst and as much again."""
 
+    async def exchange_reports(limiter):
+        """A stalled disk takes no simulated time."""
+        while True:
+            with contextlib.suppress(StoreUnavailableError):
+                return await limiter.exchange_reports()
+
     async def count_admissions():
         nonlocal now
         admitted_count = 0
         for step in range(3000):
             if step % 50 == 0:
                 for limiter in limiters:
-                    await limiter.exchange_reports()
+                    await exchange_reports(limiter)
             now += 0.02
             try:
                 rng.choices(limiters, worker_weights)[0].admit_request([limit], 0)

@@ -44,6 +44,7 @@ from tests.support.routing import fail_writing
 from tests.support.usage import (
     FEBRUARY,
     age_heartbeats,
+    commit_records,
     create_record,
     find_record,
     stop_store,
@@ -80,8 +81,11 @@ def directory(request, firm_store, tmp_path):
 
 @pytest.fixture
 def recorder(firm_store, tmp_path):
+    """As in a gateway, it has a second log for the time that the disk stalls."""
+    volatile_directory = get_map_path(tmp_path, "usage")
     with contextlib.closing(UsageRecorder(firm_store, tmp_path, "node-a")) as recorder:
         yield recorder
+    shutil.rmtree(volatile_directory, ignore_errors=True)
 
 
 def run_until_killed(recorder, function):
@@ -365,12 +369,13 @@ def test_lost_or_old_log_is_a_gap(recorder, firm_store, store_url, tmp_path, dis
         recorder.append_record(create_record("d-1", 1.0))
         asyncio.run(recorder.wait_until_logged())
         recorder.append_record(create_record("d-2", 2.0))
-        recorder.start_syncing().commit_now()
+        commit_records(recorder)
 
     recorder.set_firm_budget(1000)
     run_until_killed(recorder, make_calls)
     if disk != "kept":
         shutil.rmtree(tmp_path / "usage")
+        shutil.rmtree(get_map_path(tmp_path, "usage"), ignore_errors=True)
         (tmp_path / "backup").rename(tmp_path / "usage") if disk == "old" else (tmp_path / "usage").mkdir()
     ship_logs(firm_store, tmp_path)
     age_heartbeats(firm_store)
