@@ -1,11 +1,14 @@
-"""Generated legal logs after the client's default path, cached per firm. Delete them after a change to the client."""
+"""Generated legal logs after the client's default path, cached per firm. Delete them after a change to the client.
+
+The logs have task tags. A table uses them only if it is built with their list.
+"""
 
 import json
 import logging
 import subprocess
 import tempfile
 from concurrent.futures import Executor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property, partial
 from pathlib import Path
 
@@ -17,6 +20,7 @@ from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import open_log
 from fedrouter.formats.summary import Summary
 from fedrouter.simulation.legal import LegalQueries, LegalWorld
+from fedrouter.simulation.legal.vocabulary import TASKS
 from fedrouter.simulation.scoring import get_model_indices
 
 QUERY_COUNT = 250
@@ -83,13 +87,14 @@ def _run_release(python: Path, directory: Path, command: str, values: list[str])
 
 def _summarize_firm(world: LegalWorld, directory: Path, firm_index: int) -> None:
     logging.getLogger("fedrouter").setLevel(logging.ERROR)
-    firm = world.get_firm(firm_index)
+    firm = replace(world, has_tasks=True).get_firm(firm_index)
     path, texts = directory / firm.firm_id, firm.sample_queries(QUERY_COUNT).texts
     log = open_log(firm.write_log(path / "log"))
     with tempfile.TemporaryDirectory() as state_directory:
         summary = fedrouter.summarize_log(
-            log, firm_id=firm.firm_id, models=world.model_specs, state_directory=state_directory, embedder="default"
-        )
+            log, firm_id=firm.firm_id, models=world.model_specs, state_directory=state_directory, embedder="default",
+            tasks=TASKS,
+        )  # fmt: skip
     row_texts = pyarrow.parquet.read_table(path / "log")["query"].to_pylist()
     np.save(path / "rows.npy", log.embedder.embed_texts(row_texts).astype(np.float16))
     np.save(path / "current.npy", log.embedder.embed_texts(texts))

@@ -29,6 +29,7 @@ from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.simulation import scoring
 from fedrouter.simulation.legal import LegalQueries, LegalWorld, attach_embeddings, score_legal_table
 from fedrouter.simulation.legal.baselines import SAMPLE_SIZE, score_best_estimates, score_ridge
+from fedrouter.simulation.legal.vocabulary import TASKS
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.workers import create_worker_pool
 
@@ -36,12 +37,14 @@ TUNING_SEEDS, REPORTED_SEEDS = (1, 2), (301, 302, 303)
 
 
 def score_table(table: RoutingTable, queries: list[LegalQueries], embeddings: list[np.ndarray]) -> scoring.Score:
-    return scoring.concatenate_scores(map(partial(score_legal_table, table), queries, embeddings))
+    """If the table lists tasks, each request states its own."""
+    score_firm = partial(score_legal_table, table, has_tasks=bool(table.header.tasks))
+    return scoring.concatenate_scores(map(score_firm, queries, embeddings))
 
 
-def score_builder(case: LegalCase, variant: str, settings: PolicySettings, firm_count: int) -> scoring.Score:
-    summaries = case.load_summaries(variant)[:firm_count]
-    table = RoutingTable(build_table_data(summaries, case.world.model_specs, None, version=1, settings=settings).data)
+def score_builder(case: LegalCase, variant: str, settings: PolicySettings, firm_count: int, tasks=()) -> scoring.Score:
+    summaries, models = case.load_summaries(variant)[:firm_count], case.world.model_specs
+    table = RoutingTable(build_table_data(summaries, models, None, version=1, settings=settings, tasks=tasks).data)
     return score_table(table, case.queries[:firm_count], case.load_embeddings(variant))
 
 
@@ -94,6 +97,7 @@ def measure_case(
     without_term = replace(settings, max_linear_dimension=0)
     routers["Without the linear term"] = partial(score_builder, case, "current", without_term)
     routers["Shared table"] = partial(score_builder, case, "current", settings)
+    routers["With task tags"] = partial(score_builder, case, "current", settings, tasks=TASKS)
     if arguments.baselines:
         routers["Pooled ridge"] = partial(score_pooled_ridge, case)
         own_routers, linear_limit = (executor.submit(score, case) for score in (score_own_routers, score_linear_limit))

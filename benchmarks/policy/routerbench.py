@@ -28,20 +28,25 @@ _OTHER_REGION_COUNTS = (5, 10, 40, 80)
 _NEIGHBOR_COUNTS = (20, 50, 100, 200, 400)
 
 
-def build_shared_table(data: DataSet, logs: list[FirmLog], settings: PolicySettings) -> RoutingTable:
+def build_shared_table(data: DataSet, logs: list[FirmLog], settings: PolicySettings, tasks=()) -> RoutingTable:
     space = EmbeddingSpace(dimension=data.embeddings.shape[1])
     summaries = [
-        summarize_with_ledger(Ledger(), log, firm_id=f"firm-{index}", models=data.models, embedding_space=space)
+        summarize_with_ledger(
+            Ledger(), log, firm_id=f"firm-{index}", models=data.models, embedding_space=space, tasks=tasks
+        )
         for index, log in enumerate(logs)
     ]
-    return RoutingTable(build_table_data(summaries, data.models, None, version=1, settings=settings).data)
+    return RoutingTable(build_table_data(summaries, data.models, None, version=1, settings=settings, tasks=tasks).data)
 
 
-def score_shared_table(data: DataSet, logs: list[FirmLog], test_rows: np.ndarray, settings: PolicySettings) -> float:
-    table = build_shared_table(data, logs, settings)
-    embeddings = data.embeddings[test_rows]
-    choices = [get_model_indices(table.route_batch(embeddings, weight).models, data.models) for weight in COST_WEIGHTS]
-    return compute_score(data, test_rows, np.stack(choices))
+def score_shared_table(
+    data: DataSet, logs: list[FirmLog], test_rows: np.ndarray, settings: PolicySettings, has_tasks: bool = False
+) -> float:
+    """With `has_tasks`, the name of each query's data set is its task tag."""
+    table = build_shared_table(data, logs, settings, np.unique(data.tasks).tolist() if has_tasks else ())
+    embeddings, tasks = data.embeddings[test_rows], data.tasks[test_rows].tolist() if has_tasks else None
+    batches = (table.route_batch(embeddings, weight, task=tasks) for weight in COST_WEIGHTS)
+    return compute_score(data, test_rows, np.stack([get_model_indices(batch.models, data.models) for batch in batches]))
 
 
 def score_cluster_means(data: DataSet, logs: list[FirmLog], test_rows: np.ndarray, centers: np.ndarray) -> float:
@@ -100,6 +105,7 @@ def main() -> None:
     parser = protocol.create_parser(__doc__)
     parser.add_argument("--baselines", action="store_true", help="also score the baselines")
     parser.add_argument("--coverage", action="store_true", help="also report how often the intervals hold the truth")
+    parser.add_argument("--tasks", action="store_true", help="also score the data sets' names as task tags")
     parser.add_argument("--max-rows", type=int, help="keep only this many rows of each firm's log")
     add_settings_option(parser)
     arguments = parser.parse_args()
@@ -110,6 +116,8 @@ def main() -> None:
         split = data, logs, test_rows
         scores = score_baselines(*split) if arguments.baselines else {}
         scores["Shared table"] = score_shared_table(*split, parse_settings(arguments.set))
+        if arguments.tasks:
+            scores["With task tags"] = score_shared_table(*split, parse_settings(arguments.set), has_tasks=True)
         if arguments.coverage:
             table = build_shared_table(data, logs, parse_settings(arguments.set))
             scores |= compute_coverages(table.data, data.embeddings[test_rows], data.quality[test_rows])

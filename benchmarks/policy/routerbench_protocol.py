@@ -14,6 +14,7 @@ import numpy as np
 from benchmarks.policy.cases import parse_seeds
 from fedrouter.client.log_source import LogBatch
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.tasks import hash_task
 from fedrouter.simulation.scoring import compute_upper_hull
 
 FIRM_COUNT = 10
@@ -42,9 +43,9 @@ class FirmLog:
 
     def get_batch(self) -> LogBatch:
         cells = self.rows, self.model_indices
-        return LogBatch(
-            self.data.embeddings[self.rows], self.model_indices, self.data.quality[cells], self.data.cost[cells]
-        )
+        task_hashes = np.array([hash_task(task) for task in self.data.tasks[self.rows].tolist()], np.uint32)
+        values = self.data.quality[cells], self.data.cost[cells]
+        return LogBatch(self.data.embeddings[self.rows], self.model_indices, *values, task_hashes=task_hashes)
 
     def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         assert tuple(models) == self.data.models
