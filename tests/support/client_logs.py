@@ -15,6 +15,7 @@ from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier
+from fedrouter.formats.tasks import hash_task
 
 MODELS = ("small", "medium", "large")
 
@@ -34,11 +35,12 @@ class Rows:
     table_version: np.ndarray
     cached_tokens: np.ndarray = None
     output_tokens: np.ndarray = None
+    task: np.ndarray = None
 
     def __post_init__(self):
-        for name in ("cached_tokens", "output_tokens"):
+        for name, default in (("cached_tokens", -1), ("output_tokens", -1), ("task", "")):
             if getattr(self, name) is None:
-                object.__setattr__(self, name, np.full(len(self), -1))
+                object.__setattr__(self, name, np.full(len(self), default))
 
     def __len__(self):
         return len(self.model)
@@ -74,6 +76,7 @@ class Rows:
             cached_tokens=rows.cached_tokens,
             output_tokens=rows.output_tokens,
             table_versions=rows.table_version,
+            task_hashes=np.array([hash_task(tag) for tag in rows.task], np.uint32),
         )
 
     def write_parquet(self, path, **options):
@@ -81,6 +84,8 @@ class Rows:
         for name in ("input_tokens", "cached_tokens", "output_tokens", "table_version"):
             if (is_known := columns.pop(name) >= 0).any():
                 columns[name] = pa.array(getattr(self, name), mask=~is_known)
+        if not any(self.task):
+            del columns["task"]
         flat_embeddings = pa.array(self.embedding.astype(np.float32).reshape(-1))
         columns["embedding"] = pa.FixedSizeListArray.from_arrays(flat_embeddings, self.embedding.shape[1])
         pq.write_table(pa.table(columns), path, **options)
