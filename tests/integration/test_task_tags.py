@@ -19,8 +19,9 @@ def test_published_tags_reach_the_uploads_the_table_and_the_node(tmp_path):
         RouterClient([cluster.routers[0].url], token=cluster.routers[0].token) as node,
     ):
         command = "admin", "--credentials", cluster.admin_credentials
-        assert run_command(*command, "configure", "--tasks", "Review, draft,research")["tasks"] == list(TASKS)
-        assert 'tasks=["draft","research","review"]' in str(run_command(*command, "history"))
+        run_command(*command, "configure", "--tasks", "Review, draft,research")
+        assert admin.get_status().tasks == TASKS
+        assert 'tasks=["draft","research","review"]' in run_command(*command, "history").stdout
         all_credentials = admin.add_firms({f"firm-{index}": 1000 for index in range(6)})
         admin.open_round()
         for index, (name, credentials) in enumerate(all_credentials.items()):

@@ -26,6 +26,9 @@ INPUT_PRICE = 1.0
 PROMPT_TOKENS, CACHED_TOKENS, ANSWER_TOKENS = np.random.default_rng(0).integers(
     [[10**5], [0], [10**4]], [[10**6], [10**5], [10**5]], (3, QUERY_COUNT)
 )
+TASKS = ("draft", "review")
+# By query, like a prompt's tokens. The last tag is not listed.
+QUERY_TASKS = np.random.default_rng(0).choice([*TASKS, "", "secret"], QUERY_COUNT)
 _TOLERANCE = 1e-7
 
 
@@ -97,7 +100,7 @@ class TraceableRows:
         return sums
 
     def _decode_tokens(self, summary, entry, sums):
-        """Add the token sums of `entry`, each of which must cover the evaluations of its quality sum."""
+        """Add the token sums and the task count of `entry`. Each must cover the evaluations of its quality sum."""
         variables = self._decode_sum(summary, entry, entry["quality"] / _QUALITY_UNIT)
         queries = [variable[0] for variable in variables]
         input_tokens = np.fmin(entry["input_tokens"], np.rint(1e6 * (entry["cost"] - entry["net_cost"]) / INPUT_PRICE))
@@ -109,6 +112,10 @@ class TraceableRows:
             if not np.isnan(value):
                 assert value == counts[queries].sum()
                 sums[field].append({variable[: 1 + (field == "output_tokens")] for variable in variables})
+        if entry["task"]:
+            task = summary.tasks[entry["task"] - 1]
+            assert entry["task_count"] == np.count_nonzero(QUERY_TASKS[queries] == task)
+            sums[task].append({(query,) for query in queries})
         if entry["output_tokens"] > 0:
             # Beside the tokens, the exact bills would show a row that paid another price.
             assert entry.pop("cost") != entry["quality"] / _QUALITY_UNIT * _COST_UNIT
@@ -153,7 +160,9 @@ class TraceableRows:
 
     def find_leaks(self, uploads, min_centroid_size=MIN_CENTROID_SIZE, min_cell_size=MIN_CELL_SIZE):
         decoded = [self.decode_sums(content) for content in uploads]
-        floors = {"embedding": min_centroid_size} | dict.fromkeys(("quality", "cost", *TOKEN_FIELDS), min_cell_size)
+        floors = {"embedding": min_centroid_size} | dict.fromkeys(
+            ("quality", "cost", *TOKEN_FIELDS, *TASKS), min_cell_size
+        )
         return [
             Leak(field, queries)
             for field, floor in floors.items()

@@ -34,10 +34,12 @@ from tests.support.leak_checker import (
     INPUT_PRICE,
     PROMPT_TOKENS,
     QUERY_COUNT,
+    QUERY_TASKS,
+    TASKS,
     TRACEABLE_MODELS,
     TraceableRows,
 )
-from tests.support.samples import change_table, create_table_data
+from tests.support.samples import add_tasks, change_table, create_table_data
 
 
 class SimulatedCrashError(Exception):
@@ -55,7 +57,7 @@ class History:
         self.first_sequence = 0
         self.upload_settings = []
         self.table, self.space, self.is_table_used, self.input_price = None, EmbeddingSpace(), True, None
-        self.output_price = None
+        self.output_price, self.tasks = None, ()
 
     def append_queries(self, size, rng):
         queries = range(self.next_query, min(self.next_query + size, QUERY_COUNT))
@@ -169,7 +171,7 @@ class History:
             with store.update_ledger() as ledger:
                 self._answer_holds(ledger)
                 self._follow_embedding_space(ledger, pool)
-                arguments = "firm", pool, self.space, self.settings, table
+                arguments = "firm", pool, self.space, self.settings, table, (), self.tasks
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
             self.uploads.append(content)
@@ -239,6 +241,23 @@ class TokenHistory(RoutedHistory):
         self.evaluate_other_model(3 * size, rng)
 
 
+class TaggedHistory(TokenHistory):
+    """Rows have task tags, each table has effects for them, and the federation's list changes with the pool."""
+
+    def __init__(self, directory, initial_count):
+        super().__init__(directory, initial_count)
+        self.tasks = TASKS
+
+    def change_pool(self, size, rng):
+        super().change_pool(size, rng)
+        self.tasks = TASKS[size % 3 :]
+
+    def release_summary(self):
+        self.log = self.log.replace_columns(task=QUERY_TASKS[self._get_queries(self.log)])
+        super().release_summary()
+        self.table = RoutingTable(add_tasks(self.table.data, TASKS, seed=self.table.version))
+
+
 OPERATIONS = [name for name in vars(History) if not name.startswith("_") and name != "release_summary"]
 STEPS = st.tuples(
     st.sampled_from([*OPERATIONS, *["append_queries", "edit_values"] * 2]),
@@ -260,7 +279,7 @@ RETURNING_ROW_STEPS = [
 
 
 @pytest.mark.parametrize("row_identity", [None, "query_id"])
-@pytest.mark.parametrize("history_class", [History, RoutedHistory, TokenHistory])
+@pytest.mark.parametrize("history_class", [History, RoutedHistory, TokenHistory, TaggedHistory])
 @settings(
     max_examples=int(os.environ.get("FEDROUTER_PRIVACY_EXAMPLES", 100)),
     derandomize=True,
@@ -299,6 +318,28 @@ def test_routed_history_transmits_every_kind_of_sum(tmp_path):
     assert all(has_flag(entries, flag).any() for flag in ~(SumFlag.UNPRICED | SumFlag.BILLED))
     assert all(np.nan_to_num(entries[name]).any() for name in ("net_cost", "quality_offset", "cost_offset"))
     assert history.tracer.find_leaks(history.uploads) == []
+
+
+@pytest.mark.parametrize("is_overlap_ignored", [False, True])
+def test_tagged_history_leaks_a_tag_only_without_the_rule_for_overlapping_cells(tmp_path, is_overlap_ignored):
+    history = TaggedHistory(tmp_path, 200)
+    patch = mock.patch("fedrouter.client.summarize.summarizer.mark_shared_queries")
+    with patch if is_overlap_ignored else nullcontext():
+        history.release_summary()
+        entries = Summary.from_bytes(history.uploads[0]).period_sums
+        queries = history.tracer.decode_sums(history.uploads[0])["draft"][0]
+        # A second model has all queries of one entry, and one more with the same tag.
+        queries = [query for (query,) in sorted(queries)]
+        extra_query = next(
+            query for query in range(queries[0] % 8, 200, 8) if query not in queries and query % 13 and query % 23
+        )
+        history._append_evaluations(
+            [*queries, extra_query], [TRACEABLE_MODELS[(queries[0] + 4) % 8]] * (len(queries) + 1)
+        )
+        history.log = history.log.replace_columns(table_version=NOT_ROUTED)
+        history.release_summary()
+    assert entries["task_count"].any() and b"secret" not in history.uploads[-1]
+    assert ("draft" in dict(history.tracer.find_leaks(history.uploads))) == is_overlap_ignored
 
 
 @pytest.mark.parametrize("is_overlap_ignored", [False, True])

@@ -6,6 +6,7 @@ no more may follow. Later unrouted ones wait until their cluster fills a cell, u
 Evaluations with one task tag are adjacent in a run, and a cell counts the tag of its middle member.
 """
 
+import zlib
 from collections.abc import Callable, Sequence
 from typing import NamedTuple
 
@@ -140,8 +141,9 @@ class CellCutter:
         """Freeze runs of the `members` whose clusters have one label. The last cell of a run takes the remainder."""
         ledger, evaluations = self._ledger, self._ledger.evaluations.values
         if (tasks := evaluations["task"][members]).any():
-            # Each label has its own order of the tags, so that no two tags share a cell more often than others.
+            # Each firm and label has its own order of the tags, so that no two tags share cells more often than others.
             labels = cluster_labels[ledger.get_query_clusters(evaluations["query"][members])].astype(np.uint64)
+            labels += np.uint64(zlib.crc32(str(ledger.header.firm_id).encode()))
             ranks = (tasks ^ labels * _MIXING_FACTOR) * _MIXING_FACTOR
             members = members[np.lexsort(((ranks ^ ranks >> 32) * _MIXING_FACTOR, evaluations["period"][members]))]
         queries, buckets_per_label = evaluations["query"][members], 2 * len(ledger.header.models)
