@@ -17,10 +17,12 @@ from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.firm_store import usage
+from fedrouter.firm_store.controls import wait_for_nodes
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import UsageRecord
+from fedrouter.router.shared_store import audit
 from fedrouter.simulation.world import create_world
 
 BATCH_ROW_COUNT, ERASED_BATCH_COUNT, OTHER_MATTER_COUNT, REPEAT_COUNT = 25, 40, 1000, 3
@@ -56,6 +58,7 @@ def measure_erasures(router, store, store_url, arguments):
         matters = [f"erased-{count}-{index}" for index in range(REPEAT_COUNT)]
         decision_id = add_decisions(router, store, count - stored_count, matters, arguments.unlabeled, rng)
         stored_count = count
+        wait_for_nodes(store, "audit_revision", 3600)
         for option in (*(f"--matter={matter}" for matter in matters), f"--query-id={decision_id}"):
             seconds, report = run_command("client", "erase", option, *options)
             counts = [report[f"{name}_count"] for name in ("audit_record", "usage_record", "feedback_row")]
@@ -66,7 +69,9 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--decisions", type=int, nargs="+", default=[100_000, 1_000_000])
     parser.add_argument("--unlabeled", type=float, default=0, help="the share of the decisions without labels")
+    parser.add_argument("--chunk-rows", type=int, help="the decisions of one second; by default as many as possible")
     arguments, world = parser.parse_args(), create_world(firm_count=4)
+    audit.CHUNK_ROW_COUNT = arguments.chunk_rows or audit.CHUNK_ROW_COUNT
     with tempfile.TemporaryDirectory() as name:
         (config_path := (directory := Path(name)) / "gateway.toml").write_text(
             f'[upstreams."{world.models[0]}"]\nbase_url = "http://127.0.0.1:9/v1"\n'  # It gets no request.

@@ -9,7 +9,20 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
-from sqlalchemy import BigInteger, Boolean, Column, Connection, LargeBinary, Table, Text, delete, insert, select, update
+from sqlalchemy import (
+    BigInteger,
+    Boolean,
+    Column,
+    Connection,
+    LargeBinary,
+    Table,
+    Text,
+    delete,
+    func,
+    insert,
+    select,
+    update,
+)
 
 from fedrouter.firm_store import bulk, erasures
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
@@ -130,9 +143,16 @@ def locate_offsets(connection: Connection, name: str, offsets: Iterable[int]) ->
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def load_chunks(connection: Connection, name: str, starts: Collection[int]) -> dict[int, bytes]:
-    statement = select(_chunks.c.start, _chunks.c.content).where(_chunks.c.name == name, _chunks.c.start.in_(starts))
-    return {row.start: row.content for row in connection.execute(statement.order_by(_chunks.c.start))}
+def load_chunks(connection: Connection, name: str, starts: Collection[int], max_size: int) -> dict[int, bytes]:
+    """Return the first chunks of `starts`, in order, until they have `max_size` bytes."""
+    is_selected = (_chunks.c.name == name) & bulk.is_in_index(connection, _chunks.c.start, starts)
+    statement = select(_chunks.c.start, func.length(_chunks.c.content)).where(is_selected).order_by(_chunks.c.start)
+    for start, size in connection.execute(statement).all():
+        if (max_size := max_size - size) <= 0:
+            is_selected &= _chunks.c.start <= start
+            break
+    rows = connection.execute(select(_chunks.c.start, _chunks.c.content).where(is_selected).order_by(_chunks.c.start))
+    return {row[0]: row[1] for row in rows.all()}
 
 
 @TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)

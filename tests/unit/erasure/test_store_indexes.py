@@ -16,6 +16,7 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.router.erasure.records import GradeStore, select_unlabeled_records
 from fedrouter.router.shared_store import audit as uploads
+from fedrouter.router.shared_store import audit_erasure
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from tests.support.routing import TablePublisher, create_embeddings
 
@@ -29,6 +30,7 @@ LONG_LABEL = "; ".join([*(f"Party {index}" for index in range(900)), "Cole"])
 def filled_store(tmp_path, postgres_database_url, monkeypatch):
     """The store, and the short ID, client and matter of each decision. An audit chunk has at most 4 records."""
     monkeypatch.setattr(uploads, "CHUNK_ROW_COUNT", 4)
+    monkeypatch.setattr(audit_erasure, "_MAX_BLOCK_SIZE", 4000)
     rng, decisions, records = random.Random(0), [], []
     with contextlib.closing(TablePublisher(tmp_path)) as publisher:
         publisher.publish_table(5)
@@ -68,7 +70,8 @@ def test_erasure_reads_only_the_chunks_of_its_records_and_leaves_no_key(filled_s
     store, decisions = filled_store
     records = StoredAuditStore(store)
     for identifiers in ({"client": ["Rare"]}, {"query_id": [decisions[50][0]]}):
-        assert len(list(records.read_blocks(select_erased_records(create_erasure_entry(identifiers))))) == 1
+        (block,) = records.read_blocks(select_erased_records(create_erasure_entry(identifiers)))
+        assert len(block.records) <= 4
     digests = create_erasure_entry({"matter": ["1"]}).get_digests("matter")
     assert store.run(audit.find_chunks, digests)
     assert records.redact_records(create_erasure_entry({"client": ["Rare"]})) == 1
@@ -80,3 +83,16 @@ def test_search_for_unattributed_records_reads_those_without_the_erased_kind_of_
     chunks = StoredAuditStore(store).read_chunks(select_unlabeled_records(create_erasure_entry({"matter": ["7"]})))
     expected_ids = [decision_id for decision_id, _, matter in decisions if matter is None]
     assert [decision_id for chunk in chunks for decision_id in chunk.decision_ids] == expected_ids
+
+
+def test_any_erasure_zeroes_a_torn_record_that_has_lost_its_labels(filled_store):
+    store, decisions = filled_store
+    records, selection = StoredAuditStore(store), select_erased_records(create_erasure_entry({"client": ["Rare"]}))
+    (block,) = records.read_blocks(selection)
+    content = bytes(block.records.itemsize - 100) + block.records[-1].tobytes()[-100:]
+    (name,) = store.run(audit.list_segment_names, "")
+    status = store.run(audit.get_statuses, [name])[name]
+    keys, new_name = uploads.create_key_lister(block.header)(0, content), f"{'0' * 20}-0-5.audit"
+    store.run(audit.append_chunk, new_name, content, status._replace(size=len(content)), 2**62, 0, keys)
+    assert records.redact_records(create_erasure_entry({"query_id": [decisions[0][0]]})) == 1
+    assert store.run(audit.load_segment, new_name)[1] == {0: bytes(len(content))}

@@ -3,7 +3,7 @@
 import collections
 import functools
 import os
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Mapping
 from io import FileIO
 from typing import NamedTuple
 
@@ -24,11 +24,11 @@ TORN_KEY = _FULLY_LABELED_PATTERN = 3
 
 
 class AuditBlock(NamedTuple):
-    """`first_index` counts from the segment's start. `write_content` takes an offset from the block's start."""
+    """Records of one segment, with their ascending `sequences`. `write_content` takes an offset into `records`."""
 
     stream_id: str
     header: SegmentHeader
-    first_index: int
+    sequences: Array
     records: Array
     is_intact: Array
     label_table: LabelTable
@@ -40,8 +40,7 @@ class AuditBlock(NamedTuple):
         return np.stack([contexts["client"], contexts["matter"]])
 
     def format_ids(self, rows: Array) -> list[str]:
-        first_sequence = self.header.first_sequence + self.first_index
-        return [f"{self.stream_id}-{first_sequence + row}" for row in rows.tolist()]
+        return [f"{self.stream_id}-{sequence}" for sequence in self.sequences[rows].tolist()]
 
     def list_index_keys(self) -> list[int]:
         """Return the keys by which `list_selected_keys` finds this block."""
@@ -111,9 +110,8 @@ def create_row_selector(selection: RecordSelection | None) -> Callable[[AuditBlo
         for value in keys.intersection(values[values != 0].tolist()):
             is_selected |= (values == np.uint64(value)).any(axis=0)
         if (sequences := sequences_by_stream.get(block.stream_id)) is not None:
-            first_sequence = block.header.first_sequence + block.first_index
-            start, end = np.searchsorted(sequences, [first_sequence, first_sequence + len(patterns)])
-            is_selected[sequences[start:end] - first_sequence] = True
+            start, end = np.searchsorted(sequences, [block.sequences[0], block.sequences[-1] + 1])
+            is_selected |= np.isin(block.sequences, sequences[start:end])
         return np.flatnonzero(is_selected)
 
     return select_rows
@@ -133,7 +131,8 @@ def read_segment_blocks(
         write_content = functools.partial(_write_at, file, offset := HEADER_SIZE + first_index * records.itemsize)
         if not len(records):
             break
-        block = AuditBlock(stream_id, header, first_index, records, is_intact, label_table, write_content)
+        sequences = header.first_sequence + first_index + np.arange(len(records))
+        block = AuditBlock(stream_id, header, sequences, records, is_intact, label_table, write_content)
         yield block.erase_torn_records() if is_writable else block
         first_index += len(records)
     if is_finished and any(content := os.pread(file.fileno(), records.itemsize, offset)):
@@ -141,16 +140,23 @@ def read_segment_blocks(
 
 
 def create_memory_block(
-    stream_id: str, header: SegmentHeader, start: int, content: bytearray, label_table: LabelTable
-) -> AuditBlock:
-    """`content` begins `start` bytes after the header, and a redaction changes it."""
+    stream_id: str, header: SegmentHeader, chunks: Mapping[int, bytes], label_table: LabelTable
+) -> tuple[AuditBlock, bytearray]:
+    """`chunks` are by their offsets after the header. Also return their joined content, which a redaction changes."""
 
     def write_content(offset: int, replacement: bytes) -> None:
         content[offset : offset + len(replacement)] = replacement
 
-    first_index = start // get_record_size(header)
-    records, is_intact = parse_records(bytes(content), header, first_index)
-    return AuditBlock(stream_id, header, first_index, records, is_intact, label_table, write_content)
+    content, record_size = bytearray().join(chunks.values()), get_record_size(header)
+    parts = {
+        start // record_size: parse_records(chunk, header, start // record_size) for start, chunk in chunks.items()
+    }
+    sequences = np.concatenate(
+        [header.first_sequence + index + np.arange(len(part[1])) for index, part in parts.items()]
+    )
+    is_intact = np.concatenate([is_part_intact for _, is_part_intact in parts.values()])
+    records = np.frombuffer(bytes(content), next(iter(parts.values()))[0].dtype)
+    return AuditBlock(stream_id, header, sequences, records, is_intact, label_table, write_content), content
 
 
 def _write_at(file: FileIO, block_offset: int, offset: int, content: bytes) -> None:

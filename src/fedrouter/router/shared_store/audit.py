@@ -40,6 +40,7 @@ _DAY_MS = 86_400_000
 _CACHE_SECONDS = 60.0
 # In one statement. A month of 5-minute rounds on four workers has more segments than PostgreSQL takes parameters.
 _MAX_NAME_COUNT = 4096
+_MAX_REDACTED_CHUNK_COUNT = 256  # Of one transaction.
 
 
 class AuditUploader:
@@ -122,7 +123,7 @@ class AuditUploader:
         content = os.pread(file.fileno(), end - start, HEADER_SIZE + start)
         if not entries or not content:
             return content
-        block = create_memory_block(segment.stream_id, header, start, copy := bytearray(content), self._label_table)
+        block, copy = create_memory_block(segment.stream_id, header, {start: content}, self._label_table)
         chunk = create_audit_chunk(block, np.arange(len(block.records)))
         for row in np.flatnonzero(chunk.find_erased(merge_entries(entries))).tolist():
             block.redact_record(row)
@@ -144,7 +145,16 @@ class AuditUploader:
 
 def create_key_lister(header: SegmentHeader) -> Callable[[int, bytes], list[int]]:
     """Return a function that gives a chunk's index keys, from its start and its content."""
-    return lambda start, content: create_memory_block("", header, start, bytearray(content), {}).list_index_keys()
+    return lambda start, content: create_memory_block("", header, {start: content}, {})[0].list_index_keys()
+
+
+def save_redacted_chunks(
+    store: FirmStore, name: str, status: SegmentStatus, old_chunks: Mapping[int, bytes], new_chunks: Mapping[int, bytes]
+) -> None:
+    changes = [(start, (old_chunks[start], new)) for start, new in new_chunks.items() if new != old_chunks[start]]
+    for index in range(0, len(changes), _MAX_REDACTED_CHUNK_COUNT):
+        page = dict(changes[index : index + _MAX_REDACTED_CHUNK_COUNT])
+        store.run(audit.redact_chunks, name, page, create_key_lister(parse_header(status.header, name)))
 
 
 def upload_closed_stream(settings: NodeSettings, stream_id: str) -> None:
@@ -175,14 +185,11 @@ class StoredSegments:
             self._written_names.add(name)
         with _create_memory_file(segment, status.header, chunks) as file:
             yield file
-            changes = [
-                (start, (old, new))
+            new_chunks = {
+                start: os.pread(file.fileno(), len(old), HEADER_SIZE + start)
                 for start, old in (chunks.items() if is_writable else ())
-                if (new := os.pread(file.fileno(), len(old), HEADER_SIZE + start)) != old
-            ]
-        for index in range(0, len(changes), 256):
-            list_keys = create_key_lister(parse_header(status.header, name))
-            self._store.run(audit.redact_chunks, name, dict(changes[index : index + 256]), list_keys)
+            }
+        save_redacted_chunks(self._store, name, status, chunks, new_chunks)
 
     def has_writer(self, file: FileIO) -> bool:
         return file.name in self._written_names

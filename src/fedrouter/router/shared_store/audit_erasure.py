@@ -1,5 +1,6 @@
 """Erasure in the firm store's audit log, by its index. See journal/erasure-index.md."""
 
+import itertools
 from collections.abc import Iterator
 
 from fedrouter.firm_store import audit
@@ -15,10 +16,10 @@ from fedrouter.router.erasure.audit_blocks import (
     list_selected_keys,
 )
 from fedrouter.router.erasure.records import AuditStore
-from fedrouter.router.shared_store.audit import StoredSegments, create_key_lister
+from fedrouter.router.shared_store.audit import StoredSegments, save_redacted_chunks
 
-# Of one transaction. A chunk has up to about 2 MB.
-_MAX_CHUNK_COUNT = 32
+# Small chunks are joined up to these limits, because each block has a fixed cost.
+_MAX_CHUNK_COUNT, _MAX_BLOCK_SIZE = 4096, 8 << 20
 
 
 class StoredAuditStore(AuditStore):
@@ -46,15 +47,12 @@ class StoredAuditStore(AuditStore):
                 indices, record_size = sequences[segment.stream_id] - header.first_sequence, get_record_size(header)
                 if len(indices := indices[(indices >= 0) & (indices < status.size // record_size)]):
                     starts |= self._store.run(audit.locate_offsets, name, (indices * record_size).tolist())
-            all_starts = sorted(starts)
-            for index in range(0, len(all_starts), _MAX_CHUNK_COUNT):
-                chunks = self._store.run(audit.load_chunks, name, all_starts[index : index + _MAX_CHUNK_COUNT])
-                changes = {}
-                for start, old_content in chunks.items():
-                    content = bytearray(old_content)
-                    block = create_memory_block(segment.stream_id, header, start, content, label_table)
-                    yield block.erase_torn_records() if is_writable else block
-                    if is_writable and content != old_content:
-                        changes[start] = old_content, bytes(content)
-                if changes:
-                    self._store.run(audit.redact_chunks, name, changes, create_key_lister(header))
+            remaining = sorted(starts)
+            while chunks := self._store.run(audit.load_chunks, name, remaining[:_MAX_CHUNK_COUNT], _MAX_BLOCK_SIZE):
+                block, content = create_memory_block(segment.stream_id, header, chunks, label_table)
+                yield block.erase_torn_records() if is_writable else block
+                if is_writable:
+                    ranges = itertools.pairwise(itertools.accumulate(map(len, chunks.values()), initial=0))
+                    new_chunks = dict(zip(chunks, (bytes(content[start:end]) for start, end in ranges), strict=True))
+                    save_redacted_chunks(self._store, name, status, chunks, new_chunks)
+                remaining = remaining[remaining.index(max(chunks)) + 1 :]
