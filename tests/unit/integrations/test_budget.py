@@ -179,7 +179,9 @@ def test_lease_of_a_lost_writer_counts_as_spent_until_it_is_heard_again(open_rec
         recorder = open_recorder(100)
         assert asyncio.run(spend_budget(recorder, 5, 5.0)) == 12
     lost_recorder.append_record(create_record(decision_id, 10.0))
-    wait_until(lambda: asyncio.run(spend_budget(recorder, 5, 5.0)) == 6)
+    counts = []  # The lease can return in several steps.
+    wait_until(lambda: counts.append(asyncio.run(spend_budget(recorder, 5, 5.0))) or sum(counts) >= 6)
+    assert sum(counts) == 6
 
 
 @pytest.mark.parametrize("seed", range(40))
