@@ -60,13 +60,15 @@ def calibrate_firm(run: loop.Run, table, blend, grade_count: int, firm_index: in
     loop.write_period(run, firm_index, 1, columns)
 
 
-def score_firm(run: loop.Run, grade_count: int, firm_index: int) -> dict[str, np.ndarray]:
+def score_firm(run: loop.Run, grade_count: int, states_weight: bool, firm_index: int) -> dict[str, np.ndarray]:
     table, log = loop.load_table(run.get_table_path(1)), run.get_log_path(firm_index, 0).parent
-    blend, regrets = fedrouter.create_blend(log, table), {"own": score_own_router(run, 1, firm_index)}
+    cost_weight = run.year.get_cost_weight(firm_index) if states_weight else None
+    blend = fedrouter.create_blend(log, table, cost_weight=cost_weight)
+    regrets = {"own": score_own_router(run, 1, firm_index)}
     tables = {"shared": table, "0.3.4": loop.apply_blend(table, blend, True), "blend": table.apply_blend(blend)}
     if grade_count:
         calibrate_firm(run, table, blend, grade_count, firm_index)
-        tables["calibrated"] = table.apply_blend(fedrouter.create_blend(log, table))
+        tables["calibrated"] = table.apply_blend(fedrouter.create_blend(log, table, cost_weight=cost_weight))
         regrets["own, same grades"] = score_own_router(run, 1, firm_index)
     shutil.rmtree(log)
     requests = run.year.sample_test_requests(firm_index, 1, loop.TEST_REQUEST_COUNT)
@@ -105,6 +107,7 @@ def main() -> None:
     parser.add_argument("--firms", type=int, default=400)
     parser.add_argument("--scale", type=float, default=0.01, help="1 gives 20,000 to 2 million rows per firm")
     parser.add_argument("--grades", type=int, default=200)
+    parser.add_argument("--state-weight", action="store_true", help="each firm states its cost weight")
     parser.add_argument("--workers", type=int)
     options = parser.parse_args()
     with create_worker_pool(options.workers) as executor:
@@ -116,7 +119,8 @@ def main() -> None:
                     run = loop.Run(year, Path(directory))
                     table = fedrouter.build_table(run.map_firms(summarize_firm, executor), models=year.get_pool(1))
                     table.save(run.get_table_path(1))
-                    worlds.append(loop.stack_results(run.map_firms(score_firm, executor, options.grades)))
+                    firms = run.map_firms(score_firm, executor, options.grades, options.state_weight)
+                    worlds.append(loop.stack_results(firms))
                 row_counts += year.world.row_counts
             print(format_table(list_rows(family, worlds, np.array(row_counts) >= MIN_ROW_COUNT)), flush=True)
 

@@ -101,6 +101,7 @@ def upload_summary(
     node_token_file: client_blend.NodeTokenOption = None,
     node_ca_certificate: client_blend.NodeCertificateOption = None,
     prices: client_blend.PricesOption = "",
+    cost_weight: client_blend.CostWeightOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Summarize the log and upload it to the open round. Running it again is safe."""
@@ -110,7 +111,7 @@ def upload_summary(
     member = load_credentials(credentials)
     refresher, erasure_sender = client_blend.connect_nodes(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
-        member, store_url,
+        cost_weight, member, store_url,
     )  # fmt: skip
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
     result = upload_log(
@@ -123,7 +124,7 @@ def upload_summary(
         retry_seconds=retry_seconds,
         store_url=store_url,
     )
-    if refresher.list_node_directories() or refresher.send_blend or refresher.prices:
+    if refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None:
         with CoordinatorConnection(member, retry_seconds) as connection:
             try:
                 erasure_sender.send_erasures()
@@ -191,6 +192,7 @@ def run_client(
     node_token_file: client_blend.NodeTokenOption = None,
     node_ca_certificate: client_blend.NodeCertificateOption = None,
     prices: client_blend.PricesOption = "",
+    cost_weight: client_blend.CostWeightOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Upload the log in every round and refresh the blend for every table, until stopped.
@@ -210,7 +212,7 @@ def run_client(
             raise InvalidInputError(f"path={str(path)!r} does not exist")
     refresher, erasure_sender = client_blend.connect_nodes(
         log, log_config, state_directory, data_directories, node_urls, node_token_file, node_ca_certificate, prices,
-        load_credentials(credentials), store_url,
+        cost_weight, load_credentials(credentials), store_url,
     )  # fmt: skip
 
     def request_stop(signal_number: int, frame: object) -> None:

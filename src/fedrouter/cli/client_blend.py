@@ -35,6 +35,9 @@ NodeCertificateOption = Annotated[
 PricesOption = Annotated[
     str, typer.Option("--prices", help="The firm's own prices, as NAME=INPUT_PRICE/OUTPUT_PRICE,... for its blend.")
 ]
+CostWeightOption = Annotated[
+    float | None, typer.Option("--cost-weight", min=0, help="That of most of the firm's requests. Default: 3 to 30.")
+]
 
 
 def connect_nodes(
@@ -46,6 +49,7 @@ def connect_nodes(
     node_token_file: Path | None,
     node_ca_certificate: Path | None,
     prices: str,
+    cost_weight: float | None,
     credentials: Credentials,
     store_url: str | None,
 ) -> "tuple[BlendRefresher, ErasureSender]":
@@ -80,6 +84,7 @@ def connect_nodes(
         send_blend if node_urls or store else None,
         models,
         store_url,
+        cost_weight,
     )
     sender = ErasureSender(
         state_directory,

@@ -8,6 +8,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from fedrouter.cli.client_blend import CostWeightOption
 from fedrouter.cli.client_logs import LogArgument, check_state_directory, open_firm_log, split_names
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result
 from fedrouter.errors import ConflictError, RetryLaterError
@@ -47,6 +48,7 @@ def calibrate_models(
         ),
     ] = None,
     max_output_tokens: Annotated[int, typer.Option(min=1, help="A longer answer gets no grade.")] = 4096,
+    cost_weight: CostWeightOption = None,
     is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Show what would run, and call no model.")] = False,
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
@@ -83,7 +85,7 @@ def calibrate_models(
             source, settings, node, status, state_directory=state_directory, max_spend=max_spend,
             query_count=query_count or _DEFAULT_COUNT, max_output_tokens=max_output_tokens, models=split_names(models),
             table=RoutingTable(table) if table else None, grade_count=grade_count or _DEFAULT_COUNT,
-            is_dry_run=is_dry_run,
+            cost_weight=cost_weight, is_dry_run=is_dry_run,
         )  # fmt: skip
         if calibration.job_count and not is_dry_run:
             with Progress(*Progress.get_default_columns(), MofNCompleteColumn(), console=Console(stderr=True)) as bar:

@@ -11,7 +11,7 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
-from fedrouter.cli.client_blend import PricesOption
+from fedrouter.cli.client_blend import CostWeightOption, PricesOption
 from fedrouter.cli.output import JsonOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.session import download_table
@@ -172,21 +172,23 @@ def write_blend(
     table_path: TableOption = None,
     state_directory: CacheOption = None,
     prices: PricesOption = "",
+    cost_weight: CostWeightOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
     table = _load_table(table_path, credentials, state_directory)
     with _lock_firm_log(log, log_config, state_directory, table, stores_rows=True) as source:
-        blend = _create_blend(source, table, prices)
+        blend = _create_blend(source, table, prices, cost_weight)
         blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
 
 
-def _create_blend(source: "FileLog", table: TableData, prices: str) -> "Blend":
+def _create_blend(source: "FileLog", table: TableData, prices: str, cost_weight: float | None = None) -> "Blend":
     from fedrouter.client.evaluation.blend_sample import create_blend
     from fedrouter.policy.table.routing_table import RoutingTable
 
-    return create_blend(source, RoutingTable(table), prices=parse_model_list(prices) if prices else ())
+    models = parse_model_list(prices) if prices else ()
+    return create_blend(source, RoutingTable(table), prices=models, cost_weight=cost_weight)
 
 
 @contextmanager

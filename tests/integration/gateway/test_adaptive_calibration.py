@@ -1,6 +1,7 @@
 """The default of `fedrouter client calibrate` on a running cluster: the planner chooses each batch's models."""
 
 import json
+import tomllib
 from collections import Counter
 from types import SimpleNamespace
 
@@ -101,9 +102,10 @@ def test_grades_go_to_the_contenders_within_the_limit_and_move_the_blend(calibra
     (tmp_path / "log.toml").write_text('feedback_paths = ["data/feedback"]')
     run_command(
         "client", "blend", tmp_path / "log.parquet", "--log-config", tmp_path / "log.toml", "--table", path,
-        "--output", tmp_path / "firm.blend",
+        "--output", tmp_path / "firm.blend", "--cost-weight=10",
     )  # fmt: skip
     blend = load_blend(tmp_path / "firm.blend")
+    assert blend.header.cost_weight == 10
     assert set(table.apply_blend(blend).route_batch(blend.queries).models) == {"rival-2"}
 
 
@@ -114,6 +116,14 @@ def test_grades_of_a_failing_model_go_to_the_others_of_a_plain_list_of_queries(c
     report = calibrate("--max-spend=9", "--grades=60", log="queries.csv")
     assert (report["graded_count"], list(report["failures"])) == (60, ["rival-1: status=503"])
     assert set(report["graded_counts"]) == {"tried", "rival-2"} and upstream.requested_models.count("rival-1") <= 20
+
+
+def test_grades_follow_the_firms_own_prices_and_cost_weight(calibrate, tmp_path):
+    config = tomllib.loads((tmp_path / "gateway.toml").read_text())
+    config["upstreams"]["rival-1"]["input_price"] = 100
+    (tmp_path / "gateway.toml").write_text(format_toml(config))
+    assert "rival-1" not in calibrate("--max-spend=99", "--grades=40", "--cost-weight=10")["graded_counts"]
+    assert "rival-1" in calibrate("--max-spend=99", "--grades=80", "--cost-weight=0")["graded_counts"]
 
 
 def test_model_without_evidence_gets_every_query(calibrate, servers):

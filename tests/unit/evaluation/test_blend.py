@@ -189,6 +189,25 @@ def test_uncertain_model_gets_a_limited_share_until_the_firm_has_graded_it(blend
     assert graded_share == pytest.approx(shared_share, abs=0.03)
 
 
+def test_leading_model_with_few_grades_keeps_close_queries_that_an_own_router_would_give_it(blend_table):
+    scores = np.where(np.arange(33)[:, None] % 4 == 0, [1.0, 1.08, -3, -3], [1.0, 0.3, -3, -3])
+    fields = {"quality_slopes": 0, "quality_margins": 0, "firm_covariance": 0.25 * np.eye(4)}
+    data, shares = change_table(TABLE, quality_scores=scores, **fields), []
+    for row_count in (120, 12_000):
+        rows = create_rows(row_count=row_count)
+        quality = compute_estimates(data, np.stack(rows.embedding)).quality[rows.index, rows.index % 3]
+        rows["quality"] = (quality + np.resize([0.2, -0.2], row_count)).clip(0, 1)
+        table = blend_table(rows, data, cost_weight=0)
+        shares.append(table.route_batch(np.stack(create_rows().embedding), 0).models.count("b") / 15_000)
+    assert shares[0] == 0 and shares[1] > 0.15
+
+
+@pytest.mark.parametrize("cost_weight", [-1, np.nan, "10"])
+def test_invalid_cost_weight_is_refused(blend_table, cost_weight):
+    with pytest.raises(InvalidInputError, match="cost_weight"):
+        blend_table(create_rows(row_count=9), cost_weight=cost_weight)
+
+
 def test_own_rows_count_in_a_direction_in_which_the_other_firms_do_not_differ(blend_table):
     pattern = np.array([1, -1, -1, 1])
     data = change_table(TABLE, firm_covariance=0.25 * np.outer(pattern, pattern), firm_counts=100)
@@ -331,9 +350,14 @@ def test_current_rules_give_the_recorded_table():
     blend = blend.select_rows(np.arange(1500) % len(blend.quality))
     queries = rng.integers(-127, 128, blend.queries.shape, np.int8)
     quality = (rng.integers(-200, 200, 1500) < queries[:, 0] * (blend.model_indices == 0)).astype(np.float32)
-    details = blend.details._replace(table_versions=rng.integers(0, 3, 1500, np.uint64))
+    details = blend.details._replace(table_versions=rng.integers(0, 3, 1500, np.uint64) * (np.arange(1500) < 9))
     blend = dataclasses.replace(blend, queries=queries, quality=quality, details=details)
-    arrays = RoutingTable(change_table(TABLE, quality_deviations=0.05)).apply_blend(blend).data.arrays
+    scores = TABLE.arrays.quality_scores - np.float32([3, 3, 3, 2])
+    data = change_table(
+        TABLE, quality_scores=scores, quality_deviations=0.05, quality_margins=0, firm_covariance=np.eye(4)
+    )
+    arrays = RoutingTable(data).apply_blend(blend).data.arrays
+    assert arrays.quality_margins.any()
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "e608122c1d0e90cf"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "1b2355d5328b815c"

@@ -33,12 +33,13 @@ Columns = list[Array]
 
 def create_blend(
     log: PathLike | LogSource, table: RoutingTable, max_row_count: int = BLEND_ROW_COUNT, *,
-    prices: Iterable[ModelSpec] = (), embedder: str | None = None,
+    prices: Iterable[ModelSpec] = (), embedder: str | None = None, cost_weight: float | None = None,
 ) -> Blend:  # fmt: skip
     """Sample a firm's log for `RoutingTable.apply_blend`. The result also applies to later tables.
 
     `prices` states what the firm pays for the models for which that is not the list price.
     `embedder` embeds a text log if the table names no embedder, as in `summarize_log`.
+    `cost_weight` is that of most of the firm's requests. Margins and calibration otherwise allow for 3 to 30.
     """
     check_type("table", table, RoutingTable)
     source = open_log(log) if isinstance(log, str | os.PathLike) else log
@@ -47,7 +48,7 @@ def create_blend(
     set_default_embedder(source, table.header.embedder if embedder is None else resolve_embedder(embedder))
     set_model_pool(source, table.header.models)
     parsed_prices = _parse_prices(prices, table.header.models)
-    header = BlendHeader(table.models, table.embedding_space, parsed_prices)
+    header = BlendHeader(table.models, table.embedding_space, parsed_prices, cost_weight)
     sample, space = _RowSample(table.embedding_space, max_row_count), table.embedding_space
     if isinstance(source, FileLog):
         read_batches = partial((source := source.omit_word_list()).read_batches, table.models, space)

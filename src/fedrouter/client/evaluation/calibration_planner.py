@@ -8,9 +8,10 @@ from numpy.typing import ArrayLike
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.table.blend import Blend, apply_costs, get_details
-from fedrouter.policy.table.blend.planning import TRUSTED_ROW_COUNT, Traffic, compute_grade_values, estimate_sample
+from fedrouter.policy.table.blend import Blend, RowDetails, apply_costs
 from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior, shift_quality
+from fedrouter.policy.table.blend.traffic import Traffic, compute_grade_values, estimate_sample
+from fedrouter.policy.table.blend.uncertainty import TRUSTED_ROW_COUNT
 from fedrouter.policy.table.reference import compute_estimates
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -35,17 +36,17 @@ class CalibrationPlanner:
         self._table, data = table, table.data
         self._grades = Grades(np.zeros(0, np.intp), np.zeros(0), np.zeros(0), np.zeros(0, bool))
         queries: Array = np.zeros((0, table.embedding_space.dimension))
-        input_tokens: Array = np.zeros(0)
+        details, self._cost_weight = RowDetails.create_unknown(0), None
         if blend is not None:
             check_type("blend", blend, Blend)
             data, _, self._grades = apply_costs(data, blend)
-            queries, input_tokens = blend.queries, get_details(blend).input_tokens
+            queries, details, self._cost_weight = blend.queries, blend.get_details(), blend.header.cost_weight
         if embeddings is not None:
             queries = self._convert_embeddings(embeddings)
-            input_tokens = np.zeros(len(queries))
+            details = RowDetails.create_unknown(len(queries))
         if not len(queries):
             raise InvalidInputError("the planner has no query, expected a blend with rows or embeddings")
-        prior, self._estimates = compute_prior(data), estimate_sample(data, queries, input_tokens)
+        prior, self._estimates = compute_prior(data), estimate_sample(data, queries, details)
         added_variances = np.maximum(_MIN_PRIOR_VARIANCE - prior.covariance.diagonal(), 0)
         self._prior = prior._replace(covariance=prior.covariance + np.diag(added_variances))
         has_evidence = data.arrays.quality_margins[-1] < NO_EVIDENCE_MARGIN
@@ -69,7 +70,8 @@ class CalibrationPlanner:
         # The grades to come will also lower the table's margins.
         margins = estimates.margins * (TRUSTED_ROW_COUNT / (2 * TRUSTED_ROW_COUNT + posterior.row_counts))
         quality = shift_quality(estimates.quality.astype(np.float64), posterior.means).astype(np.float32)
-        traffic = Traffic.from_estimates(estimates._replace(quality=quality, margins=margins.astype(np.float32)))
+        estimates = estimates._replace(quality=quality, margins=margins.astype(np.float32))
+        traffic = Traffic.from_estimates(estimates, self._cost_weight)
         noise_variances = traffic.compute_noise_variances(posterior) / _GROUP_SIZE
         costs = np.maximum(estimates.cost.mean(axis=0) / budget_per_grade, 1)
         choices: list[str] = []

@@ -28,6 +28,7 @@ class BlendRefresher:
     send_blend: Callable[[bytes], None] | None
     prices: Sequence[ModelSpec]
     store_url: str | None = None
+    cost_weight: float | None = None
 
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
         """Return the digest of the new blend, or None if there is no table yet."""
@@ -44,7 +45,7 @@ class BlendRefresher:
             # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
             retired_names = set(header.models) - {model.name for model in table.header.models}
             prices = [model for model in self.prices if model.name not in retired_names]
-            blend = create_blend(source, RoutingTable(table), prices=prices)
+            blend = create_blend(source, RoutingTable(table), prices=prices, cost_weight=self.cost_weight)
             self._distribute_blend(content := blend.to_bytes())
         return compute_digest(content)
 

@@ -42,8 +42,10 @@ from fedrouter.integrations.grading.calibration_state import AnchorSums, Calibra
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
 from fedrouter.integrations.grading.judge import load_exclusions
 from fedrouter.integrations.rules import grades
+from fedrouter.integrations.rules.capabilities import list_stated_prices
 from fedrouter.integrations.rules.providers import ClientRules
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
+from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.log import ErasureCopies, open_erasure_log
 from fedrouter.router.feedback.files import FeedbackRow
@@ -106,7 +108,7 @@ class Calibration:
     def __init__(
         self, source: FileLog, config: GatewayConfig, node: NodeSettings, status: FederationStatus, *,
         state_directory: Path, max_spend: float, query_count: int, max_output_tokens: int, models: Sequence[str] | None,
-        table: RoutingTable | None, grade_count: int, is_dry_run: bool = False,
+        table: RoutingTable | None, grade_count: int, cost_weight: float | None = None, is_dry_run: bool = False,
     ) -> None:  # fmt: skip
         if config.judge is None:
             raise InvalidInputError('the gateway config needs a table [judge] with model = "NAME" of an upstream')
@@ -146,7 +148,8 @@ class Calibration:
                 + f", or add queries besides the {len(used_ids)} graded under another embedder" * bool(used_ids)
             )
         models, self._query_count = list(dict.fromkeys(models or ())), len(plan.queries)
-        self._queue = JobQueue(plan, stored, models or names, models or plan.untried_models, table, grade_count)
+        blend = create_empty_blend(space, list_stated_prices(config.upstreams), cost_weight)
+        self._queue = JobQueue(plan, stored, models or names, models or plan.untried_models, table, blend, grade_count)
         self._state = CalibrationState(node.data_directory, max_spend)
         judge_key = compute_digest(f"{self._judge}\n{status.rubric}".encode())
         self._anchor_sums = self._state.file.anchors_by_judge.setdefault(judge_key, AnchorSums())

@@ -16,6 +16,7 @@ from fedrouter.formats.identifiers import HASH_PREFIX, format_hash
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.integrations.grading.calibration_plan import CalibrationPlan
 from fedrouter.numerics.arrays import Array
+from fedrouter.policy.table.blend import Blend
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.feedback.index import Evaluation
 
@@ -53,13 +54,14 @@ class JobQueue:
     """With `table`, the planner distributes `grade_count` grades, those of earlier runs included, among `models`.
 
     It cannot value a model that the table has no evidence on. Those of `fixed_models` get all of the plan's queries.
+    `blend` has no rows, and states the firm's prices and cost weight.
     """
 
     def __init__(
         self, plan: CalibrationPlan, stored: StoredGrades, models: Sequence[str], fixed_models: Sequence[str],
-        table: RoutingTable | None, grade_count: int,
+        table: RoutingTable | None, blend: Blend, grade_count: int,
     ) -> None:  # fmt: skip
-        self._plan, self._stored, self._table = plan, stored, table
+        self._plan, self._stored, self._table, self._blend = plan, stored, table, blend
         margins = dict(zip(table.models, table.data.arrays.quality_margins[-1], strict=True)) if table else {}
         planned_models = [name for name in models if margins.get(name, np.inf) < NO_EVIDENCE_MARGIN]
         finished_jobs = {(row.query_id, row.model) for row in stored.calibration_rows}
@@ -100,7 +102,7 @@ class JobQueue:
         assert self._table is not None
         plan, dimension = self._plan, self._table.embedding_space.dimension
         embeddings = embedder.embed_texts([query.text for query in (*plan.queries, *plan.graded_queries)])
-        planner = CalibrationPlanner(self._table, embeddings=embeddings[: len(plan.queries)])
+        planner = CalibrationPlanner(self._table, self._blend, embeddings=embeddings[: len(plan.queries)])
         logged = zip(embeddings[len(plan.queries) :], plan.graded_queries, strict=True)
         unrouted = [(vector, query.model, query.quality) for vector, query in logged]
         for grades, is_routed in (

@@ -15,12 +15,12 @@ from threadpoolctl import threadpool_limits
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import correct_costs
-from fedrouter.policy.table.blend.planning import add_uncertainty
 from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior
 from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows, predict_rows
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.stated_prices import apply_prices, price_unlisted_models
 from fedrouter.policy.table.blend.topics import add_preferences
+from fedrouter.policy.table.blend.uncertainty import add_uncertainty
 from fedrouter.policy.table.exploration import select_firm_bonuses
 
 __all__ = ["Blend", "BlendHeader", "RowDetails", "apply_blend", "load_blend"]
@@ -34,7 +34,7 @@ def apply_blend(table: TableData, blend: Blend) -> TableData:
 
 
 def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Grades) -> TableData:
-    versions = get_details(blend).table_versions
+    versions = blend.get_details().table_versions
     period_row_count = int(np.unique(versions[versions > 0], return_counts=True)[1].max(initial=0))
     # A minimum over the rows seldom changes, so the firm monitors the same models for several rounds.
     seed = xxhash.xxh32_intdigest(min(map(bytes, blend.queries), default=b""))
@@ -44,13 +44,11 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
     posterior = fit_posterior(compute_prior(table), grades)
     if not posterior.row_counts.any():
         return TableData(table.header, arrays)
-    arrays = add_preferences(arrays, posterior, blend.queries[rows.blend_rows], rows.table_rows, rows.models)
+    arrays = add_preferences(arrays, posterior, blend.queries[rows.blend_rows], rows.table_rows)
     region_counts = np.zeros(arrays.quality_margins.shape, np.intp)
     np.add.at(region_counts, (rows.table_rows, rows.models), posterior.precisions > 0)
-    return add_uncertainty(
-        TableData(table.header, arrays), posterior, region_counts, blend.queries, get_details(blend).input_tokens,
-        int(grades.is_routed.sum()), period_row_count,
-    )  # fmt: skip
+    table, routed_count = TableData(table.header, arrays), int(grades.is_routed.sum())
+    return add_uncertainty(table, blend, posterior, region_counts, routed_count, period_row_count)
 
 
 def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions, Grades]:
@@ -59,7 +57,7 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
     if table.header.blend_digest:
         raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
     predictions = predict_rows(table, blend)
-    details = get_details(blend).select_rows(predictions.blend_rows)
+    details = blend.get_details().select_rows(predictions.blend_rows)
     format_version = max(table.header.format_version, EXTENDED_FORMAT_VERSION)
     header = msgspec.structs.replace(table.header, blend_digest=blend.digest, format_version=format_version)
     shared, prices = TableData(header, table.arrays), blend.header.prices
@@ -70,11 +68,7 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
 
 def select_grades(table: TableData, blend: Blend, predictions: Predictions) -> tuple[Predictions, Grades]:
     """Return the rows that follow each reported change in their model's quality."""
-    details = get_details(blend).select_rows(predictions.blend_rows)
+    details = blend.get_details().select_rows(predictions.blend_rows)
     is_current = find_current_rows(table, "quality", predictions, details)
     rows, is_routed = predictions.select_rows(is_current), details.table_versions[is_current] > 0
     return rows, Grades(rows.models, rows.predicted_quality, rows.observed_quality, is_routed)
-
-
-def get_details(blend: Blend) -> RowDetails:
-    return blend.details or RowDetails(*np.zeros((len(RowDetails._fields), len(blend.quality)), np.uint64))

@@ -57,12 +57,19 @@ class Grades(NamedTuple):
 class Posterior(NamedTuple):
     means: Floats  # [M]; in log-odds.
     covariance: Floats  # [M, M]; of the preferences plus leniency, which is what a grade shows.
-    row_counts: NDArray[np.intp]  # [M]
     dispersion: float  # The variance of the firm's scores as a share of that of binary scores.
+    models: NDArray[np.intp]  # [n]; of the rows.
     # [n]; the first and the negated second derivative of each row's log-likelihood by its log-odds.
     gradients: Floats
     precisions: Floats  # 0 for a placeholder.
     reversed_count: int = 0  # The number of rows whose scores seem inverted.
+
+    @property
+    def row_counts(self) -> NDArray[np.intp]:
+        return np.bincount(self.models[self.precisions > 0], minlength=len(self.means))
+
+    def sum_by_model(self, values: Floats) -> Floats:
+        return np.asarray(np.bincount(self.models, values, len(self.means)), np.float64)
 
 
 class _Bins(NamedTuple):
@@ -119,11 +126,10 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     loadings = np.column_stack([gains, np.ones(len(gains))])
     explained = np.pad(scale * tried_covariance, (0, 1)) - fit.covariance
     covariance = scale * prior.covariance - multiply_matrices(multiply_matrices(loadings, explained), loadings.T)
-    means, row_counts = sum_pairwise(gains * fit.means), np.zeros(len(gains), np.intp)
-    row_counts[tried] = fit.row_counts
+    means = sum_pairwise(gains * fit.means)
     limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(prior.covariance.diagonal())
     means -= np.maximum(means - limits, 0) / 2
-    return fit._replace(means=means, covariance=covariance, row_counts=row_counts)
+    return fit._replace(means=means, covariance=covariance, models=tried[columns])
 
 
 def shift_quality(quality: Floats, shifts: Floats) -> Floats:
@@ -154,7 +160,7 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
     if all(has_placeholders):
         covariance = np.pad(invert_blockwise(precision), (0, 1))
         covariance[count, count] = leniency_variance
-        prior = Posterior(np.zeros(count), covariance, np.zeros(count, np.intp), 0.5, gradients, precisions)
+        prior = Posterior(np.zeros(count), covariance, 0.5, grades.models, gradients, precisions)
         return _Fit(prior, 1, 0, (0, 0))
     if any(has_placeholders):
         # One score throughout may say how well some models do together, unless real scores of a model contradict it.
@@ -198,9 +204,8 @@ def _fit_grades(precision: Floats, leniency_variance: float, grades: Grades) -> 
         if weight:
             *_, slopes, residuals, gain = _linearize_grades(source, values)
             gradients[rows], precisions[rows] = gain * weight * residuals, gain * gain * weight * slopes
-    row_counts = np.bincount(grades.models[precisions > 0], minlength=count)
     covariance = covariance[: count + 1, : count + 1]
-    posterior = Posterior(values[:count], covariance, row_counts, dispersion, gradients, precisions)
+    posterior = Posterior(values[:count], covariance, dispersion, grades.models, gradients, precisions)
     return _Fit(posterior, fitted_scale, log_density, (float(norm), values[count] * values[count] / leniency_variance))
 
 

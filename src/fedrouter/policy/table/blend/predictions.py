@@ -35,7 +35,7 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
     models = np.array([indices.get(name, -1) for name in blend.header.models], np.intp)[blend.model_indices]
     rows = np.flatnonzero(models >= 0)
     chunks = np.array_split(rows, len(rows) // _CHUNK_ROW_COUNT + 1)
-    tasks = find_task_numbers(blend.details.task_hashes if blend.details else np.zeros_like(models), table.header.tasks)
+    tasks = find_task_numbers(blend.get_details().task_hashes, table.header.tasks)
     parts = (
         compute_estimates(table, blend.queries[chunk], models=models[chunk], task_numbers=tasks[chunk])
         for chunk in chunks

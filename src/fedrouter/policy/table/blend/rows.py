@@ -1,7 +1,8 @@
 """The content and the bytes of a blend."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field, replace
+from numbers import Real
 from pathlib import Path
 from typing import Any, NamedTuple
 
@@ -9,18 +10,26 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.errors import FedRouterError, InvalidInputError, check_type
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.federation import EmbeddingSpace, ModelName, ModelSpec
 from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.numerics.caching import cached_property
+from fedrouter.policy.decision import check_parameters
 
 
 class BlendHeader(msgspec.Struct, frozen=True, omit_defaults=True):
     models: tuple[ModelName, ...]
     embedding_space: EmbeddingSpace
     prices: tuple[ModelSpec, ...] = ()  # What the firm pays, where that is not the list price.
+    cost_weight: float | None = None  # That of the firm's requests, if it has stated one.
+
+    def __post_init__(self) -> None:
+        if self.cost_weight is not None:
+            check_type("cost_weight", self.cost_weight, Real)
+            msgspec.structs.force_setattr(self, "cost_weight", float(self.cost_weight))
+            check_parameters(self.cost_weight, 0, 0)
 
 
 class RowDetails(NamedTuple):
@@ -35,6 +44,10 @@ class RowDetails(NamedTuple):
     output_tokens: NDArray[np.uint64]
     cached_tokens_plus_1: NDArray[np.uint64]
     task_hashes: NDArray[np.uint64]
+
+    @classmethod
+    def create_unknown(cls, row_count: int) -> "RowDetails":
+        return cls(*np.zeros((len(cls._fields), row_count), np.uint64))
 
     def select_rows(self, selection: NDArray[Any]) -> "RowDetails":
         return RowDetails(*(column[selection] for column in self))
@@ -108,6 +121,9 @@ class Blend:
     def save(self, path: PathLike) -> None:
         write_file_atomically(path, self.to_bytes())
 
+    def get_details(self) -> RowDetails:
+        return self.details or RowDetails.create_unknown(len(self.quality))
+
     def select_rows(self, selection: NDArray[Any]) -> "Blend":
         columns = {name: getattr(self, name)[selection] for name in _COLUMN_DTYPES}
         details, is_used = self.details and self.details.select_rows(selection), np.zeros(len(self.label_sets), bool)
@@ -132,11 +148,12 @@ class Blend:
         return {name: getattr(self, name) for name in names} | (self.details._asdict() if self.details else {})
 
 
-def create_empty_blend(space: EmbeddingSpace) -> Blend:
+def create_empty_blend(
+    space: EmbeddingSpace, prices: Iterable[ModelSpec] = (), cost_weight: float | None = None
+) -> Blend:
     columns: dict[str, Any] = {name: np.zeros(0, dtype) for name, dtype in _COLUMN_DTYPES.items()}
     columns["queries"] = np.zeros((0, space.dimension), np.int8)
-    details = RowDetails(*np.zeros((len(RowDetails._fields), 0), np.uint64))
-    return Blend(BlendHeader((), space), **columns, details=details)
+    return Blend(BlendHeader((), space, tuple(prices), cost_weight), **columns, details=RowDetails.create_unknown(0))
 
 
 def load_blend(path: PathLike) -> Blend:

@@ -26,18 +26,17 @@ _EXACT_ROW_COUNT = 1024
 
 
 def add_preferences(
-    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8], table_rows: NDArray[np.intp],
-    models: NDArray[np.intp],
-) -> TableArrays:  # fmt: skip
-    """Add the posterior's means, and the terms that its rows show. The last three arguments have one entry per row."""
-    arrays, gradients = _add_linear_term(arrays, posterior, queries, models)
+    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8], table_rows: NDArray[np.intp]
+) -> TableArrays:
+    """Add the posterior's means, and the terms that its rows show. The last two arguments have one entry per row."""
+    arrays, gradients = _add_linear_term(arrays, posterior, queries)
     quality = apply_quality_link(arrays.quality_scores)
     table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), MIN_SLOPE))
     levels = (
         (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
         (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
     )
-    effects, precisions = np.zeros(quality.shape), posterior.precisions
+    effects, precisions, models = np.zeros(quality.shape), posterior.precisions, posterior.models
     for topics, min_variances in levels:
         remainders = gradients - precisions * effects[table_rows, models]
         effects += _fit_cell_effects(topics[table_rows], models, remainders, precisions, min_variances)[topics]
@@ -53,7 +52,7 @@ def _sum_all(values: Floats) -> float:
 
 
 def _add_linear_term(
-    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8], models: NDArray[np.intp]
+    arrays: TableArrays, posterior: Posterior, queries: NDArray[np.int8]
 ) -> tuple[TableArrays, Floats]:
     """Add slopes for the T models with the most rows, and one that all share. Also return the remaining gradients."""
     selected = np.argsort(-posterior.row_counts, kind="stable")[:_MAX_LINEAR_MODEL_COUNT]
@@ -62,7 +61,7 @@ def _add_linear_term(
         return arrays, posterior.gradients
     inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries, dtype=np.int64))
     gradients, precisions = posterior.gradients.copy(), posterior.precisions
-    model_rows = [np.flatnonzero((models == model) & (precisions > 0)) for model in selected]
+    model_rows = [np.flatnonzero((posterior.models == model) & (precisions > 0)) for model in selected]
     totals = np.array([sum_pairwise(precisions[rows]) for rows in model_rows])
     moments = [
         _sum_moments(queries[rows], inverse_norms[rows], gradients[rows], precisions[rows]) for rows in model_rows

@@ -1,0 +1,89 @@
+"""CPU seconds to apply a full blend, beside the time of its two large matrix products on this CPU.
+
+python -m benchmarks.decisions.blend_speed --models 14 --tried 11 --cache DIRECTORY
+python -m benchmarks.decisions.blend_speed --models 512 --tried 60 512 --cache DIRECTORY
+
+The blend has token counts, routed rows and preferences that are linear in the embedding, so every step runs.
+"""
+
+import argparse
+import time
+from functools import partial
+from pathlib import Path
+
+import numpy as np
+from scipy.special import expit, logit
+
+import fedrouter
+from benchmarks.policy.results import format_table
+from fedrouter.client.evaluation.blend_sample import BLEND_ROW_COUNT
+from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
+from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
+from fedrouter.simulation.workers import create_worker_pool
+from fedrouter.simulation.world import World, create_world
+
+
+def summarize_firm(world: World, firm_index: int) -> fedrouter.Summary:
+    return fedrouter.summarize_log(
+        world.get_log(firm_index), firm_id=world.firm_ids[firm_index], models=world.model_specs, state_directory=None
+    )
+
+
+def create_full_blend(world: World, table: fedrouter.RoutingTable, tried_count: int) -> Blend:
+    rng, pool, rows = np.random.default_rng(0), table.header.models, np.arange(BLEND_ROW_COUNT)
+    embeddings = np.concatenate(
+        [world.sample_queries(0, 4096, 2 + part).embeddings for part in range(len(rows) // 4096)]
+    )
+    queries, models = quantize_embeddings(embeddings), rng.permutation(len(pool))[rows % tried_count]
+    slopes = rng.normal(0, 0.5, (len(pool), embeddings.shape[1]))
+    scores = logit(compute_estimates(table.data, queries).quality[rows, models]) + rng.normal(0, 0.5, len(pool))[models]
+    quality = rng.random(len(rows)) < expit(scores + (embeddings * slopes[models]).sum(axis=1))
+    tokens = rng.integers(100, 4000, (2, len(rows)), np.uint64)
+    costs = (np.array([(model.input_price, model.output_price) for model in pool])[models] * tokens.T).sum(axis=1) / 1e6
+    details = RowDetails(*np.zeros((len(RowDetails._fields), len(rows)), np.uint64))._replace(
+        input_tokens=tokens[0], output_tokens=tokens[1], table_versions=rng.integers(0, 2, len(rows), np.uint64)
+    )
+    header = BlendHeader(table.models, table.embedding_space)
+    return Blend(header, queries, models.astype(np.uint16), *np.array([quality, costs], np.float32), details)
+
+
+def measure_seconds(function) -> list[float]:
+    durations = []
+    for _ in range(5):
+        start_time = time.process_time()
+        function()
+        durations.append(time.process_time() - start_time)
+    return sorted(durations)
+
+
+def multiply_rows(queries: np.ndarray, regions: np.ndarray) -> None:
+    """The products with the regions and the Gram matrix, in float32."""
+    for chunk in np.split(queries, len(queries) // 1024):
+        chunk @ regions.T, chunk.T @ chunk
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--models", type=int, default=14)
+    parser.add_argument("--tried", type=int, nargs="+", default=[11])
+    parser.add_argument("--cache", type=Path, required=True, help="directory for the table")
+    parser.add_argument("--workers", type=int)
+    options = parser.parse_args()
+    world, path = create_world("heterogeneous", 1, 400, 0.01, model_count=options.models), f"{options.models}.table"
+    if not (options.cache / path).exists():
+        with create_worker_pool(options.workers) as executor:
+            summaries = list(executor.map(partial(summarize_firm, world), range(world.firm_count)))
+        fedrouter.build_table(summaries, world.model_specs).save(options.cache / path)
+    table, rows = fedrouter.load_table(options.cache / path), []
+    for tried_count in options.tried:
+        blend = create_full_blend(world, table, tried_count)
+        seconds = measure_seconds(partial(table.apply_blend, blend))
+        factors = blend.queries.astype(np.float32), table.data.arrays.region_vectors.astype(np.float32)
+        row = {"Models": options.models, "Tried": tried_count, "Regions": table.region_count}
+        row |= {"Median": f"{seconds[2]:.3f}", "Slowest": f"{seconds[-1]:.3f}"}
+        rows.append(row | {"Products alone": f"{measure_seconds(partial(multiply_rows, *factors))[2]:.3f}"})
+    print(format_table(rows))
+
+
+if __name__ == "__main__":
+    main()
