@@ -31,6 +31,7 @@ PROOF = {"version": 1, "digest": "0" * 64, "signature": "AAAA"}
 RECEIPT = {"round_id": 1, "firm_id": "firm-0", "upload_digest": "0" * 64, "credited_weight": 1, "signature": "AAAA"}
 COORDINATOR_BODIES = {
     "/v1/ledger": {"expected_sequence": 0, "new_sequence": 1, "ledger_digest": "0" * 64, "latest_receipt": RECEIPT},
+    "/v1/progress": {"known": {"round_id": 1, "table_version": 1}, "wait_seconds": 0},
     "/v1/tables/poll": {"node_name": "node", "served_table": PROOF, "wait_seconds": 0, "node": {"node_id": "1"}},
     "/v1/admin/members/add": {"members": [{"role": "node", "name": "x", "token_digest": "1" * 64}]},
     "/v1/admin/members/revoke": {"role": "node", "name": "x"},

@@ -37,6 +37,7 @@ from fedrouter.formats.commands import RevokeToken, is_revocation
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import (
     HEARTBEAT_SECONDS,
+    MAX_WAIT_SECONDS,
     PROTOCOL_VERSION,
     Blocks,
     NodeState,
@@ -53,7 +54,6 @@ from fedrouter.formats.table import decode_table
 from fedrouter.formats.table_compression import compress_table
 from fedrouter.policy.table_delta import apply_table_delta
 
-MAX_WAIT_SECONDS = 55.0
 FLUSH_INTERVAL_SECONDS = 0.5
 MAX_PENDING_POLL_COUNT = 5000
 CHECKED_PROOF_COUNT = 256

@@ -26,6 +26,7 @@ from fedrouter.database.interface import StoreUnavailableError
 from fedrouter.errors import AuthenticationError, RetryLaterError
 from fedrouter.formats.files import create_volatile_directory, lock_directory
 from fedrouter.formats.floors import open_second_floor
+from fedrouter.formats.messages import Progress, ProgressPoll
 from fedrouter.formats.proofs import Receipt, TableProof
 from fedrouter.formats.signatures import derive_public_key
 
@@ -69,6 +70,7 @@ class StoreFollower:
         self._is_read_requested = asyncio.Event()
         self._is_next_read_done = asyncio.Event()
         self._has_changed = asyncio.Event()
+        self._progress, self._has_progressed = Progress(), asyncio.Event()
         # Reads have their own thread, so that queued uploads cannot delay them.
         self._read_executor = ThreadPoolExecutor(1, "store-follower")
         self._executor = ThreadPoolExecutor(STORE_THREAD_COUNT, "store")
@@ -98,6 +100,14 @@ class StoreFollower:
             except TimeoutError:
                 return False
         return True
+
+    async def wait_for_progress(self, poll: ProgressPoll) -> Progress:
+        """Nodes do not share this event, because an opened round would end all their polls."""
+        if self._progress == poll.known:
+            with suppress(TimeoutError):
+                async with asyncio.timeout(poll.wait_seconds):
+                    await self._has_progressed.wait()
+        return self._progress
 
     async def wait_for_catch_up(self) -> None:
         """Return once running nodes have had the time to prove a restore that preceded this coordinator's start."""
@@ -134,6 +144,11 @@ class StoreFollower:
     def wake_polls(self) -> None:
         self._has_changed.set()
         self._has_changed = asyncio.Event()
+        self._wake_progress_polls()
+
+    def _wake_progress_polls(self) -> None:
+        self._has_progressed.set()
+        self._has_progressed = asyncio.Event()
 
     async def call(self, function: Callable[[], ResultT]) -> ResultT:
         """Run a blocking function that uses the store."""
@@ -189,6 +204,11 @@ class StoreFollower:
             self.extend_catch_up()
         self.snapshot, self._snapshot_time, self._failure = snapshot, time.monotonic(), None
         self._is_caught_up = self._catch_up.is_finished
+        latest_round, table = snapshot.progress, snapshot.latest_table
+        progress = Progress(latest_round.round_id if latest_round else 0, table.version if table else 0)
+        if progress != self._progress:
+            self._progress = progress
+            self._wake_progress_polls()
         if previous is None:
             self.first_read_time = time.monotonic()
             self.extend_catch_up()

@@ -29,6 +29,7 @@ PROTOCOL_HEADERS = {PROTOCOL_HEADER_NAME: str(PROTOCOL_VERSION)}
 # In the reply to `GET /healthz`, so that a URL can be checked before it receives a token.
 PUBLIC_KEY_HEADER_NAME = "fedrouter-public-key"
 MAX_BLOCK_COUNT = 256
+MAX_WAIT_SECONDS = 55.0
 HEARTBEAT_SECONDS = 1.0
 # A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.
 POLL_STREAM_MEDIA_TYPE = "application/x-fedrouter-poll"
@@ -74,6 +75,20 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     discarded_periods: tuple[tuple[int, int], ...] = ()  # Half-open ranges of table versions that uploads omit.
     embedder: EmbedderSpec | None = None
     tasks: tuple[str, ...] = ()
+
+
+class Progress(msgspec.Struct, frozen=True):
+    """The latest round, in any state, and the latest table. Each is 0 if there is none."""
+
+    round_id: int = 0
+    table_version: int = 0
+
+
+class ProgressPoll(msgspec.Struct, frozen=True):
+    """Body of `POST /v1/progress`. The reply is the Progress, once it differs from `known` or after `wait_seconds`."""
+
+    known: Progress
+    wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=MAX_WAIT_SECONDS)]
 
 
 class AcknowledgedUpload(msgspec.Struct, frozen=True):

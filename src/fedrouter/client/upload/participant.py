@@ -13,13 +13,15 @@ from fedrouter.client.upload.session import fetch_status
 from fedrouter.client.uploader import UploadResult
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, LedgerError, RetryLaterError
 from fedrouter.formats.credentials import Credentials, load_credentials
-from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.formats.messages import MAX_WAIT_SECONDS, Progress, ProgressPoll
+from fedrouter.http.transport import DEFAULT_TIMEOUT_SECONDS, CoordinatorConnection, decode_reply
 
 logger = logging.getLogger(__name__)
 
 # After an error that a retry alone does not cure, such as an invalid log, the delay doubles up to this.
 _MAX_ERROR_DELAY_SECONDS = 900.0
 _BLEND_RETRY_SECONDS = 120.0
+_STOP_CHECK_SECONDS = 0.1
 # A coordinator reports a replaced token as revoked until its next read of the store.
 _REFUSAL_CONFIRMATION_SECONDS = 5.0
 
@@ -39,6 +41,7 @@ def join_rounds(
     Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
     """
     round_ids: list[int] = []
+    progress = Progress()
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
     blend_version, blend_retry_time, refusal_deadline = None, math.inf, math.inf
     with CoordinatorConnection(load_credentials(credentials_path), retry_seconds=0) as connection:
@@ -85,8 +88,28 @@ def join_rounds(
             if len(round_ids) == max_round_count:
                 break
             # The jitter keeps firms that started together from polling together.
-            stop_event.wait(poll_seconds * random.uniform(0.5, 1))
+            progress = _wait_for_progress(connection, progress, poll_seconds * random.uniform(0.5, 1), stop_event)
     return round_ids
+
+
+def _wait_for_progress(
+    connection: CoordinatorConnection, known: Progress, wait_seconds: float, stop_event: threading.Event
+) -> Progress:
+    """Return once the progress differs from `known`, `stop_event` is set, or `wait_seconds` have passed."""
+    poll, replies = ProgressPoll(known, min(wait_seconds, MAX_WAIT_SECONDS)), [known]
+
+    def poll_progress() -> None:
+        deadline, timeout_seconds = time.monotonic() + wait_seconds, poll.wait_seconds + DEFAULT_TIMEOUT_SECONDS
+        try:
+            response = connection.send_request("POST", "/v1/progress", poll, timeout_seconds=timeout_seconds)
+            replies.append(decode_reply(response, Progress))
+        except FedRouterError:  # The next request for the status reports it.
+            stop_event.wait(deadline - time.monotonic())
+
+    (thread := threading.Thread(target=poll_progress, daemon=True)).start()
+    while thread.is_alive() and not stop_event.is_set():
+        thread.join(_STOP_CHECK_SECONDS)
+    return replies[-1]
 
 
 def _try_refresh(

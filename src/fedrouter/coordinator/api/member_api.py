@@ -36,6 +36,8 @@ from fedrouter.formats.messages import (
     LedgerAdvance,
     OutdatedPoll,
     PollReply,
+    Progress,
+    ProgressPoll,
     TablePoll,
 )
 from fedrouter.formats.proofs import Receipt
@@ -79,6 +81,7 @@ class MemberApi:
                 has_empty_reply=True,
                 serves_catch_up=True,
             ),
+            Endpoint("POST", "/v1/progress", _ALL_ROLES, self.poll_progress, ProgressPoll, Progress),
             Endpoint("GET", "/v1/receipts", ("firm",), self.list_receipts, None, list[AcknowledgedUpload]),
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
             Endpoint(
@@ -121,6 +124,11 @@ class MemberApi:
     async def get_status(self, request: Request, caller: Caller) -> Response:
         """Get the federation's settings, the open round, and the calling firm's ledger number and latest receipt."""
         return create_json_response(await self._follower.run_procedure(uploads.get_federation_status, caller))
+
+    async def poll_progress(self, request: Request, caller: Caller) -> Response:
+        """Wait until a round opens or a table is published."""
+        poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), ProgressPoll)
+        return create_json_response(await self._follower.wait_for_progress(poll))
 
     async def list_receipts(self, request: Request, caller: Caller) -> Response:
         """List the calling firm's latest receipts, with which an old copy of its ledger can catch up."""

@@ -1,0 +1,59 @@
+"""A running client learns of a round and of a table from a long poll, whatever its `poll_seconds`."""
+
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+
+from fedrouter.client.upload.participant import join_rounds
+from fedrouter.client.uploader import upload_log
+from fedrouter.formats.messages import MAX_WAIT_SECONDS, Progress, ProgressPoll
+from fedrouter.http.transport import CoordinatorConnection
+from tests.support.client_logs import create_rows
+from tests.support.cluster import wait_until
+from tests.support.coordinator import MODELS, run_coordinator
+
+
+def test_poll_returns_the_known_progress_after_its_timeout_and_other_progress_at_once(tmp_path):
+    with (
+        run_coordinator(tmp_path / "coordinator") as coordinator,
+        CoordinatorConnection(coordinator.admin.add_firm("firm", 100)) as connection,
+        ThreadPoolExecutor(1) as executor,
+    ):
+        poll_progress = partial(connection.fetch_json, "POST", "/v1/progress", Progress)
+        assert poll_progress(ProgressPoll(Progress(), 0.05)) == Progress()
+        # These waits exceed the timeout of a request.
+        waiting_poll = executor.submit(poll_progress, ProgressPoll(Progress(), MAX_WAIT_SECONDS))
+        time.sleep(0.3)
+        assert not waiting_poll.done()
+        expected = Progress(coordinator.admin.open_round().round_id)
+        assert waiting_poll.result() == expected == poll_progress(ProgressPoll(Progress(), MAX_WAIT_SECONDS))
+
+
+def test_running_client_joins_each_round_and_blends_each_table_without_its_poll_interval(tmp_path, monkeypatch):
+    stop_event, refresh_calls, polls = threading.Event(), [], []
+    upload = partial(upload_log, create_rows(600, models=MODELS), state_directory=tmp_path / "state")
+    send_request = CoordinatorConnection.send_request
+
+    def record_poll(connection, method, path, body=None, **keywords):
+        response = send_request(connection, method, path, body, **keywords)
+        if isinstance(body, ProgressPoll):
+            polls.append(body)
+        return response
+
+    monkeypatch.setattr(CoordinatorConnection, "send_request", record_poll)
+    with run_coordinator(tmp_path / "coordinator") as coordinator, ThreadPoolExecutor(1) as executor:
+        coordinator.admin.add_firm("firm", 100).save(tmp_path / "firm.json")
+        future = executor.submit(
+            join_rounds, tmp_path / "firm.json", upload, stop_event, 3600, None, refresh_calls.append
+        )
+        try:
+            reports = []
+            for table_count in (1, 2):
+                reports.append(coordinator.admin.wait_for_round(coordinator.admin.open_round().round_id))
+                wait_until(lambda count=table_count: len(refresh_calls) == count, MAX_WAIT_SECONDS - 10)
+        finally:
+            stop_event.set()
+        assert future.result() == [report.round_id for report in reports]
+    # A poll that returned without progress would be repeated thousands of times.
+    assert 0 < len(polls) < 20
