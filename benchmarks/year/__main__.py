@@ -13,6 +13,7 @@ import shutil
 import tempfile
 from collections.abc import Iterator
 from concurrent.futures import Executor
+from dataclasses import replace
 from pathlib import Path
 
 from benchmarks.year.bandit import score_bandit
@@ -34,6 +35,7 @@ SIZES = {
     "twentieth": (400, 0.05),
     "full": (400, 1.0),
 }
+PERIOD_DAYS = 21
 BASELINES = ("own", "pooled", "bandit")
 
 
@@ -49,6 +51,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--released-blend", action="store_true", help="apply blends as release 0.3.4 did")
     parser.add_argument("--exploration-rate", type=float, default=DEFAULT_EXPLORATION_RATE)
     parser.add_argument("--expired-rounds", type=int)
+    parser.add_argument("--round-days", type=float, default=PERIOD_DAYS, help="scales the graded rows of each round")
     parser.add_argument("--old-firm-share", type=float, default=0.0, help="share of firms that act as in release 0.2.1")
     parser.add_argument("--workers", type=int)
     parser.add_argument("--output", type=Path, help="append one JSON line per year to this file")
@@ -61,6 +64,7 @@ def simulate_years(world: World, options: argparse.Namespace, executor: Executor
     """Yield each event's results by round. The events that start in CHANGE_PERIOD share the rounds before it."""
 
     def simulate_year(event: Event, directory: Path, round_count: int, baselines: RefittedBaselines):
+        event = replace(event, graded_share=event.graded_share * options.round_days / PERIOD_DAYS)
         settings = not options.no_blend, options.exploration_rate, options.expired_rounds, options.old_firm_share
         run = Run(create_year(world, event, CHANGE_PERIOD), directory, round_count, *settings, options.released_blend)
         return run, list(simulate_rounds(run, executor, baselines.score_round))
