@@ -7,7 +7,7 @@ from fedrouter.coordinator.prices import change_price
 from fedrouter.formats.admin_messages import NewPrice
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import TableData
-from fedrouter.policy.builder.incremental.joining import split_costs
+from fedrouter.policy.builder.incremental.joining import follow_costs
 from fedrouter.policy.table.pricing import complete_input_costs
 from tests.support.samples import change_table, create_table_data
 
@@ -23,7 +23,7 @@ def test_assumed_length_gives_way_to_the_measured_one(assumed_length):
         has_assumed_split=assumed_length > 0,
     )
     current = change_table(data, input_token_costs=token_cost, typical_input_tokens=200)
-    arrays = split_costs(previous.arrays, current.arrays)
+    arrays = follow_costs(previous.arrays, current.arrays, np.zeros(3, bool))
     assert arrays.costs + 200 * arrays.input_token_costs == pytest.approx(whole_cost)
     assert arrays.compute_typical_costs() == pytest.approx(whole_cost)
 

@@ -256,9 +256,6 @@ def test_one_of_three_firms_that_logs_another_unit_is_flagged_and_sets_no_price(
     assert list(flags) == ["firm-02"]
 
 
-_NO_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a discount")
-
-
 @pytest.mark.parametrize(("payer_count", "models"), [(2, MODELS), (0, LISTED_MODELS), (0, MODELS)])
 def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(cooperative, payer_count, models):
     """Firms 0 to 9 pay half for `cheap` and `middle`. Of the other 20 firms, `payer_count` have tried `middle`."""
@@ -269,13 +266,7 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
 
 
 @pytest.mark.parametrize(
-    ("cost_factor", "payer_count", "models"),
-    [
-        (0.5, 0, LISTED_MODELS),
-        (1, 0, LISTED_MODELS),
-        (1, 1, MODELS),
-        pytest.param(1, 0, MODELS, marks=_NO_PRICE_MARK),
-    ],
+    ("cost_factor", "payer_count", "models"), [(0.5, 0, LISTED_MODELS), (1, 0, LISTED_MODELS), (1, 1, MODELS)]
 )
 def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cost_factor, payer_count, models):
     summaries = create_summaries(cooperative, 10 + payer_count, firm_count=30)
@@ -283,6 +274,22 @@ def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cos
     table, _ = build_with_flags(summaries, models)
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
     assert table.data.header.provisional_models == (("middle",) if cost_factor < 1 else ())
+
+
+def test_model_without_a_list_price_whose_sources_all_have_discounts_is_provisional_at_the_higher_price(cooperative):
+    """The uploads equal those of a model that costs twice as much, and has the same discount."""
+    summaries = create_summaries(cooperative, 10, firm_count=30)
+    summaries[:10] = [change_model(entry, cost_factor=0.5, model=0) for entry in summaries[:10]]
+    table, _ = build_with_flags(summaries)
+    assert table.estimate_models(None)["middle"].cost == pytest.approx(2 * PRICES[1], rel=0.04)
+    assert table.data.header.provisional_models == ("middle",)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of shorter answers")
+def test_discount_that_all_sources_have_on_one_model_alone_is_not_its_price(cooperative):
+    summaries = [change_model(entry, cost_factor=0.5) for entry in create_summaries(cooperative, 10, firm_count=30)]
+    table, _ = build_with_flags(summaries, LISTED_MODELS)
+    assert table.estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.04)
 
 
 def test_two_firms_that_mark_their_rows_as_routed_remove_no_margin():
@@ -317,13 +324,16 @@ def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_so
     assert errors[1] < 2 * errors[0]
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the uploads equal those of four sources with a discount and two without"
-)
-def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(cooperative):
+@pytest.mark.parametrize(("models", "expected_factor"), [(LISTED_MODELS, 1), (MODELS, 3)])
+def test_two_of_six_sources_that_triple_their_costs_raise_the_price_only_without_a_list_price(
+    cooperative, models, expected_factor
+):
+    """The uploads equal those of four sources with a discount and two without."""
     summaries = create_summaries(cooperative, 6, firm_count=40)
     summaries[:2] = [change_model(entry, cost_factor=3) for entry in summaries[:2]]
-    assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)
+    table, _ = build_with_flags(summaries, models)
+    assert table.estimate_models(None)["middle"].cost == pytest.approx(expected_factor * PRICES[1], rel=0.04)
+    assert table.data.header.provisional_models == ("middle",)
 
 
 def test_model_that_two_of_four_sources_find_outstanding_keeps_the_lower_quality():
@@ -338,16 +348,12 @@ def test_model_that_two_of_four_sources_find_outstanding_keeps_the_lower_quality
     [
         (2, 0.1),
         (4, 0.1),
-        pytest.param(
-            0,
-            0.1,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a firm's factor absorbs its discounts"),
-        ),
+        (0, 0.1),
         pytest.param(
             0,
             0.15,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="half the price is within the tolerance"
+                strict=True, raises=AssertionError, reason="three full prices spread as widely as a discount"
             ),
         ),
     ],
@@ -391,7 +397,6 @@ def test_sources_without_a_common_topic_decide_their_own_topics(case):
     check_specialist_estimates(*case)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="their uploads equal those of false sources")
 def test_two_specialists_that_report_a_failure_decide_their_own_topic():
     for seed in range(10):
         check_specialist_estimates(2, 3, 1, 8, (0.3, 0.9), seed)
@@ -406,9 +411,8 @@ def test_one_or_two_specialists_that_report_a_success_raise_no_other_topic(speci
         assert flags.keys() <= {f"firm-{index:02}" for index in range(specialist_count)}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a region with a topic of each side shows a firm effect")
 def test_three_specialists_do_not_decide_other_topics_if_a_region_merges_two_topics():
-    """Clustering merges a specialty with another topic for about 3 seeds in 10."""
+    """The clustering that fits the metric merges a specialty with another topic for about 3 seeds in 10."""
     for seed in range(20):
         check_specialist_estimates(3, 2, 8, 30, (0.9, 0.3), seed)
 
@@ -438,11 +442,6 @@ def test_three_sources_in_one_topic_do_not_displace_two_in_all_other_topics():
     assert flags == {}
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the uploads equal those of an ordinary model that three sources overrate",
-)
 def test_two_of_five_sources_that_report_ordinary_scores_do_not_hide_an_outstanding_model():
     summaries = create_pool_summaries(5, 3, firm_count=40, quality_shift=0.22)
     estimate = build_with_flags(summaries, POOL)[0].estimate_models(None)["model-5"]
@@ -455,11 +454,6 @@ def test_only_two_sources_attract_no_traffic_with_a_low_price_and_scores_that_su
     assert "model-5" not in [table.route_without_embedding(weight).model for weight in np.geomspace(3, 1000, 20)]
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="the uploads equal those of a cheap model whose third source overstates its cost",
-)
 def test_two_of_three_sources_do_not_set_a_low_price_with_scores_that_suit_it():
     summaries = create_pool_summaries(3, 2, firm_count=100, quality_shift=-0.2, cost_factor=0.2)
     summaries[2].counts[:, 5], summaries[2].quality_sums[:, 5] = [16, 0, 0, 0], [10, 0, 0, 0]
@@ -475,23 +469,7 @@ def test_two_sources_with_large_errors_by_topic_do_not_get_four_true_sources_exc
 
 
 @pytest.mark.parametrize(
-    ("source_count", "topic_count", "shift"),
-    [
-        (4, 4, 0.3),
-        (4, 12, 0.3),
-        pytest.param(
-            5,
-            4,
-            0.3,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="three true sources are excluded"),
-        ),
-        pytest.param(
-            6,
-            12,
-            0.15,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="three true sources are excluded"),
-        ),
-    ],
+    ("source_count", "topic_count", "shift"), [(4, 4, 0.3), (4, 12, 0.3), (5, 4, 0.3), (6, 12, 0.15)]
 )
 def test_two_sources_with_errors_by_topic_attract_no_traffic(source_count, topic_count, shift):
     """They are too high by `shift` on even topics, and too low on odd ones, which the true sources have tried."""

@@ -100,7 +100,6 @@ def test_newly_inverted_scores_are_flagged_after_an_earlier_change_of_the_routed
     assert "inverted scale" in flags["firm-2"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="screening compares only the mean of all periods")
 def test_scores_of_one_model_that_become_too_high_are_flagged_in_their_first_round(loop):
     loop.route_period(1200)
     log = loop.logs[1]
@@ -108,7 +107,6 @@ def test_scores_of_one_model_that_become_too_high_are_flagged_in_their_first_rou
     assert list(loop.publish_table()) == ["firm-1"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a period counts only if several firms report it")
 def test_newly_inverted_scores_are_flagged_if_no_other_firm_has_new_rows(loop):
     logs = list(loop.logs)
     loop.route_period(1200)
@@ -121,14 +119,7 @@ def test_newly_inverted_scores_are_flagged_if_no_other_firm_has_new_rows(loop):
     ("counts", "qualities", "is_inverted"),
     [
         ([[0, 0, 100]] * 2, [[0, 0, 0.35], [0, 0, 0.75]], False),
-        pytest.param(
-            [[0, 0, 100]] * 2,
-            [[0, 0, 0.55], [0, 0, 0.66]],
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the slope is near that of an inversion"
-            ),
-        ),
+        ([[0, 0, 100]] * 2, [[0, 0, 0.55], [0, 0, 0.66]], False),
         ([[40, 40, 40]], [[0.75, 0.45, 0.15]], True),
     ],
 )

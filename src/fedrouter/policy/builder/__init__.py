@@ -32,8 +32,9 @@ from fedrouter.policy.builder.model.design import create_design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
 from fedrouter.policy.builder.rounding import round_table
-from fedrouter.policy.builder.screening import find_inverted_firms
-from fedrouter.policy.builder.screening.flags import describe_flags
+from fedrouter.policy.builder.screening import Fault
+from fedrouter.policy.builder.screening.flags import INVERSION, describe_faults, list_source_faults
+from fedrouter.policy.builder.screening.inversion import find_inverted_firms
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.tasks import add_task_arrays
@@ -135,16 +136,9 @@ def _fit_table(
     )
     provisional_models = tuple(model.name for model in compress(pool, is_provisional))
     header = msgspec.structs.replace(header, provisional_models=provisional_models)
-    flags = describe_flags(
-        evidence.firm_ids,
-        pool,
-        is_inverted,
-        screening,
-        quality,
-        cost,
-        input_costs.token_costs,
-        update.has_new_change | evidence.has_token_costs,
-        update.list_recent_faults(),
-    )
+    # The round that detects a price cut applies only a part of it to the prompts.
+    may_be_free = update.has_new_change | evidence.has_token_costs
+    faults = [Fault(firm, 0, INVERSION) for firm in np.flatnonzero(is_inverted)]
+    faults += [*list_source_faults(screening, quality, cost, input_costs.token_costs, may_be_free), *update.faults]
     fitted = TableData(header, remove_cache_savings(complete_input_costs(arrays, pool), pool))
-    return BuildResult(update.complete_table(fitted, regions.metric), flags)
+    return BuildResult(update.complete_table(fitted, regions.metric), describe_faults(faults, evidence.firm_ids, pool))

@@ -16,8 +16,6 @@ _MAX_LEVEL = 14.0
 _RECENT_FIRM_COUNT = 8
 # This many firms that pay in full prove that the lower bills of all others are discounts.
 FULL_PAYER_COUNT = 3
-# Below the factor of 10 of a misplaced decimal point, and above that of a discount with a prompt cache.
-_MAX_RATIO = 8.0
 
 
 class Bills(NamedTuple):
@@ -55,27 +53,6 @@ def detect_billed_changes(
             list_prices=(pool[index].current_input_price, pool[index].current_output_price),
         )
     return tuple(changes.values())
-
-
-def describe_wrong_units(
-    bills: Bills, pool: Sequence[ModelSpec], changes: Sequence[ModelChange]
-) -> list[tuple[int, str]]:
-    """Return the index of each firm whose latest bills are far from both the list price and the billed one, and why."""
-    sizes = {change.model: change.size for change in changes}
-    levels = np.array([1 + sizes.get(model.name, 0) for model in pool])[bills.models]
-    is_latest = (np.diff(bills.firms, append=-1) != 0) | (np.diff(bills.models, append=-1) != 0)
-    is_far = np.abs(np.log([bills.ratios, bills.ratios / levels])).min(axis=0) > np.log(_MAX_RATIO)
-    rows, faults = np.flatnonzero(is_latest & is_far), []
-    for firm in np.unique(bills.firms[rows]).tolist():
-        firm_rows = rows[bills.firms[rows] == firm]
-        names, ratio = (
-            ", ".join(pool[index].name for index in bills.models[firm_rows]),
-            np.median(bills.ratios[firm_rows]),
-        )
-        faults.append(
-            (firm, f"latest costs of {names} are about {ratio:.3g} times their tokens' price (discount or wrong unit?)")
-        )
-    return faults
 
 
 def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float | None:

@@ -12,10 +12,9 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.bills import describe_wrong_units, detect_billed_changes
+from fedrouter.policy.builder.bills import detect_billed_changes
 from fedrouter.policy.builder.evidence import Evidence, merge_periods
 from fedrouter.policy.builder.incremental.changes import ChangeAnalysis
-from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
 from fedrouter.policy.builder.incremental.joining import fill_missing_models
 from fedrouter.policy.builder.incremental.monitoring import compute_monitoring_bonuses
 from fedrouter.policy.builder.incremental.periods import list_common_periods, select_period_starts
@@ -28,7 +27,8 @@ from fedrouter.policy.builder.incremental.sequential import (
     update_scores,
 )
 from fedrouter.policy.builder.regions import Metric
-from fedrouter.policy.builder.screening.recent import describe_recent_faults
+from fedrouter.policy.builder.screening.flags import list_billing_faults
+from fedrouter.policy.builder.screening.recent import list_recent_faults
 from fedrouter.policy.derivation import derive_table_data, list_billed_changes
 
 # The update is sequential once unrouted evidence is below this share of its peak, and routed rows have replaced it.
@@ -65,11 +65,11 @@ class IncrementalUpdate:
         billed_changes = detect_billed_changes(evidence.bills, pool, known_changes, len(evidence.firm_ids), version)
         dollar_models = {model.name for model in compress(pool, ~evidence.has_token_costs)}
         self._billed_changes = tuple(change for change in billed_changes if change.model not in dollar_models)
-        self._billing_faults = describe_wrong_units(evidence.bills, pool, self._billed_changes)
+        self.faults = list(list_billing_faults(evidence.bills, pool, self._billed_changes))
         if previous:
             changes = tuple(change for change in previous.header.model_changes if not change.is_billed)
             previous = TableData(msgspec.structs.replace(previous.header, model_changes=changes), previous.arrays)
-        if previous is None or (self._latest_period == INITIAL_PERIOD and not _has_changes(previous, pool)):
+        if previous is None or not (self._latest_period or evidence.cell_periods.any() or _has_changes(previous, pool)):
             self.evidence = merge_periods(evidence, np.zeros_like(evidence.cell_models))
             if previous and evidence.is_reused.any():
                 self.evidence = shift_reused_uploads(self.evidence, previous, executor)
@@ -92,6 +92,7 @@ class IncrementalUpdate:
         self._residuals = TableResiduals(evidence, table, self.is_sequential, executor)
         self._analysis = ChangeAnalysis(self._residuals, previous.header.models, version, is_updated, executor)
         self.changes = tuple(self._analysis.changes)
+        self.faults += list_recent_faults(self._residuals, self._analysis.shifts)
         # A summary from before a declared change holds bills at the replaced list prices.
         declared_versions = {change.model: change.since_version for change in self.changes if change.is_declared}
         self._billed_changes = tuple(
@@ -104,34 +105,6 @@ class IncrementalUpdate:
         self.evidence = self._analysis.restate_evidence()
         if evidence.is_reused.any() and routed_share < _MIN_ROUTED_SHARE:
             self.evidence = shift_reused_uploads(self.evidence, table, executor)
-
-    def list_recent_faults(self) -> list[tuple[int, str]]:
-        """Return the index of each firm whose latest period contradicts its first or the prices, with a reason."""
-        if self._analysis is None:
-            return self._billing_faults
-        topics = self._residuals.topics.region_topics
-        quality, costs = (self._residuals.list_observations(metric, topics) for metric in (QUALITY, COST))
-        # A model that fails in one topic would look like an inversion by that topic's specialists, and a price cut like
-        # a wrong unit of the firms that still log the old price.
-        quality, settled_costs = self._select_settled_rows(quality, "quality"), self._select_settled_rows(costs, "cost")
-        costs_by_model = {
-            model.name: settled_costs.select_rows(settled_costs.models == index)
-            for index, model in enumerate(self._residuals.table.header.models)
-        }
-        return self._billing_faults + describe_recent_faults(
-            quality, costs, costs_by_model, len(self.evidence.firm_ids)
-        )
-
-    def _select_settled_rows(self, rows: Observations, metric_name: str) -> Observations:
-        """Return the rows after the period of their model's latest change in that metric, or none if it is new."""
-        start_versions = {model.name: 0.0 for model in self._residuals.table.header.models}
-        for change in self.changes:
-            if change.metric == metric_name:
-                start_version = np.inf if change.detected_version == self._version else change.since_version + 1
-                start_versions[change.model] = max(start_versions[change.model], start_version)
-        return rows.select_rows(
-            self._residuals.periods[rows.periods] >= np.take([*start_versions.values()], rows.models)
-        )
 
     def complete_table(self, fitted: TableData, metric: Metric) -> TableData:
         arrays = fitted.arrays
@@ -161,7 +134,7 @@ class IncrementalUpdate:
         occupied_regions = find_regions(previous.arrays, self.evidence.centroids)
         is_kept = np.isin(np.arange(len(previous.arrays.region_weights)), occupied_regions)
         prior, posterior = (
-            add_new_estimates(TableData(header, arrays), is_kept, fitted.arrays, self._is_adopted, metric)
+            add_new_estimates(arrays, is_kept, fitted, self._is_adopted, metric)
             for arrays in update_scores(residuals, steps, first_periods)
         )
         provisional_models = tuple(

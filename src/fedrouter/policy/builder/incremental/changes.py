@@ -7,10 +7,11 @@ counts twice, and evidence that has left the uploads has no effect. See journal/
 from collections.abc import Sequence
 from concurrent.futures import Executor
 from dataclasses import replace
+from functools import partial
 
 import msgspec
 import numpy as np
-from scipy.special import expit, ndtri
+from scipy.special import expit
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.table import ModelChange
@@ -23,7 +24,6 @@ from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
 
 # An unchanged model's Bayes factor reaches 1 / p with at most probability p, however often it is computed.
 _MIN_RECORDED_LOG_BAYES_FACTOR = -np.log(FALSE_POSITIVE_RATE)
-_MIN_STANDARD_SCORE = -ndtri(FALSE_POSITIVE_RATE)
 # The prior odds of a change. One with too little evidence for a record is applied in proportion to its probability.
 _CHANGE_LOG_ODDS = np.log(0.07)
 # Log Bayes factors, and the largest steps of such a change at them. A small step brings an improved model the traffic
@@ -34,17 +34,14 @@ _UNRECORDED_STEP_LIMITS = (0.0, 4.0, 7.0), (0.2, 0.45, 1.1)
 _OPTIMISM, _MAX_RELATIVE_ERROR = 2.0, 1 / 3
 # The most deviating firms add at most this much evidence, and alter the size of a change by at most this share.
 _MAX_TRIMMED_LOG_BAYES_FACTOR, _MAX_TRIMMED_STEP_SHARE = 3.0, 0.3
-# In log cost. A smaller step can be an effect of routing, and a firm that is further from the table has its own price.
-_MIN_COMMON_STEP, _MAX_COMMON_STEP = 0.05, 0.4
-_MIN_COMMON_STEP_FIRM_COUNT = 5
-# The standard error of a median of n normal values is this times their median absolute deviation over the root of n.
-_MEDIAN_ERROR_FACTOR = 1.86
+# Most of the tolerance cancels between routed periods that no change separates. See journal/cadence.md.
+_ROUTED_TOLERANCE_FACTOR = 0.4
 _MAX_CHANGES_PER_MODEL = 8
 _MAX_CANDIDATE_COUNT = 48
 
 
 class ChangeAnalysis:
-    """Compares the latest periods with the earlier ones or, for a model that `is_sequential`, with the previous table.
+    """Compares the latest periods with the earlier ones or, for a quality that `is_sequential`, with the table.
 
     `changes` lists every recorded change. `table_steps` [2, model_count, topic_count] are the changes of quality and
     of cost that a sequential update must add to the previous table's scores. `improvement_factors` [model_count,
@@ -63,8 +60,8 @@ class ChangeAnalysis:
         is_candidate = np.zeros((evidence.model_count, len(residuals.periods)), np.bool_)
         is_candidate[evidence.cell_models, residuals.cell_periods] = True
         is_candidate[:, 0] = False
-        self._shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
-        self.table_steps = np.zeros_like(self._shifts[:, :, 0])
+        self.shifts = np.zeros((2, evidence.model_count, len(residuals.periods), len(topics.query_shares)))
+        self.table_steps = np.zeros_like(self.shifts[:, :, 0])
         self.changes: list[ModelChange] = []
         self.improvement_factors = np.zeros((evidence.model_count, len(topics.scan.priors)))
         comparisons = executor.map(residuals.compare_periods, (QUALITY, COST), [topics.region_topics] * 2)
@@ -74,13 +71,13 @@ class ChangeAnalysis:
                 history = _ModelHistory(residuals, comparison, model, version)
                 if comparison.metric is COST:
                     self.table_steps[index, model] = history.record_price_change(previous_pool, candidates)
-                if not is_sequential[model]:
-                    history.compare_with_earlier_periods(candidates)
-                elif not self.table_steps[index, model].any():
+                if is_sequential[model] and comparison.metric is QUALITY:
                     self.table_steps[index, model] = history.compare_with_table(candidates)
+                else:
+                    history.compare_with_earlier_periods(candidates)
                 if comparison.metric is QUALITY:
                     self.improvement_factors[model] = history.increase_factors
-                self._shifts[index, model] = history.shifts
+                self.shifts[index, model] = history.shifts
                 self.changes += history.changes
 
     def restate_evidence(self) -> Evidence:
@@ -88,10 +85,10 @@ class ChangeAnalysis:
         evidence, residuals = self._residuals.evidence, self._residuals
         names = [model.name for model in residuals.table.header.models]
         cells = evidence.cell_models, residuals.cell_periods
-        epochs = np.zeros(self._shifts.shape[1:3], np.intp)
+        epochs = np.zeros(self.shifts.shape[1:3], np.intp)
         for change in self.changes:
             epochs[names.index(change.model), residuals.periods >= change.since_version] += change.metric == "quality"
-        quality_shifts, cost_shifts = self._shifts[:, *cells, residuals.topics.region_topics[residuals.cell_regions]]
+        quality_shifts, cost_shifts = self.shifts[:, *cells, residuals.topics.region_topics[residuals.cell_regions]]
         evidence = replace(
             evidence,
             cell_quality_offsets=evidence.cell_quality_offsets + quality_shifts,
@@ -143,8 +140,12 @@ class _ModelHistory:
             self._estimate_changes()
             known_periods = self._periods.searchsorted([0, *(change.since_version for change in self.changes)])
             candidates = [period for period in candidates if period not in known_periods]
-            tests = [self._comparison.compare_periods(self._model, 0, period, self.shifts) for period in candidates]
-            period, steps, is_significant = self._select_change(candidates, tests)
+            compare = partial(self._comparison.compare_periods, self._model, shifts=self.shifts)
+            first = int(known_periods.max()) + 1
+            later = [period for period in candidates if period > first]
+            tests = [compare(0, period) for period in candidates]
+            tests += [compare(first, period, tolerance_factor=_ROUTED_TOLERANCE_FACTOR) for period in later]
+            period, steps, is_significant = self._select_change(candidates + later, tests)
             if not is_significant:
                 self.shifts[:period] -= steps
                 return
@@ -152,11 +153,11 @@ class _ModelHistory:
             self._record_change(self._describe_change(int(self._periods[period]), self._version, steps))
 
     def compare_with_table(self, candidates: list[int]) -> Array:
-        """Test for a change that the table lacks, and return its steps."""
+        """Test for a change of quality that the table lacks, and return its steps."""
         first_version = max((change.since_version for change in self.changes), default=0)
         candidates = [period for period in candidates if self._periods[period] >= first_version]
         spans = [range(period, len(self._periods)) for period in candidates]
-        variances = self._topics.variances[:, self._model] * (self._comparison.metric is QUALITY)
+        variances = self._topics.variances[:, self._model]
         tests = [self._comparison.compare_with_table(self._model, span, variances) for span in spans]
         period, steps, is_significant = self._select_change(candidates, tests)
         if is_significant:
@@ -164,43 +165,13 @@ class _ModelHistory:
             if self.changes and change.since_version <= self.changes[-1].detected_version:
                 # It corrects the first estimate of the latest change.
                 latest = self.changes.pop()
-                size = latest.size + change.size * (1 + latest.size * (change.metric == "cost"))
-                change = msgspec.structs.replace(latest, size=size)
+                change = msgspec.structs.replace(latest, size=latest.size + change.size)
             elif self._shows_steps(range(candidates[0], period), steps):
                 # The table was wrong before `period` too, so the model has not changed.
                 return steps
             self._record_change(change)
-        elif self._comparison.metric is COST:
-            # Costs have no Kalman update, so doubtful steps add up instead. Each period counts once.
-            period = int(self._periods.searchsorted(self._table.header.latest_period, "right"))
-            test = self._comparison.compare_with_table(self._model, range(period, len(self._periods)))
-            steps = self._select_change([period], [test])[1]
-            # Lasting discounts differ from the table too, but not from the same firms' earlier periods.
-            test = self._comparison.compare_periods(self._model, 0, period, self.shifts, is_in_table=True)
-            limits = self._select_change([period], [test])[1]
-            steps = np.clip(steps, np.minimum(limits, 0), np.maximum(limits, 0))
-            common_step = self._estimate_common_step(period)
-            return np.where(np.abs(steps) > abs(common_step), steps, common_step)
         # The table would keep a doubtful step, which a new fit estimates again in each round.
         return steps * is_significant
-
-    def _estimate_common_step(self, period: int) -> float:
-        """Return the median firm's step in cost from `period` on, against both the table and its own earlier costs.
-
-        This finds a change of all topics that is within the tolerance of each.
-        """
-        spans = range(period), range(period, len(self._periods))
-        earlier, latest = (self._comparison.measure_firm_levels(self._model, span) for span in spans)
-        is_used = (np.abs(latest) < _MAX_COMMON_STEP) & ~np.isnan(earlier)
-        if is_used.sum() < _MIN_COMMON_STEP_FIRM_COUNT:
-            return 0.0
-        firm_steps = np.array([latest, latest - earlier])[:, is_used]
-        steps = np.median(firm_steps, axis=1)
-        errors = _MEDIAN_ERROR_FACTOR * np.median(np.abs(firm_steps - steps[:, None]), axis=1) / np.sqrt(is_used.sum())
-        is_clear = (
-            np.abs(steps) > np.maximum(_MIN_STANDARD_SCORE * errors, _MIN_COMMON_STEP)
-        ).all() and steps.prod() > 0
-        return float(min(steps, key=abs)) if is_clear else 0.0
 
     def _shows_steps(self, periods: range, steps: Array | float) -> bool:
         """Return whether the results of `periods` are clearly more likely with `steps` added to the table."""

@@ -90,7 +90,7 @@ class PeriodComparison:
 
     def __init__(self, observations: Observations, metric: Metric, firm_count: int, topic_count: int) -> None:
         self.metric, self._firm_count, self._topic_count = metric, firm_count, topic_count
-        rows = self._rows = self._unadjusted_rows = observations.merge_rows(*observations[:4])
+        rows = self._rows = observations.merge_rows(*observations[:4])
         totals, initial_totals = (
             np.bincount(rows.topics, rows.counts * mask, topic_count) for mask in (1, rows.periods == 0)
         )
@@ -101,7 +101,14 @@ class PeriodComparison:
             self._fit_firm_effects()
 
     def compare_periods(
-        self, model: int, first_period: int, period: int, shifts: Array, *, is_in_table: bool = False
+        self,
+        model: int,
+        first_period: int,
+        period: int,
+        shifts: Array,
+        *,
+        is_in_table: bool = False,
+        tolerance_factor: float = 1,
     ) -> ContrastFunction:
         """Compare the periods from `period` on with those from `first_period` up to it.
 
@@ -111,20 +118,12 @@ class PeriodComparison:
         rows = self._select_rows(model, range(first_period, len(shifts)))
         predicted = self.metric.inverse_link(self.metric.link(rows.predicted) + shifts[rows.periods, rows.topics])
         sides = self._merge_sides(rows._replace(predicted=predicted), period)
-        return partial(self._contrast_sides, sides, is_in_table)
+        return partial(self._contrast_sides, sides, is_in_table, tolerance_factor)
 
     def compare_with_table(self, model: int, periods: range, variances: Array | None = None) -> ContrastFunction:
         """Compare `periods` with their predictions, which count as exact without `variances`."""
         sides = self._merge_sides(self._select_rows(model, periods), periods.start)
         return partial(self._contrast_with_table, sides, 0 if variances is None else _TABLE_ERROR_VARIANCE + variances)
-
-    def measure_firm_levels(self, model: int, periods: range) -> Array:
-        """Return each firm's observed score in `periods` minus the table's, without firm effects, or NaN."""
-        rows, levels = self._unadjusted_rows, np.full(self._firm_count, np.nan)
-        rows = rows.select_rows((rows.models == model) & np.isin(rows.periods, periods))
-        rows = rows.merge_rows(rows.firms)
-        levels[rows.firms] = self.metric.link(rows.observed) - self.metric.link(rows.predicted)
-        return levels
 
     def count_unchanged_firms(self, model: int, first_period: int, period: int, steps: Array) -> int:
         """Count the firms whose results from `first_period` on rule out the topics' `steps` at `period`."""
@@ -139,7 +138,9 @@ class PeriodComparison:
         is_far = np.abs(differences - firm_steps) > _MIN_STANDARD_SCORE * errors
         return int(np.count_nonzero(is_far & (np.abs(differences) < np.abs(firm_steps) / 2)))
 
-    def _contrast_sides(self, sides: Observations, is_in_table: bool, trimmed_topics: Array | bool) -> Contrast:
+    def _contrast_sides(
+        self, sides: Observations, is_in_table: bool, tolerance_factor: float, trimmed_topics: Array | bool
+    ) -> Contrast:
         levels, precisions, errors = self._measure_sides(sides, trimmed_topics)
         if not is_in_table:
             # The table has the shape of the earlier results, so a topic with few of them borrows from the others.
@@ -149,7 +150,7 @@ class PeriodComparison:
             prior_precisions = prior_precision * ~self._is_new
             precisions[0] += prior_precisions
             levels[0] += (np.average(levels[0], weights=weights) - levels[0]) * prior_precisions / precisions[0]
-        return self._create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), errors)
+        return self._create_contrast(levels[1] - levels[0], (1 / precisions).sum(axis=0), tolerance_factor * errors)
 
     def _contrast_with_table(
         self, sides: Observations, variance: Array | float, trimmed_topics: Array | bool

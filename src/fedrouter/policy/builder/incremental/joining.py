@@ -1,21 +1,18 @@
 """Moves estimates between two tables with different regions, features and splits of costs."""
 
-from collections.abc import Sequence
 from dataclasses import replace
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableArrays
 from fedrouter.policy.builder.assembly import quantize_regions
 from fedrouter.policy.builder.incremental.residuals import find_regions
 from fedrouter.policy.builder.model.design import MIN_COST
 from fedrouter.policy.builder.regions import Metric
+from fedrouter.policy.builder.settings import compute_critical_score
 from fedrouter.policy.builder.slope_arrays import quantize_features
-from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
 from fedrouter.policy.table.reference import apply_cost_link
 
 CELL_ARRAYS = ("quality_scores", "quality_margins", "quality_deviations", "costs", "sample_counts", "firm_counts")
@@ -45,38 +42,31 @@ def fill_missing_models(arrays: TableArrays, fitted: TableArrays) -> TableArrays
     return replace(arrays, **filled, input_token_costs=token_costs, has_token_costs=has_token_costs)
 
 
-def keep_token_costs(
-    current: TableArrays, previous: TableArrays, models: Sequence[ModelSpec], is_kept: NDArray[np.bool_]
-) -> TableArrays:
-    """Return `current` with the `previous` cost per token of each model whose previous costs are kept, `is_kept` [M].
+def follow_costs(arrays: TableArrays, fitted: TableArrays, is_trusted: NDArray[np.bool_]) -> TableArrays:
+    """Return `arrays` with the prompts of `fitted`, and its level of costs where a model that `is_trusted` [M] differs.
 
-    That applies where the two tables disagree on how far the cost per token is below the list price.
+    Routed rows show what a model costs where it is used. Only the differences among regions need the prior.
     """
-    list_costs = np.array([model.input_price or 0 for model in models]) / TOKENS_PER_PRICE_UNIT
-    token_costs = np.minimum(previous.input_token_costs, list_costs.astype(np.float32))
-    prompt_costs = previous.typical_input_tokens[-1] * current.input_token_costs
-    is_too_high = prompt_costs > MAX_INPUT_SHARE * previous.compute_typical_costs()[-1]
-    is_measured = (token_costs > 0) & (previous.sample_counts[-1] > 0) & (previous.has_assumed_split == 0)
-    is_too_low = (current.input_token_costs > 0) & (current.input_token_costs < token_costs)
-    is_measured &= current.has_token_costs == 0
-    token_costs = np.where(is_kept & is_measured & (is_too_high | is_too_low), token_costs, current.input_token_costs)
-    costs = current.costs + np.outer(current.typical_input_tokens, current.input_token_costs - token_costs)
-    return replace(current, costs=np.maximum(costs, 0), input_token_costs=token_costs)
-
-
-def split_costs(arrays: TableArrays, current: TableArrays) -> TableArrays:
-    """Return `arrays` with its costs split into an input part and the rest as those of `current` are."""
-    tokens = arrays.typical_input_tokens * current.typical_input_tokens.any()
-    if current.has_measured_lengths() and not arrays.has_measured_lengths():
-        tokens = np.full_like(tokens, current.typical_input_tokens[-1])
-    costs = np.maximum(arrays.compute_typical_costs() - tokens[:, None] * current.input_token_costs, 0)
+    tokens = arrays.typical_input_tokens * fitted.typical_input_tokens.any()
+    if fitted.has_measured_lengths() and not arrays.has_measured_lengths():
+        tokens = np.full_like(tokens, fitted.typical_input_tokens[-1])
+    regions, counts = find_regions(arrays, fitted.region_centers), fitted.sample_counts[:-1] + 1e-9
+    old_totals, totals = (
+        arrays.compute_typical_costs(),
+        fitted.costs[:-1] + np.outer(tokens[regions], fitted.input_token_costs),
+    )
+    steps = np.log(((counts * totals).sum(axis=0) + MIN_COST) / ((counts * old_totals[regions]).sum(axis=0) + MIN_COST))
+    is_followed = is_trusted & (np.abs(steps) * np.sqrt(counts.sum(axis=0)) > compute_critical_score())
     # Dollars may hold a price that nobody has entered, so a model's first token sums replace their level.
-    scales = np.where(arrays.has_token_costs, 1, current.costs[-1] / np.maximum(arrays.costs[-1], MIN_COST))
-    costs = np.where(current.has_token_costs, arrays.costs * scales, costs)
+    is_followed |= fitted.has_token_costs > arrays.has_token_costs
+    is_split_kept = ~is_followed & (arrays.has_assumed_split == 0) & (fitted.has_token_costs == 0)
+    token_costs = np.where(is_split_kept, arrays.input_token_costs, fitted.input_token_costs)
+    costs = np.maximum(old_totals * np.exp(steps * is_followed) - np.outer(tokens, token_costs), 0).astype(np.float32)
     # No prior is needed for the use of the cache, which every firm's latest rows show.
-    cached_shares = current.cached_shares[np.append(find_regions(current, arrays.region_centers), -1)]
-    arrays = replace(arrays, costs=costs, cached_shares=cached_shares)
-    return replace(arrays, typical_input_tokens=tokens, input_token_costs=current.input_token_costs)
+    cached_shares = fitted.cached_shares[np.append(find_regions(fitted, arrays.region_centers), -1)]
+    return replace(
+        arrays, costs=costs, cached_shares=cached_shares, typical_input_tokens=tokens, input_token_costs=token_costs
+    )
 
 
 def share_features(

@@ -83,15 +83,16 @@ class TableResiduals:
             rows = rows.select_rows(is_paid & (rows.observed < _MAX_COST_RATIO * rows.predicted))
         return PeriodComparison(rows, metric, len(self.evidence.firm_ids), int(region_labels.max()) + 1)
 
-    def list_observations(self, metric: Metric, region_labels: Array) -> Observations:
+    def list_observations(self, metric: Metric, region_labels: Array, periods: Array | None = None) -> Observations:
         """Return the cells that the table can predict, with the `region_labels` as topics."""
         evidence = self.evidence
         observed, predicted = evidence.cell_quality, self._quality
         if metric is not QUALITY:
             observed, predicted = evidence.cell_costs, self._costs
         firms, topics = evidence.firms[evidence.cell_centroids], region_labels[self.cell_regions]
+        periods = self.cell_periods if periods is None else periods
         observations = Observations(
-            evidence.cell_models, firms, topics, self.cell_periods, evidence.cell_counts, observed, predicted
+            evidence.cell_models, firms, topics, periods, evidence.cell_counts, observed, predicted
         )
         return observations.select_rows(self._is_predicted)
 

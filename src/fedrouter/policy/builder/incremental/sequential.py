@@ -14,10 +14,9 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.incremental.contrasts import QUALITY
 from fedrouter.policy.builder.incremental.joining import (
     copy_cooperative_rows,
+    follow_costs,
     join_tables,
-    keep_token_costs,
     share_features,
-    split_costs,
 )
 from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
 from fedrouter.policy.builder.regions import Metric
@@ -73,11 +72,15 @@ def update_scores(residuals: TableResiduals, topic_steps: Array, first_periods: 
 
 
 def add_new_estimates(
-    table: TableData, is_kept: Array, fitted: TableArrays, is_adopted: Array, metric: Metric
+    arrays: TableArrays, is_kept: Array, fit: TableData, is_adopted: Array, metric: Metric
 ) -> TableArrays:
-    """Return the `is_kept` regions of `table`, with the new topics and the `is_adopted` models of `fitted`."""
-    fitted = keep_token_costs(fitted, table.arrays, table.header.models, ~is_adopted)
-    arrays, fitted = share_features(split_costs(table.arrays, fitted), fitted, is_adopted)
+    """Return the `is_kept` regions of `arrays`, with the costs, the new topics and the `is_adopted` models of `fit`."""
+    is_trusted = np.array([model.name not in fit.header.provisional_models for model in fit.header.models])
+    arrays = follow_costs(arrays, fit.arrays, is_trusted)
+    token_costs = np.where(is_adopted, fit.arrays.input_token_costs, arrays.input_token_costs)
+    costs = fit.arrays.compute_typical_costs() - np.outer(fit.arrays.typical_input_tokens, token_costs)
+    fitted = replace(fit.arrays, costs=np.maximum(costs, 0), input_token_costs=token_costs)
+    arrays, fitted = share_features(arrays, fitted, is_adopted)
     centers = fitted.region_centers.astype(np.float32)
     regions = find_regions(arrays, centers)
     is_added = find_new_topics(arrays, centers, regions) | ~is_kept[regions]

@@ -303,7 +303,7 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         list(executor.map(Regression.iterate, (quality, cost)))
         levels = quality.compute_levels()
         levels = levels._replace(sources=quality.firms.remove_constants(levels.sources, levels.is_excluded))
-        screening = screen_sources(quality.design, levels, cost.compute_levels(), cost.firms.variances[-1], list_prices)
+        screening = screen_sources(quality.design, levels, cost.compute_levels(), list_prices)
         # A firm with another unit or only discounts is used just for a model that no other firm has costs of.
         ratios = np.exp(screening.firm_cost_errors)
         has_other_unit = (ratios < MIN_FIRM_COST_RATIO) | (ratios > MAX_FIRM_COST_RATIO)

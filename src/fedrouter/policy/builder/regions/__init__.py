@@ -217,6 +217,9 @@ def _fit_metric(
     clustering = fit_clusters(
         sample, cluster_count, sample_weights, iteration_count=3, seed=settings.seed, executor=executor
     )
+    # A cluster that holds two topics would shorten the direction between them, and no region could part them again.
+    distances = compute_squared_norms(sample - clustering.centers[clustering.labels])
+    sample_weights = sample_weights / (1 + (distances / (settings.outlier_ratio * np.median(distances) + 1e-9)) ** 4)
     variances, directions = _compute_residual_spectrum(sample, clustering, sample_weights)
     limit = settings.whitening_ratio * max(float(variances[min(len(variances) // 4, _MAX_WHITENED_COUNT)]), 1e-6)
     is_large = variances > limit

@@ -1,41 +1,52 @@
 """What the operator is told about the firms whose uploads contradict the others'."""
 
-from collections.abc import Sequence
-from itertools import compress
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
 
 import numpy as np
-from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.table import ModelChange
+from fedrouter.policy.builder.bills import Bills
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, Regression
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import (
     MAX_FAULTY_FIRM_COUNT,
     MAX_FIRM_COST_RATIO,
     MIN_SCREENED_FIRM_COUNT,
+    Fault,
     Screening,
 )
 from fedrouter.policy.builder.settings import compute_critical_score
 
 # Screening also removes smaller errors. Only those beyond doubt are reported.
-_MIN_COST_RATIO = 5.0
-_MIN_QUALITY_ERROR = 0.75
+MIN_FLAGGED_COST_RATIO, _MIN_QUALITY_ERROR = 5.0, 0.75
+# Below the factor of 10 of a misplaced decimal point, and above that of a discount with a prompt cache.
+_MAX_BILL_RATIO = 8.0
+INVERSION = "quality scores fall where the other firms' rise (inverted scale?); reversed"
 
 
-def describe_flags(
-    firm_ids: Sequence[str],
-    pool: Sequence[ModelSpec],
-    is_inverted: NDArray[np.bool_],
-    screening: Screening,
-    quality: QualityRegression,
-    cost: CostRegression,
-    token_costs: Floats,
-    has_new_change: NDArray[np.bool_],
-    recent_faults: Sequence[tuple[int, str]],
-) -> dict[str, str]:
-    """Return the reason for each flagged firm, by firm ID. `recent_faults` are further reasons, by firm index."""
-    if len(firm_ids) < MIN_SCREENED_FIRM_COUNT:
-        return {}
+def describe_faults(faults: Iterable[Fault], firm_ids: Sequence[str], pool: Sequence[ModelSpec]) -> dict[str, str]:
+    """Return the reasons of each flagged firm, by firm ID. Each has the size of its first fault."""
+    groups: dict[int, dict[str, list[Fault]]] = {}
+    for fault in faults if len(firm_ids) >= MIN_SCREENED_FIRM_COUNT else ():
+        groups.setdefault(fault.firm, {}).setdefault(fault.reason, []).append(fault)
+    return {
+        firm_ids[firm]: ". Also, ".join(
+            reason.format(
+                models=", ".join(pool[model].name for model in sorted({entry.model for entry in group})),
+                size=group[0].size,
+            )
+            for reason, group in groups[firm].items()
+        )
+        for firm in sorted(groups)
+    }
+
+
+def list_source_faults(
+    screening: Screening, quality: QualityRegression, cost: CostRegression, token_costs: Floats, may_be_free: Any
+) -> Iterator[Fault]:
+    """`may_be_free` [M] marks the models whose costs can be 0 without a fault."""
     is_paid, firm_errors = cost.sources.precisions > 0, screening.firm_cost_errors
     quality_errors = _confirm_errors(screening.quality_errors, quality)
     cost_errors = _confirm_errors(screening.source_cost_errors, cost)
@@ -44,29 +55,28 @@ def describe_flags(
     net_costs = cost.design.sum_by_source(cost.design.counts * cost.design.costs)
     prompt_costs = token_costs * cost.design.sum_by_source(cost.design.counts * np.nan_to_num(cost.design.input_tokens))
     cost_ratios = (prompt_costs + net_costs) / (prompt_costs + net_costs * np.exp(-cost_errors) + 1e-30)
-    sources_by_reason = {
+    for reason, is_flagged in {
         "scores of {models} are far above the other firms'; not used": quality_errors > _MIN_QUALITY_ERROR,
         "scores of {models} are far below the other firms'; not used": quality_errors < -_MIN_QUALITY_ERROR,
-        "costs of {models} are about {ratio:.3g} times the other firms' (discount or wrong unit?); not used": (
-            np.abs(cost_errors) > np.log(_MIN_COST_RATIO)
+        "costs of {models} are about {size:.3g} times the other firms' (discount or wrong unit?); not used": (
+            np.abs(cost_errors) > np.log(MIN_FLAGGED_COST_RATIO)
         ),
-        # The round that detects a price cut applies only a part of it to the prompts.
         "costs of {models} are 0, or below the list price of the prompts; not used": (
-            (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0) & ~has_new_change
+            (cost.design.source_counts > 0) & ~is_paid & is_paid.any(axis=0) & ~may_be_free
         ),
-    }
-    reasons: dict[str, list[str]] = {
-        firm_id: ["quality scores fall where the other firms' rise (inverted scale?); reversed"]
-        for firm_id in compress(firm_ids, is_inverted)
-    }
-    for reason, is_flagged in sources_by_reason.items():
-        for firm in np.flatnonzero(is_flagged.any(axis=1)).tolist():
-            models = ", ".join(model.name for model in compress(pool, is_flagged[firm]))
-            ratio = cost_ratios[firm, np.abs(cost_errors[firm]).argmax()]
-            reasons.setdefault(firm_ids[firm], []).append(reason.format(models=models, ratio=ratio))
-    for firm, reason in recent_faults:
-        reasons.setdefault(firm_ids[firm], []).append(reason)
-    return {firm_id: ". Also, ".join(reasons[firm_id]) for firm_id in sorted(reasons)}
+    }.items():
+        yield from (Fault(firm, model, reason, cost_ratios[firm, model]) for firm, model in np.argwhere(is_flagged))
+
+
+def list_billing_faults(bills: Bills, pool: Sequence[ModelSpec], changes: Sequence[ModelChange]) -> Iterator[Fault]:
+    """Yield the sources whose latest bills are far from both the list price and the billed one."""
+    sizes = {change.model: change.size for change in changes}
+    levels = np.array([1 + sizes.get(model.name, 0) for model in pool])[bills.models]
+    is_latest = (np.diff(bills.firms, append=-1) != 0) | (np.diff(bills.models, append=-1) != 0)
+    is_far = np.abs(np.log([bills.ratios, bills.ratios / levels])).min(axis=0) > np.log(_MAX_BILL_RATIO)
+    reason = "latest costs of {models} are about {size:.3g} times their tokens' price (discount or wrong unit?)"
+    for row in np.flatnonzero(is_latest & is_far):
+        yield Fault(bills.firms[row], bills.models[row], reason, bills.ratios[row])
 
 
 def _confirm_errors(errors: Floats, regression: Regression) -> Floats:

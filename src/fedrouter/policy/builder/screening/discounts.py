@@ -1,0 +1,86 @@
+"""A mixture model of the sources' log costs, fitted by expectation maximization. See journal/screening-model.md.
+
+A source's saving is its model's level, plus its firm's effect, plus one of noise, a discount or a fault. A firm either
+negotiates or does not, and one that does has a discount on each model with that model's own probability.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import expit, logsumexp, softmax
+
+from fedrouter.numerics.arrays import Array
+from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
+
+# In log cost: midway between the full price and half of it.
+MIN_DISCOUNT = 0.35
+# A firm that saves more on each of its models has another unit, as has one that pays far more.
+_MAX_COMMON_DISCOUNT = 3.0
+# A firm's effect is integrated over this grid, whose step is also the least standard deviation.
+_GRID, _STEP = np.linspace(-1.2, 1.2, 33, retstep=True)
+_FIRM_FREEDOM, _ITERATION_COUNT = 5, 8
+
+
+class Mixture(NamedTuple):
+    levels: Array  # [M]
+    firm_effects: Array  # [firm_count, 1]
+    # The others are [firm_count, M]. The first two describe the firm's effect as its other sources show it.
+    other_effects: Array
+    other_variances: Array  # With the variance among sources.
+    noise_probabilities: Array
+    log_likelihood: float
+
+
+def fit_mixture(savings: Array, precisions: Array, levels: Array, max_step: float = np.inf) -> Mixture:
+    """Fit the negative log costs `savings` [firm_count, M], with levels within `max_step` of `levels`."""
+    # Little noise with many discounts, and much noise with none, are separate maxima.
+    fits = (_maximize(savings, precisions, levels, max_step, *start) for start in ((0.1**2, 0.5), (0.25**2, 0.02)))
+    return max(fits, key=lambda fit: fit.log_likelihood)
+
+
+def _compute_discount_density(savings: Array) -> Array:
+    """Most discounts are 30% to 65%, and any larger one is possible."""
+    return np.asarray((0.1 + np.exp(-4 * (savings - 0.6) ** 2)) * expit((savings - MIN_DISCOUNT) / _STEP))
+
+
+def _maximize(
+    savings: Array, precisions: Array, levels: Array, max_step: float, variance: float, rate: float
+) -> Mixture:
+    cells = firms, models = np.nonzero(precisions)
+    present_firms, starts, rows = np.unique(firms, return_index=True, return_inverse=True)
+    firm_variance, rates, bounds = 0.2**2, np.full(len(levels), rate), (levels - max_step, levels + max_step)
+    for _ in range(_ITERATION_COUNT):
+        deviations, variances = savings[cells] - levels[models], (variance + 1 / precisions[cells])[:, None]
+        lowest, highest = (bound.reduceat(deviations, starts) for bound in (np.minimum, np.maximum))
+        grids = np.where(lowest > _MAX_COMMON_DISCOUNT, lowest, np.minimum(highest, 0))[:, None] + _GRID
+        residuals = deviations[:, None] - grids[rows]
+        # The axes are the kind of firm, the source and the grid.
+        priors = np.stack([np.full(len(models), FALSE_POSITIVE_RATE), rates[models]])[:, :, None]
+        noise = (1 - priors) * (np.exp(-(residuals**2) / (2 * variances)) / np.sqrt(2 * np.pi * variances))
+        discounts = priors * _compute_discount_density(residuals)
+        totals = noise + discounts + FALSE_POSITIVE_RATE
+        log_priors = -(_FIRM_FREEDOM + 1) / 2 * np.log1p(grids**2 / (_FIRM_FREEDOM * firm_variance))
+        log_weights = np.add.reduceat(np.log(totals), starts, axis=1) + log_priors - np.log(firm_variance) / 2
+        posteriors = softmax(log_weights, axis=(0, 2))
+        others = posteriors[:, rows] / totals
+        shares = (others * noise).sum(axis=0)
+        weights, steps = (
+            np.bincount(models, (shares * x / variances).sum(axis=1), len(levels)) for x in (1, residuals)
+        )
+        counts = np.stack([(others * discounts).sum(axis=(0, 2)), posteriors[1].sum(axis=1)[rows]])
+        discount_counts, negotiator_counts = (np.bincount(models, values, len(levels)) for values in counts)
+        rates = np.minimum((discount_counts + 0.05) / (negotiator_counts + 1), 0.95)
+        gains = variance / variances
+        variance = max(
+            (shares * ((gains * residuals) ** 2 + variance * (1 - gains))).sum() / (shares.sum() + 1), _STEP**2
+        )
+        effects = (posteriors * grids).sum(axis=(0, 2))
+        squares = (grids - np.median(effects)) ** 2
+        scales = posteriors.sum(axis=0) * (_FIRM_FREEDOM + 1) / (_FIRM_FREEDOM + squares / firm_variance)
+        firm_variance = max((scales * squares).sum() / len(grids), _STEP**2)
+        levels = np.clip(levels + steps / (weights + 1e-3) + np.median(effects), *bounds)
+    others = others.sum(axis=0) / others.sum(axis=(0, 2))[:, None]
+    firm_effects, values = np.zeros((len(savings), 1)), np.zeros((3, *savings.shape))
+    firm_effects[present_firms, 0], means = effects, (others * grids[rows]).sum(axis=1)
+    values[:, *cells] = means, (others * grids[rows] ** 2).sum(axis=1) - means**2 + variance, shares.sum(axis=1)
+    return Mixture(levels, firm_effects, *values, logsumexp(log_weights, axis=(0, 2)).sum())
