@@ -1,7 +1,8 @@
 """How often an ordinary round is held, and whether each table that a broken judge has damaged is.
 
 A year runs for each event. In the unchanged year, each fault of the judge is also applied to one period's grades at all
-firms. `regret_ratio` compares the table from those grades with that from the true ones.
+firms. `regret_ratio` compares the table from those grades with that from the true ones. `flagged_count` counts
+flagged firms, and `alarm_count` the reported changes that did not happen.
 """
 
 import argparse
@@ -20,7 +21,9 @@ import fedrouter
 from benchmarks.year import loop
 from benchmarks.year.__main__ import SIZES
 from benchmarks.year.absence import score_tables, write_period
-from benchmarks.year.report import CHANGE_PERIOD
+from benchmarks.year.report import CHANGE_PERIOD, count_alarms
+from fedrouter.formats.federation import get_time_ms
+from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.builder.plausibility import find_hold_reason
 from fedrouter.simulation.events import EVENTS
 from fedrouter.simulation.families import FAMILIES
@@ -55,7 +58,7 @@ def summarize_with_fault(run: loop.Run, number: int, fault_name: str, firm_index
 
 def print_holds(run: loop.Run, label: str, fault_names: list[str], executor: Executor) -> None:
     run.map_firms(loop.write_first_log, executor)
-    previous, held_count = None, 0
+    previous, held_count, flagged_count, alarm_count = None, 0, 0, 0
     for number in range(1, run.round_count + 1):
         pool, reasons, paths = run.year.get_pool(number), [], []
         for name in [*(fault_names if number == CHANGE_PERIOD + 1 else ()), None]:
@@ -63,7 +66,8 @@ def print_holds(run: loop.Run, label: str, fault_names: list[str], executor: Exe
                 (summarize_with_fault, executor, number, name) if name else (loop.summarize_firm, executor, number)
             )
             summaries = run.map_firms(*arguments)
-            table = fedrouter.build_table(summaries, pool, previous)
+            data, flags = build_table_data(summaries, pool, previous and previous.data, version=get_time_ms())
+            table = fedrouter.RoutingTable(data)
             reasons.append(previous and find_hold_reason(previous.data, table.data, summaries))
             paths.append(run.directory / f"{name}.variant" if name else run.get_table_path(number))
             table.save(paths[-1])
@@ -74,9 +78,10 @@ def print_holds(run: loop.Run, label: str, fault_names: list[str], executor: Exe
         if reasons[-1]:
             held_count += 1
             print(f"{label} round={number}: {reasons[-1]}", flush=True)
-        previous = table
+        previous, flagged_count = table, flagged_count + len(flags)
+        alarm_count += count_alarms(run.year, table)[1]
         run.map_firms(write_period, executor, number)
-    print(f"{label} held_count={held_count} of {run.round_count - 1}", flush=True)
+    print(f"{label} held_count={held_count} of {run.round_count - 1} {flagged_count=} {alarm_count=}", flush=True)
 
 
 def main() -> None:

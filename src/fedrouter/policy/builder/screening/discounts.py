@@ -22,13 +22,13 @@ _FIRM_FREEDOM, _ITERATION_COUNT = 5, 8
 
 
 class Mixture(NamedTuple):
+    log_likelihood: float
     levels: Array  # [M]
     firm_effects: Array  # [firm_count, 1]
     # The others are [firm_count, M]. The first two describe the firm's effect as its other sources show it.
     other_effects: Array
     other_variances: Array  # With the variance among sources.
     noise_probabilities: Array
-    log_likelihood: float
 
 
 def fit_mixture(savings: Array, precisions: Array, levels: Array, max_step: float = np.inf) -> Mixture:
@@ -82,5 +82,5 @@ def _maximize(
     others = others.sum(axis=0) / others.sum(axis=(0, 2))[:, None]
     firm_effects, values = np.zeros((len(savings), 1)), np.zeros((3, *savings.shape))
     firm_effects[present_firms, 0], means = effects, (others * grids[rows]).sum(axis=1)
-    values[:, *cells] = means, (others * grids[rows] ** 2).sum(axis=1) - means**2 + variance, shares.sum(axis=1)
-    return Mixture(levels, firm_effects, *values, logsumexp(log_weights, axis=(0, 2)).sum())
+    values[:, firms, models] = means, (others * grids[rows] ** 2).sum(axis=1) - means**2 + variance, shares.sum(axis=1)
+    return Mixture(logsumexp(log_weights, axis=(0, 2)).sum(), levels, firm_effects, *values)

@@ -31,7 +31,7 @@ def find_inverted_firms(design: Design) -> NDArray[np.bool_]:
 
 def _compute_log_ratios(design: Design, scores: Array) -> Array:
     """Return each firm's log likelihood of `-scores` minus that of `scores` [C], given the other firms' scores."""
-    totals = design.contribution_counts[design.contributions]
+    totals: Array = design.contribution_counts[design.contributions]
     weights, centroids = design.counts / (_SCORE_VARIANCE + _REGION_VARIANCE * totals), design.centroids
     precisions = design.sum_by_source(weights) + 1e-9
     means = design.sum_by_source(weights * scores) / precisions
