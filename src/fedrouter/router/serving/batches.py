@@ -25,12 +25,12 @@ from fedrouter.router.text_records import TextRecord, embed_and_record
 
 MAX_BATCH_BODY_SIZE = 128 << 20
 
-# A slice ends with the first step that ends after this time.
-_SLICE_SECONDS = 30e-6
-_STEP_ROW_COUNT = 16
-_EMBEDDING_STEP_SIZE = 3 << 10
+# A slice ends with the first step that ends after this time, which is less than a single query waits for its flush.
+_SLICE_SECONDS = 240e-6
+_STEP_ROW_COUNT = 128
+_EMBEDDING_STEP_SIZE = 24 << 10
 # Larger slices and steps are faster, and are used while no single queries arrive.
-_LARGE_STEP_FACTOR = 32
+_LARGE_STEP_FACTOR = 4
 # Batches earn this share of the time of all other work as credit. Otherwise single queries would starve them.
 _SLICE_SHARE = 0.25
 # A slice follows an iteration only if the credit is this many times the iteration's excess over an idle one. So slices

@@ -38,8 +38,6 @@ from fedrouter.router.storage.log_files import write_content
 _DAY_MS = 86_400_000
 # After this long, the uploader asks the store again what it has, in case that was restored from a backup.
 _CACHE_SECONDS = 60.0
-# In one statement. A month of 5-minute rounds on four workers has more segments than PostgreSQL takes parameters.
-_MAX_NAME_COUNT = 4096
 _MAX_REDACTED_CHUNK_COUNT = 256  # Of one transaction.
 
 
@@ -58,10 +56,8 @@ class AuditUploader:
         if time.monotonic() > self._cache_end_time:
             self._clear_cache()
         segments = {segment.get_name(): segment for segment in list_segments(self._directory, stream_id)}
-        new_names = [name for name in segments if name not in self._statuses]
-        for start in range(0, len(new_names), _MAX_NAME_COUNT):
-            names = new_names[start : start + _MAX_NAME_COUNT]
-            self._statuses |= dict.fromkeys(names) | self._store.run(audit.get_statuses, names)
+        if new_names := [name for name in segments if name not in self._statuses]:
+            self._statuses |= dict.fromkeys(new_names) | self._store.run(audit.get_statuses, new_names)
         for name, segment in segments.items():
             if not ((status := self._statuses[name]) and status.is_final):
                 with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(self._directory)) as file:

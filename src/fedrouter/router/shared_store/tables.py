@@ -15,7 +15,13 @@ from fedrouter.formats.table import decode_table
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
-from fedrouter.router.state.table_loader import ErasedBlendError, convert_table, fetch_table_data, load_served_table
+from fedrouter.router.state.table_loader import (
+    ErasedBlendError,
+    convert_table,
+    fetch_table_data,
+    find_prepared_table,
+    load_served_table,
+)
 from fedrouter.router.state.table_store import get_table_path
 
 
@@ -79,7 +85,9 @@ def _read_audited_table(directory: Path, credentials: Credentials, key: files.Bl
     path = get_table_path(directory, key.version)
     try:
         decode_table(content := path.read_bytes(), credentials.public_key)
-        return load_served_table(directory, credentials, *key).to_bytes() if key.blend_digest else content
+        if not key.blend_digest:
+            return content
+        return (find_prepared_table(directory, key) or load_served_table(directory, credentials, *key)).to_bytes()
     except ErasedBlendError:
         return b""
     except FedRouterError:

@@ -202,6 +202,14 @@ def _read_prepared_table(path: str, version: int) -> RoutingTable | None:
     return table if table.version == version else None
 
 
+def find_prepared_table(data_directory: Path, key: TableKey) -> RoutingTable | None:
+    """Spares blending again for one of the latest tables."""
+    version, digest, format_version = key
+    paths = (data_directory / "prepared").glob(f"[!.]*-{version}") if format_version == AUDIT_FORMAT_VERSION else ()
+    tables = (_read_prepared_table(str(path), version) for path in paths)
+    return next((table for table in tables if table and table.blend_digest == digest), None)
+
+
 def load_served_table(
     data_directory: Path, credentials: Credentials, version: int, blend_digest: str,
     audit_format_version: int = AUDIT_FORMAT_VERSION,
