@@ -41,6 +41,13 @@ The search for a request's other attempts read its whole stream twice, in Python
 
 About 5 s are the command's start and its two waits for the nodes.
 
+## Two costs that the first benchmark hid
+
+It had no unlabeled record, and only full chunks. A quiet node stores one record per chunk, so small chunks are now joined before they are decoded.
+
+Each unlabeled record was also compared with every erased query. Two signatures within 8 bits agree in one of 9 parts, so the erased queries are now sorted by each part of 3 bytes.
+On generated legal text, with equal matches, a record takes 2.6 µs in place of 3.2 beside 1,000 erased queries, and 4.6 µs in place of 170 beside 100,000. The ledger's index of text digests had been built again for every 4,096 records.
+
 ## What stays linear
 
 - A record without a label of the erased kind may be unattributed. Only the ledger's signatures can tell, and they depend on its origin, so no index in the store can.

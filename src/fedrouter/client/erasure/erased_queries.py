@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.row_identifier import find_text_queries
+from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
@@ -18,6 +18,8 @@ from fedrouter.numerics.compilation import njit
 
 # The query index allows 6 bits. Quantizing an embedding to int8 changes up to about 2 on average.
 _MAX_DISTANCE = 8
+# Two signatures within that distance are equal in one of this many parts of 3 bytes.
+_PART_COUNT = _MAX_DISTANCE + 1
 
 
 def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Array, Array]]:
@@ -34,8 +36,10 @@ class ErasedQueries:
 
     def __init__(self, ledger: Ledger, erased_set: ErasedSet) -> None:
         # A node's files outlive a change of the embedder.
-        self._ledger, self._queries = ledger, find_erased_queries(ledger, erased_set)
-        self._spaces = list_signatures(ledger, self._queries)
+        queries, texts = find_erased_queries(ledger, erased_set), ledger.text_digests.values
+        self._ledger, self._spaces = ledger, list_signatures(ledger, queries)
+        self._text_keys = frozenset(texts["hash"][np.isin(texts["query"], queries)].tolist())
+        self._indexes: dict[int, tuple[Array, Array]] = {}
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]
 
@@ -45,6 +49,7 @@ class ErasedQueries:
         empty_space = np.zeros(embeddings.shape[1], np.int16), self._spaces[0][1][:0]
         origin, signatures = self._spaces.pop(indices[-1]) if indices else empty_space
         self._spaces.append((origin, np.concatenate([signatures, compute_signatures(embeddings, origin)])))
+        self._indexes.clear()
 
     def select_texts(self, texts: Sequence[str]) -> set[str]:
         """Return the erased ones of `texts`, by their digests. A text's vector changes with the firm's word list."""
@@ -56,21 +61,38 @@ class ErasedQueries:
         return self._match_digests(text_digests) | self.match_embeddings(embeddings)
 
     def _match_digests(self, digests: NDArray[np.uint64]) -> NDArray[np.bool_]:
-        return np.asarray(np.isin(find_text_queries(self._ledger, digests), self._queries) & (digests != 0))
+        return np.fromiter(
+            map(self._text_keys.__contains__, key_text_digests(self._ledger, digests).tolist()), np.bool_
+        )
 
     def match_embeddings(self, embeddings: NDArray[np.float32], max_distance: int = _MAX_DISTANCE) -> NDArray[np.bool_]:
-        """Return whether each row is an erased query. A zero vector is none."""
+        """Return whether each row is an erased query. A zero vector is none. `max_distance` is at most its default."""
         is_match, rows = np.zeros(len(embeddings), np.bool_), np.flatnonzero(embeddings.any(axis=1))
-        for origin, signatures in self._spaces:
+        for space, (origin, known) in enumerate(self._spaces):
             if len(rows) and len(origin) == embeddings.shape[1]:
-                is_match[rows] |= _find_matches(signatures, compute_signatures(embeddings[rows], origin), max_distance)
+                if space not in self._indexes:
+                    order = np.argsort(keys := _compute_part_keys(known).ravel())
+                    self._indexes[space] = keys[order], order // _PART_COUNT
+                signatures = compute_signatures(embeddings[rows], origin)
+                keys = _compute_part_keys(signatures)
+                is_match[rows] |= _find_matches(known, *self._indexes[space], signatures, keys, max_distance)
         return is_match
 
 
+def _compute_part_keys(signatures: Array) -> Array:
+    parts = signatures.view(np.uint8)[:, : 3 * _PART_COUNT].reshape(-1, _PART_COUNT, 3)
+    return np.asarray(parts @ [1, 1 << 8, 1 << 16] + (np.arange(_PART_COUNT) << 24))
+
+
 @njit(cache=True, nogil=True)
-def _find_matches(known: Array, signatures: Array, max_distance: int) -> Array:
+def _find_matches(
+    known: Array, known_keys: Array, known_rows: Array, signatures: Array, keys: Array, max_distance: int
+) -> Array:
     is_match = np.zeros(len(signatures), np.bool_)
     for row in range(len(signatures)):
-        for query in range(len(known)):
-            is_match[row] |= compute_distance(known, query, signatures, row) <= max_distance
+        for key in keys[row]:
+            index = np.searchsorted(known_keys, key)
+            while not is_match[row] and index < len(known_keys) and known_keys[index] == key:
+                is_match[row] = compute_distance(known, known_rows[index], signatures, row) <= max_distance
+                index += 1
     return is_match
