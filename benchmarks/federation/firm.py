@@ -147,13 +147,15 @@ def run_firm(plan, firm_index, directory, output_directory, port):
     record["regrets"] = score.mean_regret, own_score.mean_regret, comparison.error_bars.item()
     times, latencies, versions = np.array(requests).reshape(-1, 3).T
     record["load_start_time"] = times.min().item()
+    # Sorted within each second and in steps of 4%, a latency compresses to a few bits.
+    seconds, milliseconds = (times - times.min()).astype(np.uint16), 2 ** (np.rint(16 * np.log2(1000 * latencies)) / 16)
+    order = np.lexsort((milliseconds, seconds))
     np.savez_compressed(
         output.with_suffix(".npz"),
         record=np.frombuffer(msgspec.json.encode(record), np.uint8),
         client=client.samples,
         node=node.samples[::10],
-        # In this resolution the files of 400 firms take 20 MB.
-        request_seconds=(times - times.min()).astype(np.uint16),
-        request_ms=(1000 * latencies).astype(np.float16),
-        request_versions=versions.astype(np.int64),
+        request_seconds=seconds[order],
+        request_ms=milliseconds[order].astype(np.float16),
+        request_versions=versions[order].astype(np.int64),
     )

@@ -81,7 +81,7 @@ def print_report(directory):
     shared, own, error_bars = np.array([firm.regrets for firm in firms]).T
     failed_count = sum((firm.request_versions == 0).sum() for firm in firms)
     print(
-        f"{failed_count} requests failed, and so did {sum(f.replay['status'] != 0 for f in firms)} audit replays. "
+        f"Failed requests: {failed_count}. Failed audit replays: {sum(f.replay['status'] != 0 for f in firms)}. "
         f"Regret x 1,000 is {1000 * shared.mean():.1f}, against {1000 * own.mean():.1f} for the own routers. "
         f"{(shared > own).sum()} firms are behind, {(shared > own + error_bars).sum()} significantly. "
         f"Peak memory: client {max(firm.client[:, MEMORY_MIB].max() for firm in firms):.0f} MiB, "
