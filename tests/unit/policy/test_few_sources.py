@@ -370,6 +370,18 @@ def test_half_prices_of_most_firms_do_not_pass_for_differences_in_length(seed, d
     assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.15)
 
 
+@pytest.mark.parametrize("cost_factor", [0.03, 0.1, 0.2])
+def test_majority_with_large_discounts_on_most_models_does_not_make_the_full_prices_surcharges(cost_factor):
+    summaries, rng = create_pool_summaries(60, 0, firm_count=60), np.random.default_rng(0)
+    for index, summary in enumerate(summaries):
+        summary.cost_sums[:, :8] *= cost_factor if index % 5 < 3 else 1
+        untried_models = rng.choice(10, 10, replace=False, p=np.repeat([0.115, 0.04], [8, 2]))[4:]
+        for values in (summary.counts, summary.quality_sums, summary.cost_sums):
+            values[:, untried_models] = 0
+    estimates = build_with_flags(summaries, POOL)[0].estimate_models(None)
+    assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.04)
+
+
 def estimate_specialist_model(specialist_count, other_count, specialty_count, topic_count, qualities, seed):
     """The specialists tried `cheap` on the first `specialty_count` topics, and `other_count` firms on the rest."""
     cooperative, is_specialty = create_cooperative(topic_count, seed=seed), np.arange(topic_count) < specialty_count

@@ -167,7 +167,8 @@ def _find_cost_errors(cost: FittedLevels, priors: list[LevelPrior]) -> tuple[Flo
     levels = -_select_ranked(-savings, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
     lowest = np.sort((savings - levels).min(axis=1).compressed())
     levels += lowest[: min(MAX_FAULTY_FIRM_COUNT, (len(lowest) - 1) // 2) + 1].max(initial=0)
-    fit = fit_mixture(savings.filled(0), precisions, levels)
+    # Further down, a majority's discounts would fit better as the price, with surcharges for all other firms.
+    fit = fit_mixture(savings.filled(0), precisions, levels, 2 * MIN_DISCOUNT)
     sources = SourceMeans(savings.filled(0) - fit.other_effects, precisions / (1 + precisions * fit.other_variances))
     has_discount = (precisions > 0) & (fit.noise_probabilities < 0.5) & (sources.means > fit.levels)
     weights = np.where(has_discount.sum(axis=1, keepdims=True) > has_discount, _DISCOUNTED_FIRM_WEIGHT, 1)

@@ -31,16 +31,11 @@ class Mixture(NamedTuple):
     noise_probabilities: Array
 
 
-def fit_mixture(savings: Array, precisions: Array, levels: Array, max_step: float = np.inf) -> Mixture:
+def fit_mixture(savings: Array, precisions: Array, levels: Array, max_step: float) -> Mixture:
     """Fit the negative log costs `savings` [firm_count, M], with levels within `max_step` of `levels`."""
     # Little noise with many discounts, and much noise with none, are separate maxima.
     fits = (_maximize(savings, precisions, levels, max_step, *start) for start in ((0.1**2, 0.5), (0.25**2, 0.02)))
     return max(fits, key=lambda fit: fit.log_likelihood)
-
-
-def _compute_discount_density(savings: Array) -> Array:
-    """Most discounts are 30% to 65%, and any larger one is possible."""
-    return np.asarray((0.1 + np.exp(-4 * (savings - 0.6) ** 2)) * expit((savings - MIN_DISCOUNT) / _STEP))
 
 
 def _maximize(
@@ -57,7 +52,9 @@ def _maximize(
         # The axes are the kind of firm, the source and the grid.
         priors = np.stack([np.full(len(models), FALSE_POSITIVE_RATE), rates[models]])[:, :, None]
         noise = (1 - priors) * (np.exp(-(residuals**2) / (2 * variances)) / np.sqrt(2 * np.pi * variances))
-        discounts = priors * _compute_discount_density(residuals)
+        # Most discounts are near the median one, and any other size is possible.
+        size = np.median(np.append(deviations[deviations > MIN_DISCOUNT], 0.6))
+        discounts = priors * ((0.1 + np.exp(-4 * (residuals - size) ** 2)) * expit((residuals - MIN_DISCOUNT) / _STEP))
         totals = noise + discounts + FALSE_POSITIVE_RATE
         log_priors = -(_FIRM_FREEDOM + 1) / 2 * np.log1p(grids**2 / (_FIRM_FREEDOM * firm_variance))
         log_weights = np.add.reduceat(np.log(totals), starts, axis=1) + log_priors - np.log(firm_variance) / 2
@@ -75,10 +72,12 @@ def _maximize(
             (shares * ((gains * residuals) ** 2 + variance * (1 - gains))).sum() / (shares.sum() + 1), _STEP**2
         )
         effects = (posteriors * grids).sum(axis=(0, 2))
-        squares = (grids - np.median(effects)) ** 2
+        # The typical firm has no effect. One with another unit does not count.
+        shift = np.median(np.append(effects[np.abs(effects) < _GRID[-1]], 0))
+        squares = (grids - shift) ** 2
         scales = posteriors.sum(axis=0) * (_FIRM_FREEDOM + 1) / (_FIRM_FREEDOM + squares / firm_variance)
         firm_variance = max((scales * squares).sum() / len(grids), _STEP**2)
-        levels = np.clip(levels + steps / (weights + 1e-3) + np.median(effects), *bounds)
+        levels = np.clip(levels + steps / (weights + 1e-3) + shift, *bounds)
     others = others.sum(axis=0) / others.sum(axis=(0, 2))[:, None]
     firm_effects, values = np.zeros((len(savings), 1)), np.zeros((3, *savings.shape))
     firm_effects[present_firms, 0], means = effects, (others * grids[rows]).sum(axis=1)
