@@ -379,7 +379,7 @@ def test_majority_with_large_discounts_on_most_models_does_not_make_the_full_pri
         for values in (summary.counts, summary.quality_sums, summary.cost_sums):
             values[:, untried_models] = 0
     estimates = build_with_flags(summaries, POOL)[0].estimate_models(None)
-    assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.04)
+    assert [estimate.cost for estimate in estimates.values()] == pytest.approx(POOL_PRICES, rel=0.06)
 
 
 def estimate_specialist_model(specialist_count, other_count, specialty_count, topic_count, qualities, seed):

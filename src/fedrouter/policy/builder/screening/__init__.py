@@ -35,6 +35,8 @@ _HYSTERESIS = 0.8
 _CANDIDATE_COUNT = 33
 # A level's prior is a Student t distribution.
 _PRIOR_FREEDOM = 20
+# In logits: the error of a level that the spread around the other models' line includes already.
+_LEVEL_VARIANCE = 0.1
 # A larger share of all firms that agree on a model's quality is a group of firms that differ, and no fault.
 _MAX_FAULTY_SHARE = 0.125
 # With few other models, this sum of squares over these degrees of freedom makes the prior too wide to decide anything.
@@ -112,8 +114,8 @@ def screen_sources(design: Design, quality: FittedLevels, cost: FittedLevels, li
     high_firms = np.take_along_axis((-quality.sources.mask_means()).argsort(axis=0), ranks[None], axis=0)
     high_means, precisions = (np.take_along_axis(values, high_firms, axis=0)[0] for values in quality.sources)
     list_ratios = cost.levels - np.log(np.where(list_prices > 0, list_prices, 1))
-    # The other models' line has the error of a precise level in it already.
     high_variances = 1 / (precisions + 1e-9) - 1 / quality.sources.precisions.max(initial=1e-9)
+    high_variances = np.maximum(high_variances - _LEVEL_VARIANCE, 0)
     cost_priors = [
         predict_from_other_models(cost.levels, quality.levels + high_means, is_known, high_variances),
         predict_from_other_models(list_ratios, np.zeros_like(list_ratios), is_known & (list_prices > 0)),
