@@ -10,6 +10,7 @@ import typer
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result, print_start
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
+from fedrouter.router.serving.optional_imports import skip_import
 from fedrouter.router.settings import (
     DEFAULT_AUDIT_RETENTION_DAYS,
     DEFAULT_AUDIT_SIZE_MIB,
@@ -81,8 +82,9 @@ def serve_router(
     # Collections would take a third of the time of these imports, and a node has no use for BLAS threads.
     gc.disable()
     os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
-    from fedrouter.http.server.listeners import create_tls_context
-    from fedrouter.router.serving.server import RouterServer
+    with skip_import("httpx._main"):  # Its optional command line imports Rich, Click and Pygments, for 50 ms.
+        from fedrouter.http.server.listeners import create_tls_context
+        from fedrouter.router.serving.server import RouterServer
 
     configure_logging(has_write_timeout=True)
     settings = NodeSettings(

@@ -142,19 +142,20 @@ def _create_span_table(tokens: list[str], vocabulary: dict[str, int]) -> Array:
 
 def _create_token_tables(tokens: list[str], vocabulary: dict[str, int]) -> tuple[Array, Array]:
     """Return a hash table of the tokens with linear probing, and the longest token's length by first code point."""
-    entries, max_lengths = {}, bytearray(_LENGTH_SLOT_COUNT)
-    # Frequent tokens have low IDs, so they get their own slots.
-    for token in tokens:
-        piece = token.removeprefix("##") or token
-        token_hash = _compute_hash(piece, _WORD_SEED if piece == token else _SUFFIX_SEED)
-        slot, first = token_hash >> (64 - _SLOT_BITS), ord(piece[0]) % _LENGTH_SLOT_COUNT
-        while slot in entries:
-            slot += 1
-        entries[slot] = (token_hash << _ID_BITS) % 2**64 + vocabulary[token]
-        max_lengths[first] = max(max_lengths[first], min(len(piece), _MAX_WORD_LENGTH))
-    table = np.zeros((1 << _SLOT_BITS) + len(entries), np.uint64)
-    table[list(entries)] = np.array(list(entries.values()), np.uint64)
-    return table, np.frombuffer(max_lengths, np.uint8)
+    tokens = [token for token in tokens if len(token.removeprefix("##")) <= _MAX_WORD_LENGTH]
+    pieces = [token.removeprefix("##") or token for token in tokens]
+    lengths, code_points = np.array(list(map(len, pieces))), np.array(pieces)[:, None].view(np.uint32)
+    hashes = np.where(lengths == list(map(len, tokens)), uint64(_WORD_SEED), uint64(_SUFFIX_SEED))
+    for index, column in enumerate(code_points.T):
+        hashes = np.where(index < lengths, (hashes ^ column) * uint64(HASH_FACTOR), hashes)
+    slots = (hashes >> uint64(64 - _SLOT_BITS)).astype(np.int64)
+    order, indices = slots.argsort(kind="stable"), np.arange(len(tokens))
+    entries = (hashes << uint64(_ID_BITS)) + np.array(list(map(vocabulary.get, tokens)), np.uint64)
+    table, max_lengths = np.zeros((1 << _SLOT_BITS) + len(tokens), np.uint64), np.zeros(_LENGTH_SLOT_COUNT, np.uint8)
+    # In the order of their slots, each token takes its own or the one after the previous token's.
+    table[np.maximum.accumulate(slots[order] - indices) + indices] = entries[order]
+    np.maximum.at(max_lengths, code_points[:, 0] % _LENGTH_SLOT_COUNT, lengths.astype(np.uint8))
+    return table, max_lengths
 
 
 # Indexes are unsigned, which spares Numba's test for a negative index.

@@ -22,8 +22,9 @@ from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.serving.metrics import render_metrics
 from fedrouter.router.serving.openapi import create_openapi_document
+from fedrouter.router.serving.optional_imports import skip_import
 from fedrouter.router.serving.probes import ProbeEndpoints
-from fedrouter.router.serving.warm_up import SERVER_KERNELS, compile_missing_kernels, skip_blas_import, warm_up_kernels
+from fedrouter.router.serving.warm_up import SERVER_KERNELS, compile_missing_kernels, warm_up_kernels
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.counters import START_COUNT, RequestCounters, check_audit_logs, create_counters
 from fedrouter.router.state.locks import open_private_file, try_lock_file
@@ -69,7 +70,7 @@ class RouterServer:
         self._follower = TableFollower(
             settings, self._state, self._loader.prepare_table, self._loader.refresh_blend, TableHold(self._counters)
         )
-        with skip_blas_import():
+        with skip_import("scipy.linalg.cython_blas"):  # Numba looks for it for 0.2 s, and no kernel here uses it.
             warm_up_kernels(SERVER_KERNELS)
         # The supervisor keeps the socket open, so connections wait while a killed worker is replaced.
         self._listeners = bind_listeners(host, port, worker_count)

@@ -3,11 +3,8 @@
 Until they are compiled, a node decides with their Python sources and the NumPy reference, which give the same results.
 """
 
-import sys
 import threading
-from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
-from typing import Any
+from collections.abc import Sequence
 
 from fedrouter.embedders.static import KERNEL_LOADERS
 from fedrouter.numerics.compilation import KernelLoader, compile_in_background
@@ -30,7 +27,6 @@ ROUTER_KERNELS = (
 SERVER_KERNELS = (load_body_parsing, load_reply_writing, *ROUTER_KERNELS)
 
 _MAX_COMPILATION_DELAY_SECONDS = 3.0
-_BLAS_MODULE_NAME = "scipy.linalg.cython_blas"
 
 
 def warm_up_kernels(loaders: Sequence[KernelLoader] = ROUTER_KERNELS) -> bool:
@@ -39,18 +35,6 @@ def warm_up_kernels(loaders: Sequence[KernelLoader] = ROUTER_KERNELS) -> bool:
         return False
     has_fast_product()  # Imports ONNX Runtime, which would stall the first batch.
     return True
-
-
-@contextmanager
-def skip_blas_import() -> Iterator[None]:
-    """Numba's first kernel looks for SciPy's optional BLAS, which no kernel of a server uses. That takes 0.2 s."""
-    modules: dict[str, Any] = sys.modules
-    modules.setdefault(_BLAS_MODULE_NAME, None)  # Makes the import raise ModuleNotFoundError.
-    try:
-        yield
-    finally:
-        if modules[_BLAS_MODULE_NAME] is None:
-            del modules[_BLAS_MODULE_NAME]
 
 
 def compile_missing_kernels(table_event: threading.Event, loaders: Sequence[KernelLoader] = ROUTER_KERNELS) -> None:
