@@ -53,3 +53,14 @@ def test_pause_of_all_processes_replaces_no_worker(processes):
         process.resume()
     time.sleep(1.5)
     assert set(processes[0].children()) == set(processes[1:])
+
+
+def test_stop_signal_that_another_thread_receives_is_not_lost():
+    program = """
+import signal, threading, time
+from fedrouter.http.server.supervisor import supervise_workers
+
+(thread := threading.Thread(target=time.sleep, args=(600,), daemon=True)).start()
+supervise_workers({}, on_tick=lambda: signal.pthread_kill(thread.ident, signal.SIGTERM))
+"""
+    subprocess.run([sys.executable, "-c", program], check=True, timeout=60)

@@ -77,9 +77,11 @@ def supervise_workers(
     The workers in `background_names` yield the CPU to the others. `on_tick` is called four times a second.
     """
     signals = {*_STOP_SIGNALS, signal.SIGCHLD, signal.SIGALRM}
-    # An ignored signal, as a parent may pass on, would never become pending.
+    # An ignored signal, as a parent may pass on, would never become pending. The handler gets one that the kernel has
+    # given to an earlier thread, which does not block it.
+    handled_signals: set[int] = set()
     for number in signals:
-        signal.signal(number, lambda *_: None)
+        signal.signal(number, lambda number, _: handled_signals.add(number))
     signal.pthread_sigmask(signal.SIG_BLOCK, signals)
     lifeline = os.pipe()
     names_by_pid: dict[int, str] = {}
@@ -101,7 +103,8 @@ def supervise_workers(
             names_by_pid[pid] = name
             if name in background_names:
                 schedulers[name] = BackgroundScheduler(pid)
-        if (received_signal := signal.Signals(signal.sigwait(signals))) in _STOP_SIGNALS:
+        received_signal = signal.sigwait(signals)
+        if not {received_signal, *handled_signals}.isdisjoint(_STOP_SIGNALS):
             break
         if received_signal == signal.SIGALRM:
             on_tick()
