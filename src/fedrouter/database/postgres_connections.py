@@ -17,6 +17,50 @@ from fedrouter.http.transport import is_loopback_host
 
 Endpoint = tuple[str, str]
 _CONNECT_TIMEOUT_SECONDS = 2  # libpq's minimum.
+_WATCHDOG_IDLE_SECONDS = 1.0
+
+
+class _Watchdog:
+    """Expires the deadlines of one process. A timer thread for each would cost more than a short transaction."""
+
+    _wake_time: float | None  # None while there is no thread.
+
+    def __init__(self) -> None:
+        self._reset()
+        os.register_at_fork(after_in_child=self._reset)
+
+    def add_deadline(self, deadline: "Deadline") -> None:
+        with self._condition:
+            self._deadlines.add(deadline)
+            if self._wake_time is None:
+                threading.Thread(target=self._expire_deadlines, name="postgres-deadlines", daemon=True).start()
+                self._wake_time = deadline.end_time
+            elif deadline.end_time < self._wake_time:
+                self._condition.notify()
+
+    def remove_deadline(self, deadline: "Deadline") -> None:
+        with self._condition:
+            self._deadlines.discard(deadline)
+
+    def _reset(self) -> None:
+        self._condition = threading.Condition()
+        self._deadlines: set[Deadline] = set()
+        self._wake_time = None
+
+    def _expire_deadlines(self) -> None:
+        with self._condition:
+            while True:
+                for deadline in [entry for entry in self._deadlines if not entry.get_remaining_seconds()]:
+                    self._deadlines.remove(deadline)
+                    deadline.shut_down_socket()
+                end_times = [entry.end_time for entry in self._deadlines]
+                self._wake_time = min(end_times, default=time.monotonic() + _WATCHDOG_IDLE_SECONDS)
+                if not (self._condition.wait(self._wake_time - time.monotonic()) or end_times or self._deadlines):
+                    self._wake_time = None
+                    return
+
+
+_watchdog = _Watchdog()
 
 
 class Deadline:
@@ -26,16 +70,14 @@ class Deadline:
     """
 
     def __init__(self, timeout_seconds: float) -> None:
-        self._end_time = time.monotonic() + timeout_seconds
+        self.end_time = time.monotonic() + timeout_seconds
         self._lock = threading.Lock()
         self._socket: socket.socket | None = None
-        self._timer = threading.Timer(timeout_seconds, self._shut_down_socket)
-        self._timer.daemon = True
         self.has_expired = False
-        self._timer.start()
+        _watchdog.add_deadline(self)
 
     def get_remaining_seconds(self) -> float:
-        return max(0.0, self._end_time - time.monotonic())
+        return max(0.0, self.end_time - time.monotonic())
 
     def watch_connection(self, connection: psycopg.Connection[Any] | None) -> None:
         """Replace the watched connection."""
@@ -47,13 +89,13 @@ class Deadline:
                 # A duplicate, because libpq may close its descriptor and another thread may then reuse the number.
                 self._socket = socket.socket(fileno=os.dup(connection.fileno()))
         if connection is not None and self.get_remaining_seconds() == 0:
-            self._shut_down_socket()
+            self.shut_down_socket()
 
     def cancel(self) -> None:
-        self._timer.cancel()
+        _watchdog.remove_deadline(self)
         self.watch_connection(None)
 
-    def _shut_down_socket(self) -> None:
+    def shut_down_socket(self) -> None:
         with self._lock, contextlib.suppress(OSError):
             self.has_expired = True
             if self._socket is not None:

@@ -32,8 +32,12 @@ _REPLACE_OLDER = (
 
 @TOPIC.procedure("shared")
 def add_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
+    create_turn_insert(new_turns).run(connection)
+
+
+def create_turn_insert(new_turns: Sequence[Turn]) -> bulk.Insert:
     turns_by_key = {turn.key: turn for turn in new_turns}
-    bulk.insert_rows(connection, turns, sorted(map(astuple, turns_by_key.values())), _REPLACE_OLDER)
+    return bulk.Insert(turns, sorted(map(astuple, turns_by_key.values())), _REPLACE_OLDER)
 
 
 @TOPIC.procedure("read", LOOKUP_TIMEOUT_SECONDS)

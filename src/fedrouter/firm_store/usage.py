@@ -37,7 +37,7 @@ from fedrouter.firm_store.erasure_filter import get_erased_set
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
 from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
 from fedrouter.formats.pricing import Prices
-from fedrouter.formats.usage import Turn, UsageRecord, get_month
+from fedrouter.formats.usage import Caller, Turn, UsageRecord, get_month
 
 TOPIC = Topic("usage", dependencies=(conversations.TOPIC, erasures.TOPIC))
 
@@ -112,6 +112,7 @@ documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primar
 _NOW = cast(extract("epoch", func.now()), BigInteger)
 IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (writers.c.heartbeat_time >= _NOW - SILENCE_SECONDS)
 _ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
+_SPEND_NAMES = spend.c.keys()[:7]
 _ADD_SPEND = bulk.format_upsert(
     spend,
     [
@@ -159,33 +160,36 @@ class Batch(NamedTuple):
 
 @TOPIC.procedure("shared")
 def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: int, is_complete: bool) -> None:
-    connection.exec_driver_sql(
-        _HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence, int(is_complete))
-    )
-    add_batch(connection, batch)
+    heartbeat = _HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence, int(is_complete))
+    add_batch(connection, batch, [heartbeat])
 
 
 @TOPIC.procedure("shared")
-def add_batch(connection: Connection, batch: Batch) -> None:
+def add_batch(connection: Connection, batch: Batch, earlier_statements: Sequence[bulk.Statement] = ()) -> None:
     """Of several records with one ID, the first counts."""
-    if batch.turns:
-        conversations.add_turns(connection, batch.turns)
-    if not batch.records:
-        return
-    new_records = insert_records(connection, batch.records)
-    add_spend(connection, batch.writer_id, new_totals := sum_records(new_records), new_records)
-    if grades := {record.decision_id: record.quality for record in batch.records if record.quality is not None}:
-        new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
-    add_totals(connection, new_totals, zlib.crc32(batch.writer_id.encode()) % _SHARD_COUNT)
+
+    def list_sum_inserts(new_ids: Collection[str]) -> list[bulk.Insert]:
+        new_records = [record for key, record in records_by_id.items() if key in new_ids]
+        spend_insert = _create_spend_insert(batch.writer_id, new_totals := sum_records(new_records), new_records)
+        if grades:
+            new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
+        return [spend_insert, _create_totals_insert(new_totals, zlib.crc32(batch.writer_id.encode()) % _SHARD_COUNT)]
+
+    records_by_id = _index_records(connection, batch.records)
+    grades = {record.decision_id: record.quality for record in batch.records if record.quality is not None}
+    statements = [*earlier_statements, *conversations.create_turn_insert(batch.turns).list_statements(connection)]
+    bulk.insert_new_rows(connection, records, _list_rows(records_by_id), statements, list_sum_inserts, not grades)
 
 
 @TOPIC.procedure("shared")
-def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> list[UsageRecord]:
-    """Return those that were new, as stored. This adds to no sum."""
-    records_by_id = _index_records(connection, batch)
-    # One order for all writers prevents deadlocks.
-    new_ids = bulk.insert_new_rows(connection, records, [astuple(records_by_id[key]) for key in sorted(records_by_id)])
-    return [record for key, record in records_by_id.items() if key in new_ids]
+def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> None:
+    """This adds to no sum."""
+    bulk.insert_rows(connection, records, _list_rows(_index_records(connection, batch)), "ON CONFLICT DO NOTHING")
+
+
+def _list_rows(records_by_id: Mapping[str, UsageRecord]) -> list[Sequence[object]]:
+    """One order for all writers prevents deadlocks."""
+    return [astuple(records_by_id[key]) for key in sorted(records_by_id)]
 
 
 def _index_records(connection: Connection, batch: Sequence[UsageRecord]) -> dict[str, UsageRecord]:
@@ -197,26 +201,36 @@ def _index_records(connection: Connection, batch: Sequence[UsageRecord]) -> dict
 
 def add_totals(connection: Connection, additions: Sequence[UsageTotal], shard: int = 0) -> None:
     """No two `additions` have the same keys."""
-    if rows := sorted((total.compute_id(shard), *astuple(total)) for total in additions):
-        bulk.insert_rows(connection, totals, rows, _ADD_TOTALS)
+    _create_totals_insert(additions, shard).run(connection)
 
 
-def add_spend(
-    connection: Connection, writer_id: str, additions: Iterable[UsageTotal], new_records: Iterable[UsageRecord] = ()
-) -> None:
-    highest_costs = collections.defaultdict[tuple[str, str, str], float](float)
-    for record in new_records:
-        if record.cost > highest_costs[caller := (record.user, record.team, record.key)]:
-            highest_costs[caller] = record.cost
-    sums: dict[tuple[str, str], tuple[int, float, float]] = {}
+def add_spend(connection: Connection, writer_id: str, additions: Iterable[UsageTotal]) -> None:
+    _create_spend_insert(writer_id, additions, ()).run(connection)
+
+
+def _create_totals_insert(additions: Sequence[UsageTotal], shard: int) -> bulk.Insert:
+    return bulk.Insert(totals, sorted([(total.compute_id(shard), *astuple(total)) for total in additions]), _ADD_TOTALS)
+
+
+def _create_spend_insert(
+    writer_id: str, additions: Iterable[UsageTotal], new_records: Iterable[UsageRecord]
+) -> bulk.Insert:
+    sums_by_caller: dict[tuple[str, str, str, str], list[Any]] = collections.defaultdict(lambda: [0, 0.0, 0.0])
     for total in filter(is_month, additions):
-        caller = total.get_caller()
-        new_count = total.call_count if total.cost or total.outcome == "answer" else 0
-        for scope in caller.list_scopes():
-            count, cost, highest_cost = sums.get((total.period, scope), (0, 0.0, 0.0))
-            sums[total.period, scope] = count + new_count, cost + total.cost, max(highest_cost, highest_costs[caller])
-    if rows := sorted((*key, writer_id, *values, int(time.time())) for key, values in sums.items()):
-        bulk.insert_rows(connection, spend, rows, _ADD_SPEND, spend.c.keys()[:7])
+        sums = sums_by_caller[total.period, total.user, total.team, total.key]
+        sums[0] += total.call_count if total.cost or total.outcome == "answer" else 0
+        sums[1] += total.cost
+    for record in new_records:
+        if sums := sums_by_caller.get((get_month(record.time), record.user, record.team, record.key), []):
+            sums[2] = max(sums[2], record.cost)
+    sums_by_scope: dict[tuple[str, str], list[Any]] = {}
+    for (month, *caller), sums in sums_by_caller.items():
+        for scope in Caller(*caller).list_scopes():
+            if (old_sums := sums_by_scope.setdefault((month, scope), sums)) is not sums:
+                sums_by_scope[month, scope] = [old_sums[0] + sums[0], old_sums[1] + sums[1], max(old_sums[2], sums[2])]
+    now = int(time.time())
+    rows = [(*key, writer_id, *sums_by_scope[key], now) for key in sorted(sums_by_scope)]
+    return bulk.Insert(spend, rows, _ADD_SPEND, _SPEND_NAMES)
 
 
 def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list[UsageTotal]:

@@ -1,15 +1,14 @@
 """The sums of usage records, which are kept for good."""
 
+import collections
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 
 import msgspec
 from msgspec.structs import astuple, replace
 from xxhash import xxh3_128_hexdigest
 
 from fedrouter.formats.usage import Caller, Outcome, UsageRecord, get_day
-
-_NO_LABELS = dict.fromkeys(("client", "matter", "provider", *Caller._fields), "")
 
 
 class UsageTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -62,30 +61,36 @@ class UsageTotal(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 KEY_COUNT = UsageTotal.__struct_fields__.index("call_count")
 KEY_NAMES, SUM_NAMES = UsageTotal.__struct_fields__[:KEY_COUNT], UsageTotal.__struct_fields__[KEY_COUNT:]
-_get_keys = operator.attrgetter(*KEY_NAMES[1:])
-_get_values = operator.attrgetter("is_estimate", *SUM_NAMES[2:-2])
+_get_month_keys = operator.attrgetter(*KEY_NAMES[1:-1])
+_get_day_keys = operator.attrgetter("outcome", "routed_model", "is_holdout", "trial_group")
+_get_values = operator.attrgetter(*SUM_NAMES[2:-2])
+_NO_LABELS = ("",) * (KEY_NAMES.index("outcome") - KEY_NAMES.index("client"))
 
 
 def sum_records(records: Iterable[UsageRecord]) -> list[UsageTotal]:
     """Return the monthly and daily totals. A call that reached no provider is in none."""
-    groups: dict[tuple[int, tuple[object, ...]], list[UsageRecord]] = {}
+    groups = collections.defaultdict[tuple[object, ...], list[Sequence[object]]](list)
     for record in records:
         if record.outcome != "unsent":
-            groups.setdefault((record.time // 86_400, _get_keys(record)), []).append(record)
-    totals = []
-    for group in groups.values():
-        grades = [record.quality for record in group if record.quality is not None]
-        sums = map(sum, zip(*map(_get_values, group), strict=True))
-        total = UsageTotal(get_day(group[0].time), *_get_keys(group[0]), len(group), *sums, len(grades), sum(grades))  # type: ignore[call-arg]
-        totals += [replace(total, period=total.period[:7], trial_group=0), replace(total, **_NO_LABELS)]
-    return merge_totals(totals)
+            day, is_graded = get_day(record.time), record.quality is not None
+            values = 1, int(record.is_estimate), *_get_values(record), int(is_graded), record.quality or 0.0
+            groups[day[:7], *_get_month_keys(record), 0].append(values)
+            groups[day, record.model, *_NO_LABELS, *_get_day_keys(record)].append(values)
+    return _sum_groups(groups)
 
 
 def merge_totals(totals: Iterable[UsageTotal]) -> list[UsageTotal]:
     groups: dict[tuple[object, ...], list[Sequence[object]]] = {}
     for values in map(astuple, totals):
         groups.setdefault(values[:KEY_COUNT], []).append(values[KEY_COUNT:])
-    return [UsageTotal(*key, *map(sum, zip(*rows, strict=True))) for key, rows in groups.items()]  # type: ignore[arg-type]
+    return _sum_groups(groups)
+
+
+def _sum_groups(groups: Mapping[tuple[object, ...], list[Sequence[object]]]) -> list[UsageTotal]:
+    return [
+        UsageTotal(*key, *(rows[0] if len(rows) == 1 else map(sum, zip(*rows, strict=True))))  # type: ignore[arg-type]
+        for key, rows in groups.items()
+    ]
 
 
 def is_month(total: UsageTotal) -> bool:
