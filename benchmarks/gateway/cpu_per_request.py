@@ -19,7 +19,7 @@ import httpx
 from benchmarks.gateway.load import Call, measure_throughput
 from benchmarks.gateway.overhead import format_samples, get_cpu_seconds, start_federation, start_nginx
 from benchmarks.gateway.stores import start_gateways
-from benchmarks.gateway.traffic import create_short_requests
+from benchmarks.gateway.traffic import KEY_COUNT, create_short_requests, create_warm_up_requests
 from benchmarks.gateway.upstream import LAST_WORD
 from benchmarks.pinning import pin_cpus
 
@@ -32,6 +32,12 @@ _REQUESTS_PER_SECOND = 8000
 def create_call(proxy, requests):
     expected_parts = [LAST_WORD.encode(), *[b'"decision_id"'] * hasattr(proxy, "data_directory")]
     return Call(httpx.URL(proxy.url).port, requests, expected_parts)
+
+
+def warm_up_proxy(proxy):
+    call, request_count = create_call(proxy, create_warm_up_requests()), 0
+    while request_count < KEY_COUNT:
+        request_count += measure_throughput(call, 1)
 
 
 def measure_closed_loop(proxy, call, seconds, connection_count):
@@ -55,15 +61,17 @@ def main():
             proxies = {"nginx": start_nginx(stack, directory, port)}
         proxies |= start_gateways(stack, directory, federation, config, cpus[-1:], cpus[1:-1], arguments.other_source)
         stack.enter_context(pin_cpus(cpus[:1]))
+        for proxy in proxies.values():
+            warm_up_proxy(proxy)
         print("median (range)")
         for index, workload in enumerate(arguments.workloads):
             (message_count, connection_count), samples = WORKLOADS[workload], defaultdict(lambda: defaultdict(list))
-            for repeat in range(arguments.repeats + 1):
-                seconds = arguments.seconds if repeat else 1
+            for repeat in range(arguments.repeats):
+                seconds = arguments.seconds
                 requests = create_short_requests(round(seconds * _REQUESTS_PER_SECOND), (index, repeat), message_count)
                 for label, proxy in proxies.items():
                     figures = measure_closed_loop(proxy, create_call(proxy, requests), seconds, connection_count)
-                    for key, value in figures.items() if repeat else ():  # The first run warms up.
+                    for key, value in figures.items():
                         samples[label][key].append(value)
             for label, figures in samples.items():
                 print(workload, label, *(f"{key}={format_samples(v)}" for key, v in figures.items()), flush=True)

@@ -82,6 +82,16 @@ def create_short_requests(request_count, seed, message_count=1):
     return requests
 
 
+def create_warm_up_requests():
+    """Return a request for each key, with all labels. A gateway parses a key's head and a label at their first use."""
+    bodies = (
+        {"model": "auto", "messages": [{"role": "user", "content": CORPUS[index : index + 1000]}]}
+        | {"fedrouter": create_labels(index % MATTER_COUNT)}
+        for index in range(KEY_COUNT)
+    )
+    return list(map(functools.partial(encode_request, "/v1/chat/completions"), generate_keys()[1], bodies))
+
+
 def format_tool_call_id(request_number):
     return f"call_{request_number:024x}"
 

@@ -4,6 +4,7 @@ from collections.abc import Mapping
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
 import msgspec
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from fedrouter.formats.federation import ModelSpec, PriceChange, TokenPrice
@@ -92,7 +93,7 @@ class TokenUsage(msgspec.Struct, frozen=True, gc=False):
 
     `input_tokens` includes `cached_tokens`, `audio_input_tokens` and `cache_writes`, which has pairs of a lifetime
     and a token count. `output_tokens` includes reasoning, `audio_output_tokens` and `image_output_tokens`.
-    `service_tiers` omits the standard tier.
+    `service_tiers` omits the standard tier. Each field after `output_tokens` can cause a surcharge.
     """
 
     input_tokens: int
@@ -114,6 +115,15 @@ class CallCost(NamedTuple):
 
 
 def compute_call_cost(usage: TokenUsage, prices: Prices) -> CallCost:
+    long_context = prices.surcharges.long_context or _ASSUMED_LONG_CONTEXT
+    if usage.input_tokens > long_context.above_tokens or any(astuple(usage)[3:]):
+        return _compute_cost_with_surcharges(usage, prices, long_context)
+    return CallCost(
+        max(prices.compute_base_cost(usage.input_tokens, usage.cached_tokens, usage.output_tokens), 0.0), False
+    )
+
+
+def _compute_cost_with_surcharges(usage: TokenUsage, prices: Prices, long_context: LongContextPrices) -> CallCost:
     surcharges, assumed_values = prices.surcharges, list[object]()
 
     def choose_value(declared_value: float | None, assumed_value: float) -> float:
@@ -136,7 +146,6 @@ def compute_call_cost(usage: TokenUsage, prices: Prices) -> CallCost:
     if usage.image_output_tokens:
         price = choose_value(surcharges.image_output_price, _ASSUMED_IMAGE_OUTPUT_FACTOR * prices.output_price)
         output_cost += (price - prices.output_price) * usage.image_output_tokens / TOKENS_PER_PRICE_UNIT
-    long_context = surcharges.long_context or _ASSUMED_LONG_CONTEXT
     if usage.input_tokens > long_context.above_tokens:
         input_cost, output_cost = input_cost * long_context.input_factor, output_cost * long_context.output_factor
         assumed_values += [long_context] * (surcharges.long_context is None)

@@ -129,13 +129,13 @@ def compute_decision_digest(record_id: str) -> int:
 
 
 def get_day(unix_seconds: float) -> str:
-    return _format_day(int(unix_seconds // 86_400))
+    return _format_day(unix_seconds // 86_400)
 
 
 def get_month(unix_seconds: float) -> str:
-    return get_day(unix_seconds)[:7]
+    return _format_day(unix_seconds // 86_400)[:7]
 
 
 @functools.lru_cache(64)
-def _format_day(day_index: int) -> str:
+def _format_day(day_index: float) -> str:
     return str(datetime.fromtimestamp(86_400 * day_index, UTC).date())

@@ -99,6 +99,10 @@ class ConversationIndex:
         self._record_store_state(is_offline)
         migrate_conversations(self._store, self._data_directory, self._hashes_by_model)
 
+    def close(self) -> None:
+        self._lookup.close()
+        self._entries.close()
+
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
         if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):
             tag, tag_time = self._entries.get_entry(key ^ _TAG_KEY_MASK) or (0, 0.0)

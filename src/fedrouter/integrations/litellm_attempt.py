@@ -227,10 +227,10 @@ def is_failed_response(response: object) -> bool:
 
 def _find_listed_cost(litellm_model: str, answer: Answer) -> float | None:
     with contextlib.suppress(Exception):  # LiteLLM raises a plain Exception for a model without prices.
-        usage = answer.usage
+        usage, write_count = answer.usage, sum(count for _, count in answer.usage.cache_writes)
         costs = litellm.cost_per_token(
             litellm_model, usage.input_tokens or 0, usage.output_tokens or 0,
-            cache_read_input_tokens=usage.cached_tokens, cache_creation_input_tokens=sum(usage.cache_writes.values()),
+            cache_read_input_tokens=usage.cached_tokens, cache_creation_input_tokens=write_count,
         )  # fmt: skip
         return sum(costs) or None
     return None

@@ -127,6 +127,11 @@ class RoutingPlugin(CustomLogger):
         self.plugin_id = uuid.uuid4().hex
         litellm.logging_callback_manager.add_litellm_callback(self)
 
+    def close(self) -> None:
+        """Store the usage and release the plug-in's threads and files. Call it after the last request."""
+        litellm.logging_callback_manager.drop_callbacks([self])
+        self._text_router.close()
+
     async def record_feedback(self, decision_id: str, quality: float) -> FeedbackReceipt:
         """Record a grade with the cost and the token counts of the answer."""
         deadline = time.monotonic() + _USAGE_TIMEOUT_SECONDS

@@ -37,6 +37,7 @@ class DecisionReport(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     input_tokens: int
     is_embedded: bool
     provider: str = ""
+    task: str | None = None
     routed_model: str = ""
 
     def create_headers(self) -> dict[str, str]:

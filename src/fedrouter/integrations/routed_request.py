@@ -1,5 +1,7 @@
 """One request through its attempts."""
 
+import functools
+import itertools
 import time
 from collections.abc import Mapping
 from typing import Any
@@ -8,10 +10,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
-from fedrouter.errors import NoEligibleModelError
-from fedrouter.formats.identifiers import get_short_decision_id
-from fedrouter.formats.pricing import TokenUsage, compute_call_cost
+from fedrouter.errors import FedRouterError, NoEligibleModelError
 from fedrouter.formats.usage import Caller, UsageRecord, create_free_record
+from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.model_choice import ModelChoice
 from fedrouter.integrations.rules.answers import Answer
@@ -19,7 +20,7 @@ from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
     get_refusal_scope,
 )
-from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Scope
+from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, ProbeTimes, Scope
 from fedrouter.integrations.rules.conversations import (
     PreviousTurn,
 )
@@ -29,14 +30,12 @@ from fedrouter.integrations.rules.request_profile import RequestProfile, compute
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.leases import Reservation
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError
-from fedrouter.policy.decision import apply_defaults, find_models_beyond_limit
+from fedrouter.policy.decision import Decision, apply_defaults, find_models_beyond_limit
 from fedrouter.router.options import DecisionReason, RouteOptions
+from fedrouter.router.queries import Outcome, Query
 
-# The budget reserves this for an answer whose request sets no limit.
-_RESERVED_OUTPUT_TOKENS = 8192
-# Some clients send a huge limit to mean none. Reserving that would make every other request wait.
-_MAX_RESERVED_OUTPUT_TOKENS = 131_072
 _MAX_USER_LENGTH = 128
 
 
@@ -63,24 +62,25 @@ class RoutedRequest(ModelChoice):
     `conversation_tag` goes into the next request's PreviousTurn.
     """
 
-    is_retry = False
-    conversation_tag = 0
-
     def __init__(
         self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions, header_lines: bytes = b"",
         caller: Caller = Caller(),  # noqa: B008
     ) -> None:  # fmt: skip
         owner.usage.start_syncing()
         super().__init__(owner, create_profile(api, fields), options, header_lines)
-        self._api = api
+        self._api, self.is_retry, self.conversation_tag = api, False, 0
+        # Of the attempt that is being started.
+        self._reservation: Reservation | None = None
+        self._attempt: tuple[DecisionReport, list[Scope], UsageRecord, Tariff | None, ModelEndpoint] | None = None
         # The name of the endpoint that failed, or of the model that refused.
         self._errors: list[tuple[str, ErrorKind]] = []
-        self.caller = caller if caller.user else caller._replace(user=_read_user(fields))
+        has_user = not caller.user and ("user" in fields or "metadata" in fields)
+        self.caller = caller._replace(user=_read_user(fields)) if has_user else caller
         self._header_lines, self._needs_lookup = header_lines, bool(self.profile.earlier_keys)
 
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
-        self.refusals_by_model, self._refusal_scope = earlier.refusals_by_model, earlier._refusal_scope
+        self.refusals_by_model, self.refusal_scope = earlier.refusals_by_model, earlier.refusal_scope
         self._errors = earlier._errors
 
     async def find_previous_turn(self) -> PreviousTurn | None:
@@ -92,7 +92,7 @@ class RoutedRequest(ModelChoice):
             if turn is not None and self.profile.has_provider_state() and self._options.input_tokens is None:
                 self.profile = self._add_stored_tokens(self.profile, turn)
                 if not self._errors:
-                    self._refusal_scope = get_refusal_scope(self.profile, self._header_lines)
+                    self.refusal_scope = get_refusal_scope(self.profile, self._header_lines)
         return self.previous_turn
 
     def count_attempts(self) -> int:
@@ -105,61 +105,94 @@ class RoutedRequest(ModelChoice):
 
         Without `may_add_model`, only the other endpoints of the models that have been tried remain.
         """
-        owner, result, self._may_add_model = self._owner, None, may_add_model
-        budget_error: BudgetExhaustedError | None = None
-        await self.find_previous_turn()
-        while result is None:
-            # A request that no model can serve is refused before it is embedded.
-            self._select_models(table := owner.node.table)
-            if table.embedding_space != self._space:
-                embedder = owner.get_embedder(table)
-                if (may_embed := self.may_embed()) and owner.embedder_provider is not None and not embedder.is_inline:
-                    await self._record_embedding(owner.embedder_provider)
-                embedded_text = await owner.embed_messages(embedder, messages) if may_embed else (None, [])
-                self._embedding, self._text_records = embedded_text
-                self._space = embedder.embedding_space
+        owner, self._may_add_model, self._attempt = self._owner, may_add_model, None
+        if self._needs_lookup:
+            await self.find_previous_turn()
+        budget_error, may_be_stale = None, True
+        while True:
+            pool, embedder = owner.get_inputs(may_be_stale)
             try:
-                reservation = await owner.usage.reserve_budget(self.caller, self._compute_highest_reservation())
+                # A request that no model can serve is refused before it is embedded.
+                self._select_models(pool)
+            except FedRouterError:
+                if owner.node.table is pool.table:
+                    raise
+                may_be_stale = False
+                continue
+            if self._space is None or pool.table.embedding_space != self._space:
+                self._space, self.query = embedder.embedding_space, Query(self._options)
+                self.inline_embedder = None
+                if self.may_embed() and embedder.is_inline:
+                    self.query.text, self.inline_embedder = embedder.extract_text(messages), embedder
+                elif self.may_embed():
+                    if owner.embedder_provider is not None:
+                        await self._record_embedding(owner.embedder_provider)
+                    self.query.embedding, self.query.text_record = await owner.embed_messages(embedder, messages)
+            self._rejected_preferences, may_be_stale = (), False
+            try:
+                if owner.usage.has_budget:
+                    amount = self._compute_highest_reservation()
+                    self._reservation = await owner.usage.reserve_budget(self.caller, amount)
+                await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
                 self._restrict_to_budget(budget_error := error)
                 continue
-            try:
-                result = self._decide(now := time.monotonic())
-            except NoEligibleModelError as error:
-                raise budget_error or error from None
-            finally:
-                if result is None:
-                    owner.usage.release_budget(reservation)
-        decision, preference = result
-        model, reasons = decision.model, preference.reasons
-        endpoint, probed_scopes = self._take_endpoint(model, now), []
+            except BaseException as error:
+                self._cancel_attempt()
+                if budget_error is not None and isinstance(error, NoEligibleModelError):
+                    raise budget_error from None
+                raise
+            if self._attempt is not None:
+                break
+            self._cancel_attempt()  # A table of another embedding space has come into force.
+        report, probed_scopes, estimate, tariff, endpoint = self._attempt
+        call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
+        if self.profile.is_deferred:
+            owner.stalls.exempt_call(call)
+        call.is_held = "held_for_tool_exchange" in report.reasons
+        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
+
+    def create_query(self, probe_times_by_scope: ProbeTimes) -> Query:
+        self._probe_times_by_scope, self._preferences, self._decision_time = probe_times_by_scope, [], time.monotonic()
+        query = self.query
+        query.text = None
+        return Query(self._get_options, None, query.embedding, query.text_record)
+
+    def accept_outcome(self, outcome: Outcome) -> bool:
+        if isinstance(outcome, FedRouterError):
+            return not self._handle_error(outcome)
+        self._accept_decision(outcome)
+        return True
+
+    def _accept_decision(self, decision: Decision) -> None:
+        """Log the call's estimate. `decide_group` then waits for that and for the audit record."""
+        owner, profile, model, preference = self._owner, self.profile, decision.model, self._preferences[0]
+        endpoint, probed_scopes = self._take_endpoint(model, now := self._decision_time), []
         for scope, probe_times in self._probe_times_by_scope.items():
             if (name := endpoint.name if scope is PROVIDER_SCOPE else model) in probe_times:
                 owner.circuits.start_probe(scope, name, now)
                 probed_scopes.append(scope)
+        failed_models, reasons = self.refusals_by_model, _list_reason_names(preference.reasons)
         report = DecisionReport(
-            model, decision.table_version, str(decision.decision_id), decision.expected_quality,
+            model, decision.table_version, decision.decision_id or "", decision.expected_quality,
             decision.expected_cost, decision.is_unfamiliar, decision.is_exploration,
-            tuple([name for name in self.refusals_by_model if name != model]),
-            preference.skipped_models, tuple([str(reason.name).lower() for reason in reasons]) if reasons else (),
-            self._cost_weight, self.profile.input_tokens, self._embedding is not None, endpoint.provider,
+            tuple(name for name in failed_models if name != model) if failed_models else (),
+            preference.skipped_models, reasons, self._cost_weight, profile.input_tokens,
+            self.query.embedding is not None, endpoint.provider, self._options.task,
         )  # fmt: skip
-        self.refusals_by_model[model] = False
-        tariff = owner.tariffs.get(model)
+        failed_models[model], tariff = False, self._pool.tariffs.get(model)
         estimate = self._create_record(report, Answer(self._api), tariff)
-        estimate = replace(estimate, cost=max(estimate.cost, self.profile.answer_count * report.expected_cost))
+        if estimate.cost < (expected_cost := profile.answer_count * report.expected_cost):
+            estimate = replace(estimate, cost=expected_cost)
+        reservation, self._reservation = self._reservation, None
         owner.usage.start_call(estimate, reservation, self._compute_reservation(model) if reservation else 0.0)
-        try:
-            await owner.node.flush_decision_async(decision)
-            await owner.usage.wait_until_logged()
-        except BaseException:
-            owner.usage.end_call(estimate.decision_id, may_be_billed=False)
-            raise
-        call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
-        if self.profile.is_deferred:
-            owner.stalls.exempt_call(call)
-        call.is_held = DecisionReason.HELD_FOR_TOOL_EXCHANGE in reasons
-        return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
+        self._attempt = report, probed_scopes, estimate, tariff, endpoint
+
+    def _cancel_attempt(self) -> None:
+        if self._attempt is not None:
+            self._owner.usage.end_call(self._attempt[2].decision_id, may_be_billed=False)
+        self._owner.usage.release_budget(self._reservation)
+        self._reservation = None
 
     def end_attempt(
         self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None, is_sent: bool = True
@@ -198,30 +231,32 @@ class RoutedRequest(ModelChoice):
             self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.endpoint.name, time.monotonic())
 
     def record_success(self, attempt: Attempt) -> None:
-        circuits, now = self._owner.circuits, time.monotonic()
-        for scope, name in ((PROVIDER_SCOPE, attempt.endpoint.name), (self._refusal_scope, attempt.decision.model)):
-            circuits.record_success(scope, name, now, scope in attempt.probed_scopes)
+        circuits, now, probed_scopes = self._owner.circuits, time.monotonic(), attempt.probed_scopes
+        circuits.record_success(PROVIDER_SCOPE, attempt.endpoint.name, now, PROVIDER_SCOPE in probed_scopes)
+        circuits.record_success(self.refusal_scope, attempt.decision.model, now, self.refusal_scope in probed_scopes)
         # Only an answer shows that the request was valid. Only one provider can continue what it has stored.
-        for model, kind in dict.fromkeys(self._errors):
+        for model, kind in dict.fromkeys(self._errors) if self._errors else ():
             if (
                 kind is ErrorKind.CAPABILITY
                 and self.refusals_by_model.get(model)
                 and not self.profile.has_provider_state()
             ):
-                circuits.record_failure(self._refusal_scope, model, now)
+                circuits.record_failure(self.refusal_scope, model, now)
 
     def record_turn(self, attempt: Attempt, identifiers: list[object], answer: Answer | None = None) -> None:
         """Call this before the caller can act on the answer, and at its end with the whole `answer`."""
-        key, model = self.profile.key, attempt.decision.model
-        durable_keys = set(compute_identifier_keys(identifiers))
-        if self.profile.has_stored_turns and key in self.profile.earlier_keys:  # It is that of `conversation`.
-            durable_keys.add(key)
-        id_keys = {*compute_identifier_keys(identifiers, key), *durable_keys}
-        stored_tokens = max(self.profile.input_tokens - self.profile.repeated_tokens, 0)
-        if self._api is RESPONSES_API and answer is not None:
-            stored_tokens = self._count_stored_tokens(stored_tokens, answer)
-        token_counts = {key: self.profile.input_tokens} | dict.fromkeys(id_keys, stored_tokens)
-        self._owner.conversations.record_turn(token_counts, durable_keys, model, self.conversation_tag)
+        profile, key = self.profile, self.profile.key
+        durable_keys: set[int] = set()
+        token_counts = {key: profile.input_tokens}
+        if identifiers or profile.has_stored_turns:
+            durable_keys.update(compute_identifier_keys(identifiers))
+            if profile.has_stored_turns and key in profile.earlier_keys:  # It is that of `conversation`.
+                durable_keys.add(key)
+            stored_tokens = max(profile.input_tokens - profile.repeated_tokens, 0)
+            if self._api is RESPONSES_API and answer is not None:
+                stored_tokens = self._count_stored_tokens(stored_tokens, answer)
+            token_counts |= dict.fromkeys((*compute_identifier_keys(identifiers, key), *durable_keys), stored_tokens)
+        self._owner.conversations.record_turn(token_counts, durable_keys, attempt.decision.model, self.conversation_tag)
         if identifiers and answer is None:
             self._owner.conversations.publish_turns()
 
@@ -239,45 +274,33 @@ class RoutedRequest(ModelChoice):
         """Allow only the models whose call fits the rest of the budget, or raise `error`."""
         owner, models, turn = self._owner, self._capable_models, self.previous_turn
         if turn and turn.model in models and (self.profile.is_tool_result or self.profile.has_provider_state()):
-            models = [turn.model]
+            models = (turn.model,)
         elif (max_loss := self._options.max_quality_loss) is not None:
+            embed_texts([self])
             limits = apply_defaults(self._options.cost_weight, max_loss)
             beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
-            models = [name for name in models if name not in beyond_names]
-        models = [name for name in models if name in owner.tariffs or name in owner.usage.highest_costs]
-        models = [name for name in models if self._compute_reservation(name) < error.max_amount]
+            models = tuple(name for name in models if name not in beyond_names)
+        models = tuple(name for name in models if name in owner.tariffs or name in owner.usage.highest_costs)
+        models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
         if len(models) in (0, len(self._capable_models)):
             raise error
-        self._options = replace(self._options, allowed_models=tuple(models))
+        self._options = replace(self._options, allowed_models=models)
 
     def _compute_highest_reservation(self) -> float:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
-        if not self._owner.usage.has_budget():
-            return 0.0
-        models, highest_costs = self._capable_models, self._owner.usage.highest_costs
-        dearest_models = {*self._owner.find_dearest_models(tuple(models))}
-        if not self.profile.max_output_tokens or len(self._owner.tariffs) < len(self._models):
-            dearest_models.update(sorted(highest_costs.keys() & models, key=highest_costs.__getitem__)[-1:])
-        return max(map(self._compute_reservation, dearest_models), default=0.0)
+        pool, profile, models, amount = self._pool, self.profile, self._capable_models, 0.0
+        for model in pool.get_dearest_models(models, profile):
+            amount = max(amount, pool.compute_max_cost(model, profile))
+        if profile.max_output_tokens:
+            models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
+        return max(amount, 0.0, *map(self._owner.usage.highest_costs.get, models, itertools.repeat(0.0)))
 
     def _compute_reservation(self, model: str) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""
-        highest_cost, profile = self._owner.usage.highest_costs.get(model, 0.0), self.profile
-        if (tariff := self._owner.tariffs.get(model)) is None:
-            return highest_cost
-        # The provider may serve the request in the tier that it asks for, or in the standard one.
-        output_tokens, tier_sets = profile.max_output_tokens or _RESERVED_OUTPUT_TOKENS, {(), profile.service_tiers}
-        for endpoint in self._endpoints_by_model[model]:
-            output_tokens = max(output_tokens, endpoint.max_output_tokens)
-            tier_sets.add(endpoint.service_tiers)
-        output_tokens = min(profile.answer_count * output_tokens, _MAX_RESERVED_OUTPUT_TOKENS)
-        cost = max(
-            compute_call_cost(
-                TokenUsage(profile.input_tokens, 0, output_tokens, service_tiers=tiers), tariff.prices
-            ).amount
-            for tiers in tier_sets
-        )
-        return cost if profile.max_output_tokens else max(cost, highest_cost)
+        cost = self._pool.compute_max_cost(model, self.profile)
+        if self.profile.max_output_tokens and model in self._pool.tariffs:
+            return cost
+        return max(cost, self._owner.usage.highest_costs.get(model, 0.0))
 
     def _add_stored_tokens(self, profile: RequestProfile, turn: PreviousTurn) -> RequestProfile:
         """What the provider may truncate counts toward the cost as far as it fits, and excludes no model."""
@@ -286,7 +309,7 @@ class RoutedRequest(ModelChoice):
             input_tokens = max(profile.input_tokens, turn.token_count + profile.repeated_tokens)
         if not profile.may_truncate:
             return replace(profile, input_tokens=input_tokens)
-        settings = self._owner.get_models(self._owner.node.table).get(turn.model)
+        settings = self._owner.get_pool(self._owner.node.table).models.get(turn.model)
         if settings is not None and settings.context_tokens is not None:
             input_tokens = max(profile.input_tokens, min(input_tokens, settings.context_tokens))
         return replace(profile, input_tokens=input_tokens, droppable_tokens=input_tokens - profile.input_tokens)
@@ -306,13 +329,18 @@ class RoutedRequest(ModelChoice):
             answer.usage.expect_web_search()
         usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
         record = UsageRecord(
-            get_short_decision_id(decision.decision_id), int(time.time()), decision.model, client, matter, *usage,
+            decision.decision_id.partition(".")[0], int(time.time()), decision.model, client, matter, *usage,
             "answer", *self.caller, decision.provider or "", decision.expected_cost, decision.expected_quality,
         )  # fmt: skip
         if self.profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
         return record
+
+
+@functools.lru_cache(256)
+def _list_reason_names(reasons: DecisionReason) -> tuple[str, ...]:
+    return tuple(str(reason.name).lower() for reason in reasons)
 
 
 def _read_user(fields: Mapping[str, Any]) -> str:

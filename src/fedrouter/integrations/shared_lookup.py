@@ -41,6 +41,11 @@ class SharedLookup(Generic[KeyT, ValueT]):
             raise lookup.result.with_traceback(None)
         return lookup.result
 
+    def close(self) -> None:
+        if self._process_id == os.getpid():
+            self._queue.close()
+            self._process_id = 0
+
     def _run_query(self, lookups: list[_Lookup[KeyT, ValueT]]) -> None:
         result: Mapping[KeyT, ValueT] | FedRouterError
         try:

@@ -3,9 +3,7 @@
 import asyncio
 import contextlib
 import copy
-import functools
 import logging
-import threading
 import time
 from collections.abc import Callable, Collection, Mapping
 from typing import Any
@@ -26,11 +24,12 @@ from fedrouter.errors import (
     RetryLaterError,
 )
 from fedrouter.formats.embedder import adds_default_allowlist
-from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.integrations.conversation_index import ConversationIndex
+from fedrouter.integrations.decision_group import PendingDecision, decide_group
 from fedrouter.integrations.messages import RoutingSettings
+from fedrouter.integrations.model_pool import ModelPool
 from fedrouter.integrations.rules.capabilities import (
     ModelSettings,
 )
@@ -39,8 +38,9 @@ from fedrouter.integrations.rules.loop_clock import LoopClock
 from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
+from fedrouter.integrations.shared_step import SharedStep
 from fedrouter.integrations.usage.answers import AnswerFinder
-from fedrouter.integrations.usage.costs import Tariff, create_tariff
+from fedrouter.integrations.usage.costs import Tariff
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.numerics.caching import cached_property
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -49,17 +49,12 @@ from fedrouter.router.feedback.decryption import TokenDecryptor
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import Feedback, FeedbackReceipt
 from fedrouter.router.serving.request_decoding import decode_json
-from fedrouter.router.text_records import TextRecord, create_text_records, embed_and_record
+from fedrouter.router.text_records import TextRecord, create_text_records
 
 _EMBEDDER_NAME = "embedder"
+_MAX_INPUTS_AGE_SECONDS = 0.01
 
 _logger = logging.getLogger(__name__)
-
-
-class _TextBatch(msgspec.Struct):
-    texts: list[str] = []
-    embeddings: NDArray[np.float32] | None = None
-    records: list[TextRecord] = []
 
 
 class TextRouter:
@@ -83,7 +78,7 @@ class TextRouter:
         self.provider_names: Mapping[str, str] = {}
         # The provider of a hosted embedder, which receives text too.
         self.embedder_provider = embedder.provider if embedder else None
-        self._open_batches: dict[tuple[int, Embedder], _TextBatch] = {}
+        self.decisions = SharedStep[PendingDecision](lambda group: decide_group(node, self.circuits, self.usage, group))
         self.apply_settings(models, settings, {name: [ModelEndpoint(name)] for name in models})
 
     def apply_settings(
@@ -94,9 +89,17 @@ class TextRouter:
         self._models, self.settings, self.endpoints_by_model = models, settings, endpoints_by_model
         endpoint_names = [endpoint.name for endpoints in endpoints_by_model.values() for endpoint in endpoints]
         self.circuits = Circuits(self._circuit_entries, {*models, *endpoint_names, _EMBEDDER_NAME})
-        self._pool: tuple[RoutingTable | None, dict[str, ModelSettings]] = None, {}
+        self._pool: ModelPool | None = None
+        self._recent_inputs: tuple[float, ModelPool, Embedder] | None = None
         self.conversations.add_models(models)
         self.usage.set_firm_budget(settings.monthly_budget, settings.when_budget_spent == "refuse")
+
+    def close(self) -> None:
+        """Store the usage, and release the threads and files. The Router and the embedder stay open."""
+        self.usage.close()
+        self._answers.close()
+        self.conversations.close()
+        self._circuit_entries.close()
 
     def get_embedder(self, table: RoutingTable) -> Embedder:
         """Raise RetryLaterError unless there is an embedder for the space of `table`."""
@@ -115,28 +118,20 @@ class TextRouter:
             cause = f"the configured embedder has embedding_space={embedder.embedding_space.name!r}"
         raise RetryLaterError(f"{cause}; expected one for {space.name!r}", EmbeddingSpaceError.code)
 
-    def get_models(self, table: RoutingTable) -> dict[str, ModelSettings]:
-        """Return the callable models in the pool of `table`, with the pool's limits and prices as defaults."""
-        pool_table, models = self._pool
-        if pool_table is not table:
-            specs = [spec for spec in table.header.models if spec.name in self._models]
-            models = {spec.name: self._models[spec.name].complete_from_pool(spec) for spec in specs}
-            specs_by_name = {name: ModelSpec(name) for name in self._models} | {spec.name: spec for spec in specs}
-            self.tariffs = {
-                name: tariff
-                for name, spec in specs_by_name.items()
-                if (tariff := create_tariff(self._models[name], spec, table.version))
-            }
-            self.find_dearest_models = functools.lru_cache(256)(self._find_dearest_models)
-            self.usage.prices = {name: self.tariffs[name].prices for name in models if name in self.tariffs}
-            self._pool = table, models
-        return models
+    def get_pool(self, table: RoutingTable) -> ModelPool:
+        if (pool := self._pool) is None or pool.table is not table:
+            pool = ModelPool(table, self._models, self.endpoints_by_model)
+            self.usage.prices = {name: pool.tariffs[name].prices for name in pool.models if name in pool.tariffs}
+            self.tariffs, self._pool, self._recent_inputs = pool.tariffs, pool, None
+        return pool
 
-    def _find_dearest_models(self, models: tuple[str, ...]) -> Collection[str]:
-        """Return those with the highest input price and output price."""
-        prices = {name: tariff.prices for name in models if (tariff := self.tariffs.get(name))}
-        keys = (lambda name: prices[name].input_price), (lambda name: prices[name].output_price)
-        return {max(prices, key=key) for key in keys if prices}
+    def get_inputs(self, may_be_stale: bool) -> tuple[ModelPool, Embedder]:
+        """Return the pool and the embedder of the table in force, or with `may_be_stale` of that of a moment ago."""
+        now, inputs = time.monotonic(), self._recent_inputs
+        if inputs is None or not (may_be_stale and now < inputs[0]):
+            pool = self.get_pool(self.node.table)
+            inputs = self._recent_inputs = now + _MAX_INPUTS_AGE_SECONDS, pool, self.get_embedder(pool.table)
+        return inputs[1:]
 
     def get_tariffs_by_provider_name(self) -> dict[str, Tariff]:
         return {self.provider_names.get(name, name): tariff for name, tariff in self.tariffs.items()}
@@ -167,7 +162,7 @@ class TextRouter:
         parse_decision_id(feedback.decision_id)  # A malformed ID, such as the provider's, has no usage either.
         needs_owner = bool(key_id) and not await asyncio.to_thread(self._is_whole_id, feedback.decision_id)
         with contextlib.suppress(FedRouterError):
-            self.get_models(self.node.table)  # This process may have routed nothing yet.
+            self.get_pool(self.node.table)  # This process may have routed nothing yet.
         record = await self._find_usage(feedback, has_cost and not needs_owner)
         if needs_owner and (record is None or record.key != key_id):
             raise AuthorizationError("no answer to this key has that short decision_id; send the whole decision_id")
@@ -224,32 +219,18 @@ class TextRouter:
 
     async def embed_messages(
         self, embedder: Embedder, messages: object
-    ) -> tuple[NDArray[np.float32] | None, list[TextRecord]]:
+    ) -> tuple[NDArray[np.float32] | None, TextRecord | None]:
         """Return the embedding and its text record, or neither if the embedder fails or its circuit is open."""
-        if embedder.is_inline:
-            return await self._embed_in_batch(embedder, embedder.extract_text(messages))
         now = time.monotonic()
         probe_time = self.circuits.get_open_circuits(EMBEDDER_SCOPE).get(_EMBEDDER_NAME)
         if probe_time is not None:
             if now < probe_time:
-                return None, []
+                return None, None
             self.circuits.start_probe(EMBEDDER_SCOPE, _EMBEDDER_NAME, now)
         try:
             embedding = await embedder.embed_request(messages)
         except (EmbedderError, RetryLaterError) as error:
             self.record_embedder_failure(error)
-            return None, []
+            return None, None
         self.circuits.record_success(EMBEDDER_SCOPE, _EMBEDDER_NAME, time.monotonic(), probe_time is not None)
-        return embedding, create_text_records([embedder.extract_text(messages)], embedder)
-
-    async def _embed_in_batch(self, embedder: Embedder, text: str) -> tuple[NDArray[np.float32], list[TextRecord]]:
-        """The requests of one event loop iteration share a call of `embedder`, which the first to resume makes."""
-        batch = self._open_batches.setdefault(key := (threading.get_ident(), embedder), _TextBatch())
-        index = len(batch.texts)
-        batch.texts.append(text)
-        await asyncio.sleep(0)
-        if batch.embeddings is None:
-            self._open_batches.pop(key, None)
-            embeddings = np.empty((len(batch.texts), embedder.embedding_space.dimension), np.float32)
-            batch.embeddings, batch.records = embeddings, embed_and_record(embedder, batch.texts, embeddings)[1]
-        return np.asarray(batch.embeddings[index]), [batch.records[index]]
+        return embedding, create_text_records([embedder.extract_text(messages)], embedder)[0]

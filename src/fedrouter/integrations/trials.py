@@ -2,7 +2,6 @@
 
 import copy
 import random
-from collections.abc import Iterator
 from typing import Any
 
 from msgspec.structs import replace
@@ -14,13 +13,14 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.model_choice import Preference
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
-from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
+from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, ProbeTimes
 from fedrouter.integrations.rules.conversations import TYPICAL_ANSWER_INPUT_TOKENS
 from fedrouter.integrations.rules.restrictions import narrow_models
 from fedrouter.integrations.rules.shared_map import compute_key
 from fedrouter.integrations.usage.costs import Tariff
 from fedrouter.policy.decision import MAX_COST_WEIGHT, Decision
 from fedrouter.router.options import DecisionReason
+from fedrouter.router.queries import Query
 
 # A conversation's tag is its routed group, TRIAL_GROUP_COUNT more in the holdout, or higher for a shadow's model.
 _MAX_TRIAL_TAG = 2 * TRIAL_GROUP_COUNT
@@ -35,14 +35,16 @@ class HoldoutRequest(RoutedRequest):
         super().__init__(*arguments)
         self._baseline_model, self._holdout_share, self._is_assigned = baseline_model, holdout_share, False
 
-    def _decide(self, now: float) -> tuple[Decision, Preference] | None:
+    def create_query(self, probe_times_by_scope: ProbeTimes) -> Query:
         if not self._is_assigned:
             self.conversation_tag, self._is_assigned = self._choose_tag(), True
-        result = super()._decide(now)
+        return super().create_query(probe_times_by_scope)
+
+    def _accept_decision(self, decision: Decision) -> None:
         # The judge grades every exploration but only a sample of other answers, which would bias the routed arm.
-        if result is not None and result[0].is_exploration and self.conversation_tag <= TRIAL_GROUP_COUNT:
+        if decision.is_exploration and self.conversation_tag <= TRIAL_GROUP_COUNT:
             self.conversation_tag = 0
-        return result
+        super()._accept_decision(decision)
 
     def _choose_tag(self) -> int:
         if self.previous_turn is not None:
@@ -62,18 +64,18 @@ class HoldoutRequest(RoutedRequest):
             and self._cost_weight < MAX_COST_WEIGHT
         )
 
-    def _list_untried_preferences(self, now: float) -> Iterator[Preference]:
+    def _list_untried_preferences(self, now: float) -> list[Preference]:
         """A failure, or a tool exchange that one has moved, leaves the baseline model as any request would."""
-        first, *others = super()._list_untried_preferences(now)
+        preferences = super()._list_untried_preferences(now)
         if (
             self.conversation_tag > TRIAL_GROUP_COUNT
             and not self.refusals_by_model
-            and DecisionReason.HELD_FOR_TOOL_EXCHANGE not in first.reasons
+            and DecisionReason.HELD_FOR_TOOL_EXCHANGE not in preferences[0].reasons
             and self._may_use_baseline()
             and not self._is_skipped(PROVIDER_SCOPE, self._baseline_model, now)
         ):
-            yield Preference((self._baseline_model,), (), DecisionReason.HOLDOUT)
-        yield from (first, *others)
+            return [Preference((self._baseline_model,), (), DecisionReason.HOLDOUT), *preferences]
+        return preferences
 
     def _create_record(self, decision: DecisionReport, answer: Answer, tariff: Tariff | None) -> UsageRecord:
         record = super()._create_record(decision, answer, tariff)
@@ -99,30 +101,29 @@ class ShadowRequest(RoutedRequest):
         attempt = await super().start_attempt(messages, may_add_model)
         return replace(attempt, decision=replace(attempt.decision, routed_model=attempt.estimate.routed_model))
 
-    def _decide(self, now: float) -> tuple[Decision, Preference] | None:
-        result = super()._decide(now)
-        if result is not None and self._routed is None:
-            self._routed = self._simulate_routing(now) or result[0]
+    def _accept_decision(self, decision: Decision) -> None:
+        if self._routed is None:
+            self._routed = self._simulate_routing(self._decision_time) or decision
             self.conversation_tag = _compute_shadow_tag(self._routed.model)
             self._keeps_cache = self.previous_turn is None or self.previous_turn.tag == self.conversation_tag
-        return result
+        super()._accept_decision(decision)
 
     def _simulate_routing(self, now: float) -> Decision | None:
         """Apply the same rules, as if the conversation's last turn had been routed too. This records nothing."""
-        routing, turn, table = copy.copy(self), self.previous_turn, self._table
+        routing, turn, table = copy.copy(self), self.previous_turn, self._pool.table
         routing._options = self._routed_options
         if turn is not None and turn.tag > _MAX_TRIAL_TAG:
-            names = [name for name in self._models if _compute_shadow_tag(name) == turn.tag]
+            names = [name for name in self._pool.models if _compute_shadow_tag(name) == turn.tag]
             routing.previous_turn = turn._replace(model=names[0]) if names else None
-        routing._select_models(table)
+        routing._select_models(self._pool)
         for preference in routing._list_untried_preferences(now):
             options = routing._create_options(preference)
             keywords = {name: getattr(options, name) for name in _DECISION_KEYWORDS}
             keywords["allowed_models"] = set(preference.models) - self._owner.node.excluded_models
             try:
-                if self._embedding is None:
+                if self.query.embedding is None:
                     return table.route_without_embedding(options.cost_weight, **keywords)
-                return table.route(self._embedding, options.cost_weight, **keywords)
+                return table.route(self.query.embedding, options.cost_weight, **keywords)
             except InvalidInputError:  # No model of this preference is eligible.
                 continue
         return None

@@ -269,6 +269,11 @@ class DecisionEngine:
         self.flush_records(sequence, 1)
         return decision
 
+    async def flush_decisions_async(self, decisions: Sequence[Decision]) -> None:
+        await self.audit_writer.log.wait_until_finished(_get_sequence(decisions[-1]))
+        # A failure or a refusal of a later record also covers the first.
+        self.flush_records(_get_sequence(decisions[0]), len(decisions))
+
     async def flush_batch_async(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
             await self.audit_writer.log.wait_until_finished(parse_decision_id(batch.first_decision_id)[1])

@@ -261,6 +261,10 @@ class Router:
     async def flush_decision_async(self, decision: Decision) -> Decision:
         return await self._latest_engine.flush_decision_async(decision)
 
+    async def flush_decisions_async(self, decisions: Sequence[Decision]) -> None:
+        """`decisions` are in the order in which they were made. They fail together."""
+        await self._latest_engine.flush_decisions_async(decisions)
+
     def route_text(self, text: str, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]) -> Decision:
         """Route with the federation's embedder. By default, `input_tokens` is estimated from the length of `text`."""
         return self.flush_decision(self._decide_query(Query(create_options(cost_weight, keywords), check_text(text))))

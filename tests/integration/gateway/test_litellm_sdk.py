@@ -76,12 +76,16 @@ def create_router(services, upstream, node, runner):
         models = {name: model.replace("openai", provider) for name, model in models.items()}
         keywords = {"cost_weight": 1e6, "context_tokens": context_tokens, "model_settings": model_settings}
         plugin = RoutingPlugin(node, embedder, models, monthly_budget=monthly_budget, **keywords)
+        plugins.append(plugin)
         base_url = upstream.url.removesuffix("/v1" if provider == "anthropic" else "")
         model_list = create_model_list(services.models, base_url, provider)
         return litellm.Router(model_list=model_list, plugins=[plugin], **{"num_retries": 2} | settings), plugin
 
+    plugins = []
     yield create_function
     runner.run(embedder.close_async())
+    for plugin in plugins:
+        plugin.close()
     litellm.logging_callback_manager.drop_callbacks(list(litellm.callbacks))
 
 

@@ -196,7 +196,8 @@ def test_outage_lets_completions_go_on_and_refuses_grades(start_gateways, postgr
         decisions += [fetch_decision(gateway) for gateway in gateways * 10]
         assert [send_grade(gateway, decision) for gateway in gateways for decision in decisions[:4]] == [503] * 8
         # The log of a killed worker outlasts the outage too.
-        psutil.Process(gateways[0].process.pid).children()[0].kill()
+        (worker := psutil.Process(gateways[0].process.pid).children()[0]).kill()
+        wait_until(lambda: not worker.is_running())
     for decision, gateway in itertools.product(reversed(decisions), reversed(gateways)):
         statuses = (send_grade(gateway, decision) for _ in range(10))
         assert next(status for status in statuses if status != 503) == 200

@@ -8,7 +8,6 @@ from unittest.mock import AsyncMock
 
 import pytest
 
-from fedrouter.errors import RetryLaterError
 from fedrouter.integrations.gateway.admission import Admission
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.requests import decode_request
@@ -33,9 +32,9 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
         admission, waiting_tickets = Admission(10**6, 10**9), []
         for _ in range(500):
             for _ in range(int(16 * load)):
-                try:
+                if admission.find_refusal(1000) is None:
                     waiting_tickets.append(admission.admit_request(1000))
-                except RetryLaterError:
+                else:
                     refusal_times.append(clock.now)
             await asyncio.sleep(0)
             clock.now += 0.02
@@ -53,7 +52,8 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
 def test_burst_waits_and_a_caller_that_leaves_gives_up_its_turn(clock):
     async def admit_burst():
         admission = Admission(10**6, 10**9)
-        turns = [turn for _ in range(2000) if (turn := admission.admit_request(1000).turn) is not None]
+        tickets = [admission.find_refusal(1000) or admission.admit_request(1000) for _ in range(2000)]
+        turns = [ticket.turn for ticket in tickets if ticket.turn is not None]
         for turn in turns[:-1]:
             turn.cancel()
         await asyncio.sleep(0)

@@ -16,13 +16,14 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter import summarize_log
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import NoEligibleModelError, RetryLaterError
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.formats.usage import Caller
 from fedrouter.integrations.gateway.endpoints import create_upstreams
 from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.messages import RoutingSettings
-from fedrouter.integrations.routed_request import RoutedRequest
+from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
@@ -355,24 +356,78 @@ def test_stalled_write_blocks_no_answer_and_loses_no_usage(tmp_path, monkeypatch
     assert sum_costs(tmp_path / "data") == pytest.approx(sum(costs))
 
 
-def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(tmp_path):
+def start_attempts(text_router, texts, **options):
+    """Return a task for each text, all of which join one group."""
+    message_lists = [[{"role": "user", "content": text}] for text in texts]
+    requests = [RoutedRequest(text_router, CHAT_API, {"messages": m}, RouteOptions(**options)) for m in message_lists]
+    return requests, list(map(asyncio.create_task, map(RoutedRequest.start_attempt, requests, message_lists)))
+
+
+@pytest.mark.parametrize("iteration_count", range(1, 8))
+def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelled(open_text_router, iteration_count):
+    """The cancellation falls before the group's decision, or into the wait for its records."""
+
+    async def start_concurrently():
+        requests, tasks = start_attempts(text_router, texts)
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        assert tasks[0].cancel()
+        for request, attempt in zip(requests[1:], await asyncio.gather(*tasks[1:]), strict=True):
+            request.end_attempt(attempt, may_be_billed=False)
+        return [(request.query.embedding.tolist(), request.query.text_record) for request in requests[1:]]
+
     texts = ["Draft a lease", "What is a tort?", "Summarize this contract", "Translate the notice"]
+    embedder = (text_router := open_text_router(1)).node.embedder
+    text_router.usage.set_firm_budget(1000)
+    assert embedder.is_inline
+    text_router.usage.release_budget(asyncio.run(text_router.usage.reserve_budget(Caller(), 0)))
+    for _ in range(2):
+        embeddings, records = embedder.embed_texts(texts), create_text_records(texts, embedder)
+        assert asyncio.run(start_concurrently()) == list(zip(embeddings.tolist(), records, strict=True))[1:]
+        texts.reverse()
+    writer = text_router.usage.start_syncing()
+    assert not writer.open_entries
+    assert [account.open_count for account in writer.leases._accounts.values()] == [0]
 
-    async def embed_concurrently():
-        tasks = [asyncio.create_task(text_router.embed_messages(router.embedder, text)) for text in texts]
-        await asyncio.sleep(0)
-        tasks[0].cancel()
-        return [(embedding.tolist(), record) for embedding, (record,) in await asyncio.gather(*tasks[1:])]
 
-    with contextlib.closing(TablePublisher(tmp_path)) as publisher:
-        publisher.publish_table(1, models=["a"], embedder=get_test_spec())
-        with Router(publisher.credentials_path, tmp_path / "data", floor_directory=tmp_path / "floor") as router:
-            text_router = TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings())
-            assert router.embedder.is_inline
-            for _ in range(2):
-                embeddings, records = router.embedder.embed_texts(texts), create_text_records(texts, router.embedder)
-                assert asyncio.run(embed_concurrently()) == list(zip(embeddings.tolist(), records, strict=True))[1:]
-                texts.reverse()
+def test_concurrent_requests_share_their_flushes_and_only_one_is_a_probe(open_text_router):
+    async def list_models():
+        tasks = start_attempts(text_router, ["Draft a lease"] * 20)[1]
+        return [attempt.decision.model for attempt in await asyncio.gather(*tasks)]
+
+    text_router = open_text_router(None, exploration_rate=0)
+    (model,) = set(asyncio.run(list_models()))
+    with mock.patch.object(text_router.node, "decide_queries", wraps=text_router.node.decide_queries) as decide_queries:
+        asyncio.run(list_models())
+    assert [len(call.args[0]) for call in decide_queries.call_args_list] == [20]
+    text_router.circuits.record_failure(PROVIDER_SCOPE, model, time.monotonic() - 60, 1)
+    assert asyncio.run(list_models()).count(model) == 1
+
+
+def test_request_without_an_eligible_model_fails_alone_in_its_group(open_text_router):
+    async def start_concurrently():
+        tasks = [start_attempts(text_router, ["Draft a lease"], max_cost=cost)[1][0] for cost in (None, 0, None)]
+        return await asyncio.gather(*tasks, return_exceptions=True)
+
+    text_router = open_text_router(None)
+    assert list(map(type, asyncio.run(start_concurrently()))) == [Attempt, NoEligibleModelError, Attempt]
+
+
+def test_close_releases_all_descriptors_and_threads(publisher, open_router):
+    def list_files():
+        paths = [os.path.realpath(path) for path in Path("/proc/self/fd").iterdir()]
+        return [path for path in paths if identity in path or path.startswith(f"{router.data_directory}/usage/")]
+
+    publisher.publish_table(1, models=["a"], embedder=get_test_spec())
+    router, closed_routers = open_router(), []
+    identity, old_threads = get_map_path(router.data_directory, "circuits").stem, set(threading.enumerate())
+    for _ in range(3):
+        grade_answer(text_router := TextRouter(router, None, {"a": ModelSettings()}, RoutingSettings()), "a")
+        assert list_files()
+        text_router.close()
+        closed_routers.append(text_router)
+        assert not list_files()
+    assert not [thread for thread in set(threading.enumerate()) - old_threads if "usage" in thread.name]
 
 
 def test_attempt_does_not_wait_for_the_default_executor(tmp_path):

@@ -62,6 +62,12 @@ class ClientConnection(asyncio.Protocol):
     `on_reply` is called after replies have ended and the connection remains open, and `on_close` when it closes.
     """
 
+    __slots__ = (
+        "__weakref__", "_complete_replies", "_connect_task", "_deadline", "_is_keep_alive", "_is_paused", "_new_parts",
+        "_on_close", "_on_reply", "_parser", "_timer", "_timer_time", "_transport", "has_invalid_input", "is_reused",
+        "loop", "on_body", "relay_part", "replies",
+    )  # fmt: skip
+
     def __init__(
         self, on_reply: Callable[["ClientConnection"], None], on_close: Callable[["ClientConnection"], object]
     ) -> None:
@@ -70,6 +76,8 @@ class ClientConnection(asyncio.Protocol):
         # Whether the server may close the connection without having failed: it has replied, or the connection was idle.
         self.is_reused = False
         self.has_invalid_input = False
+        # It gets new parts of the first reply's body before that does, and returns what it has not consumed.
+        self.relay_part: Callable[[bytes], bytes] | None = None
         self._on_reply, self._on_close = on_reply, on_close
         self._transport: asyncio.Transport | None = None
         self._connect_task: asyncio.Task[None] | None = None
@@ -143,10 +151,18 @@ class ClientConnection(asyncio.Protocol):
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             error, self.has_invalid_input = TransferError("the reply is not valid HTTP"), True
-        self._move_new_parts()
-        complete_replies, self._complete_replies = self._complete_replies, []
-        for reply in complete_replies:
-            reply.finish(None)
+        if parts := self._new_parts:
+            if self.relay_part is not None and error is None:
+                part = b"".join(parts)
+                parts.clear()
+                if not (part := self.relay_part(part)):
+                    return
+                parts.append(part)
+            self._move_new_parts()
+        if complete_replies := self._complete_replies:
+            self._complete_replies = []
+            for reply in complete_replies:
+                reply.finish(None)
         if error is not None or not self._is_keep_alive:
             self.close(error)
         elif complete_replies:

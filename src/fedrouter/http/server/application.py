@@ -13,7 +13,8 @@ from fedrouter.http.server.messages import HttpError, RequestHead, encode_error_
 
 _MAX_CACHED_HEAD_COUNT = 16384
 _MAX_CACHED_HEAD_SIZE = 2048
-_search_length = re.compile(rb"\r\n[Cc]ontent-[Ll]ength: ([0-9]{1,12})\r\n").search
+# A literal start makes the search several times faster.
+_search_length = re.compile(rb"ength: (?<=\r\n[Cc]ontent-[Ll]ength: )([0-9]{1,12})\r\n").search
 
 Handler = Callable[[HttpConnection, RequestHead, bytes], None]
 
@@ -29,6 +30,10 @@ class Endpoint(NamedTuple):
     max_body_size: int = 0
     handle_buffer: Callable[[HttpConnection, RequestHead, memoryview], None] | None = None
     is_ordered: bool = False
+
+
+# The handler, the head, the body's size and the endpoint.
+CachedHead = tuple[Handler, RequestHead, int, Endpoint]
 
 
 def find_endpoint(endpoints_by_path: Mapping[bytes, tuple[bytes, Endpoint]], method: bytes, path: bytes) -> Endpoint:
@@ -84,19 +89,27 @@ class ServerState:
         self.limits = limits
         self.encode_error = encode_error
         self.connections: set[ManagedConnection] = set()
-        # Head bytes -> handler, head, body size, endpoint.
-        self.cached_heads: dict[bytes, tuple[Handler, RequestHead, int, Endpoint]] = {}
+        self.cached_heads: dict[bytes, CachedHead] = {}
         self._heads_by_template: dict[tuple[bytes, bytes], tuple[RequestHead, Endpoint]] = {}
         self.buffered_size = 0
         self.seconds = 0
         self.is_stopping = False
 
-    def find_similar_head(self, content: bytes) -> tuple[RequestHead, Endpoint] | None:
-        """Return the accepted head that differs from `content` only in its Content-Length, with the new length."""
-        match = _search_length(content)
-        if match is None or not (entry := self._heads_by_template.get(_remove_length(match))):
+    def find_similar_head(self, data: bytes, head_size: int) -> CachedHead | None:
+        """Return the accepted head that differs from that of `data` only in its Content-Length, with the new length."""
+        if (match := _search_length(data, 0, head_size)) is None:
             return None
-        return msgspec.structs.replace(entry[0], content_length=int(match[1])), entry[1]
+        start, end = match.span(1)
+        if (entry := self._heads_by_template.get((data[:start], data[end:head_size]))) is None:
+            return None
+        (head, endpoint), length = entry, int(match[1])
+        if length > endpoint.max_body_size:
+            return None
+        return endpoint.handle, msgspec.structs.replace(head, content_length=length), length, endpoint
+
+    def clear_heads(self) -> None:
+        self.cached_heads.clear()
+        self._heads_by_template.clear()
 
     def cache_head(self, content: bytes, head: RequestHead, endpoint: Endpoint) -> None:
         """Cache an accepted head, unless it needs special treatment."""
@@ -106,12 +119,8 @@ class ServerState:
                 len(self.cached_heads) >= _MAX_CACHED_HEAD_COUNT
                 or len(self._heads_by_template) >= self.limits.max_template_count
             ):
-                self.cached_heads.clear()
-                self._heads_by_template.clear()
+                self.clear_heads()
             self.cached_heads[content] = endpoint.handle, head, head.content_length, endpoint
             match = _search_length(content)
-            self._heads_by_template[_remove_length(match) if match else (content, b"")] = head, endpoint
-
-
-def _remove_length(match: re.Match[bytes]) -> tuple[bytes, bytes]:
-    return match.string[: match.start(1)], match.string[match.end(1) :]
+            template = (content[: match.start(1)], content[match.end(1) :]) if match else (content, b"")
+            self._heads_by_template[template] = head, endpoint

@@ -10,6 +10,8 @@ class HttpConnection(Protocol):
 
     # Writes a reply at once. The caller must have written the replies to earlier requests.
     write: Callable[[bytes], None]
+    # Whether `drain` would wait.
+    is_write_paused: bool
 
     def send_reply(self, reply: bytes) -> None:
         """Write a whole reply now, after the application's queued replies to earlier requests."""

@@ -28,8 +28,8 @@ class HttpProtocol(asyncio.Protocol):
 
     __slots__ = (
         "_body_reader", "_buffer", "_deadline", "_deferred_count", "_drain_event", "_endpoint", "_head", "_head_size",
-        "_held_output", "_is_closing", "_is_head_method", "_is_idle", "_is_last_request", "_is_write_paused",
-        "_received_size", "_run_length", "_state", "_task", "_transport", "write",
+        "_held_output", "_is_closing", "_is_head_method", "_is_idle", "_is_last_request",
+        "_received_size", "_run_length", "_state", "_task", "_transport", "is_write_paused", "write",
     )  # fmt: skip
 
     _transport: asyncio.Transport
@@ -47,7 +47,7 @@ class HttpProtocol(asyncio.Protocol):
         self._run_length = 0  # Requests handled from the current input.
         self._task: asyncio.Task[bytes] | None = None
         self._drain_event: asyncio.Event | None = None  # Set while the task waits for the client to read.
-        self._is_write_paused = False
+        self.is_write_paused = False
         self._is_last_request = False
         self._head_size = 0  # Of the latest known head. Trying it first saves the search for the head's end.
         self._is_head_method = False
@@ -69,7 +69,7 @@ class HttpProtocol(asyncio.Protocol):
             cached = state.cached_heads.get(data[: (head_size := self._head_size)])
             if cached is None:
                 self._head_size = head_size = data.find(b"\r\n\r\n") + 4
-                cached = state.cached_heads.get(data[:head_size])
+                cached = state.cached_heads.get(data[:head_size]) or state.find_similar_head(data, head_size)
             if cached is not None and cached[2] == len(data) - head_size:
                 self._endpoint = cached[3]
                 self._deadline = state.seconds + state.limits.idle_timeout_seconds
@@ -97,11 +97,11 @@ class HttpProtocol(asyncio.Protocol):
             self._task.cancel()
 
     def pause_writing(self) -> None:
-        self._is_write_paused = True
+        self.is_write_paused = True
         self._update_reading()
 
     def resume_writing(self) -> None:
-        self._is_write_paused = False
+        self.is_write_paused = False
         if self._drain_event is not None:
             self._drain_event.set()
         if self._buffer:
@@ -165,7 +165,7 @@ class HttpProtocol(asyncio.Protocol):
         self.reply_from_future(self._task)
 
     async def drain(self) -> None:
-        if self._is_write_paused:
+        if self.is_write_paused:
             self._deadline = self._state.seconds + self._state.limits.idle_timeout_seconds
             self._drain_event = asyncio.Event()
             await self._drain_event.wait()
@@ -205,7 +205,7 @@ class HttpProtocol(asyncio.Protocol):
                 if self._body_reader is not None:
                     start, offset = offset, self._body_reader.read_input(data, offset)
                     self._count_body_size(offset - start)
-                elif self._is_write_paused or (end := self._read_head(data, offset)) == offset:
+                elif self.is_write_paused or (end := self._read_head(data, offset)) == offset:
                     break
                 else:
                     offset = end
@@ -217,7 +217,7 @@ class HttpProtocol(asyncio.Protocol):
         self._is_idle = not self._buffer and self._body_reader is None and not self._deferred_count
         if not self._buffer:
             return
-        if self._deferred_count or self._is_write_paused:
+        if self._deferred_count or self.is_write_paused:
             self._update_reading()
         elif self._run_length >= _MAX_RUN_LENGTH:
             self._update_reading()
@@ -254,7 +254,7 @@ class HttpProtocol(asyncio.Protocol):
                 handle(self, head, data[body_start:body_end])
             except Exception as error:
                 self._report_failure(error)
-            if (self._deferred_count and not is_ordered) or self._is_write_paused:
+            if (self._deferred_count and not is_ordered) or self.is_write_paused:
                 return body_end
         return offset
 
@@ -277,9 +277,8 @@ class HttpProtocol(asyncio.Protocol):
         head_bytes = data[offset:body_start]
         if cached := state.cached_heads.get(head_bytes):
             _, self._head, _, self._endpoint = cached
-        elif similar := state.find_similar_head(head_bytes):
-            self._head, self._endpoint = similar
-            self._check_body_size(self._head.content_length)
+        elif similar := state.find_similar_head(head_bytes, len(head_bytes)):
+            _, self._head, _, self._endpoint = similar
             state.cache_head(head_bytes, self._head, self._endpoint)
         else:
             self._head = RequestParser().parse_head(head_bytes)
@@ -380,7 +379,7 @@ class HttpProtocol(asyncio.Protocol):
 
     def _update_reading(self) -> None:
         # During a deferred reply, reading continues until the next request arrives, so that a disconnect is noticed.
-        if self._is_write_paused or (self._buffer and (self._deferred_count or self._run_length >= _MAX_RUN_LENGTH)):
+        if self.is_write_paused or (self._buffer and (self._deferred_count or self._run_length >= _MAX_RUN_LENGTH)):
             self._transport.pause_reading()
         else:
             self._transport.resume_reading()

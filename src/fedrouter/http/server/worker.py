@@ -40,7 +40,7 @@ async def serve_http(
         acceptor.publish_connection_count()
     acceptor.close()
     state.is_stopping = True
-    state.cached_heads.clear()
+    state.clear_heads()
     await _drain_connections(state, shutdown_timeout_seconds)
     if interrupt_replies is not None:
         interrupt_replies()

@@ -7,8 +7,6 @@ from collections import deque
 
 import msgspec
 
-from fedrouter.errors import RetryLaterError
-
 # One iteration of the event loop starts this many requests, so that those in progress always come first.
 _MAX_START_COUNT = 16
 # Each such part of a body counts as another request.
@@ -38,20 +36,26 @@ class Admission:
     def set_limits(self, max_request_count: int, max_size: int) -> None:
         self._max_request_count, self._max_size = max_request_count, max_size
 
-    def admit_request(self, size: int) -> Ticket:
-        """Raise RetryLaterError, or return a ticket that needs `end_request`. Await its `turn`, if it has one."""
-        ticket = Ticket(size, 1 + size // _SIZE_PER_START, now := time.monotonic())
+    def find_refusal(self, size: int) -> str | None:
+        """Return why a request with a body of `size` bytes must be refused. Raising it would double its cost."""
+        if self._queue:
+            now = time.monotonic()
+            if (
+                self._queued_count >= _MAX_OVERLOAD_QUEUE_COUNT
+                if now < self._overload_end_time
+                else now > self._queue[0].arrival_time + _MAX_QUEUE_SECONDS
+            ):
+                self._overload_end_time = now + _OVERLOAD_SECONDS
+                return "requests arrive faster than the worker can serve them"
         if self._request_count >= self._max_request_count:
-            raise RetryLaterError(f"the worker has max_open_requests={self._max_request_count}", "overloaded")
+            return f"the worker has max_open_requests={self._max_request_count}"
         if self._size and self._size + size > self._max_size:
-            raise RetryLaterError(f"the worker holds max_request_mib={self._max_size >> 20} of bodies", "overloaded")
-        if self._queue and (
-            self._queued_count >= _MAX_OVERLOAD_QUEUE_COUNT
-            if now < self._overload_end_time
-            else now > self._queue[0].arrival_time + _MAX_QUEUE_SECONDS
-        ):
-            self._overload_end_time = now + _OVERLOAD_SECONDS
-            raise RetryLaterError("requests arrive faster than the worker can serve them", "overloaded")
+            return f"the worker holds max_request_mib={self._max_size >> 20} of bodies"
+        return None
+
+    def admit_request(self, size: int) -> Ticket:
+        """Call `find_refusal` first. The ticket needs `end_request`. Await its `turn`, if it has one."""
+        ticket = Ticket(size, 1 + size // _SIZE_PER_START, time.monotonic())
         self._request_count, self._size = self._request_count + 1, self._size + size
         if self._queue or self._start_count >= _MAX_START_COUNT:
             ticket.turn = self._loop.create_future()
@@ -60,6 +64,10 @@ class Admission:
         else:
             self._count_start(ticket)
         return ticket
+
+    def has_starts(self) -> bool:
+        """Return whether a request has started in this iteration of the event loop."""
+        return self._start_count > 0
 
     def release_body(self, ticket: Ticket) -> None:
         self._size, ticket.size = self._size - ticket.size, 0

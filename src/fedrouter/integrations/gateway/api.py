@@ -37,7 +37,7 @@ class GatewayApi:
         self._router, self._completions, self._metrics, self._access = router, completions, metrics, access
         render_metrics = functools.partial(metrics.render_text, router)
         probes = ProbeEndpoints(self._get_table, self._get_readiness, render_metrics, create_openapi_document())
-        report = ReportPage(router.node.store, access, lambda: completions.config.settings.baseline_model)
+        report = ReportPage(router.node.settings, access, lambda: completions.config.settings.baseline_model)
         self._endpoints = probes.endpoints | {
             b"/report": (b"GET", Endpoint(report.start_reply)),
             b"/v1/feedback": (b"POST", Endpoint(self._start_feedback, MAX_FEEDBACK_BODY_SIZE)),
@@ -122,7 +122,7 @@ class GatewayApi:
         table, grant = self._get_table(), self._access.get_grant(compute_credential_digest(head), "caller")
         names = [
             name
-            for name in self._router.get_models(table)
+            for name in self._router.get_pool(table).models
             if grant.allowed_models is None or name in grant.allowed_models
         ]
         return {name: Model(name, table.version // 1000) for name in (AUTO_MODEL, *names)}

@@ -18,15 +18,16 @@ from fedrouter.http.server.messages import RequestHead, convert_exception, encod
 from fedrouter.integrations.gateway.access import Grant
 from fedrouter.integrations.gateway.admission import Admission, Ticket
 from fedrouter.integrations.gateway.endpoints import Upstream
-from fedrouter.integrations.gateway.errors import encode_error, encode_error_event
+from fedrouter.integrations.gateway.errors import encode_error, encode_error_event, encode_overload_reply
 from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_data
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
+from fedrouter.integrations.gateway.pacing import LoopPacer
 from fedrouter.integrations.gateway.permissions import restrict_request
 from fedrouter.integrations.gateway.rate_limits import RateLimiter
 from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, decode_request
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
-from fedrouter.integrations.gateway.stream_writer import StreamWriter
+from fedrouter.integrations.gateway.stream_writer import StreamOutput, StreamWriter
 from fedrouter.integrations.gateway.token_counts import count_tokens
 from fedrouter.integrations.gateway.upstream import UpstreamCall, UpstreamError
 from fedrouter.integrations.messages import DecisionReport
@@ -45,6 +46,8 @@ from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.trials import HoldoutRequest, ShadowRequest
 
 _WATCH_INTERVAL_SECONDS = 0.1
+# The deadlines of 1,000 streams are checked once a second.
+_STREAM_CHECK_SECONDS_PER_STREAM = 0.001
 # Per interval, so that a backlog leaves time for new requests.
 _MAX_NEW_HEDGE_COUNT = 100
 _TOKEN_COUNT_SUFFIX = TOKEN_COUNT_PATH.encode()
@@ -102,7 +105,11 @@ class CompletionService:
         self._router, self._metrics, self._rate_limiter = router, metrics, rate_limiter
         self._admission = Admission(0, 0)
         self.apply_config(config)
+        # Those that have yet to produce content, and those whose stream is being forwarded.
         self._calls: dict[_Call, None] = {}
+        self._streams: dict[_Call, None] = {}
+        self._pacer = LoopPacer(self._streams.__len__, self._has_urgent_work)
+        self._stream_check_time, self._output = 0.0, StreamOutput()
         self._loop = asyncio.get_running_loop()
         self._is_interrupting = self._was_late = False
         self._watch_calls()
@@ -115,33 +122,39 @@ class CompletionService:
     def start_completion(
         self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
-        async def serve_request() -> bytes:
-            nonlocal body
-            try:
-                if ticket.turn is not None:
-                    await ticket.turn
-                request, body = decode_request(api, fields.header_lines, body), b""
-                request = restrict_request(request, fields, grant, self.config)
-                if head.path.endswith(_TOKEN_COUNT_SUFFIX):
-                    self._rate_limiter.admit_request(grant.rate_limits, 0)
-                    return await count_tokens(request, lambda: self._start_routing(request, grant, is_completion=False))
-                routing = self._start_routing(request, grant)
-                routing.is_retry = fields.is_retry
-                if grant.rate_limits:
-                    self._rate_limiter.admit_request(grant.rate_limits, routing.profile.input_tokens)
-                stream = StreamWriter(connection, head.accepts_chunks, ticket.arrival_time)
-                return await self._answer_request(_Exchange(request, grant, routing, stream, []), ticket)
-            finally:
-                self._admission.end_request(ticket)
-
+        if (cause := self._admission.find_refusal(len(body))) is not None:
+            self._metrics.request_counters.count_error(503)
+            connection.write(encode_overload_reply(cause, int(time.time())))
+            return
         ticket = self._admission.admit_request(len(body))
-        connection.reply_from_task(serve_request())
+        connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
 
     def interrupt_streams(self) -> None:
         """End each stream with an error event, also one that begins later."""
         self._is_interrupting = True
-        for call in self._calls:
+        for call in (*self._calls, *self._streams):
             call.upstream.interrupt_stream()
+
+    async def _serve_request(
+        self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes,
+        ticket: Ticket,
+    ) -> bytes:  # fmt: skip
+        try:
+            if ticket.turn is not None:
+                await ticket.turn
+            request, body = decode_request(api, fields.header_lines, body), b""
+            request = restrict_request(request, fields, grant, self.config)
+            if head.path.endswith(_TOKEN_COUNT_SUFFIX):
+                self._rate_limiter.admit_request(grant.rate_limits, 0)
+                return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
+            routing = self._start_routing(request, grant)
+            routing.is_retry = fields.is_retry
+            if grant.rate_limits:
+                self._rate_limiter.admit_request(grant.rate_limits, routing.profile.input_tokens)
+            stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
+            return await self._answer_request(_Exchange(request, grant, routing, stream, []), ticket)
+        finally:
+            self._admission.end_request(ticket)
 
     def _start_routing(self, request: ModelRequest, grant: Grant, is_completion: bool = True) -> RoutedRequest:
         settings, options, is_named = self.config.settings, request.options, request.model != AUTO_MODEL
@@ -247,6 +260,11 @@ class CompletionService:
             return
         now = self._router.clock.get_time()
         self._router.record_stalls()
+        self._pacer.start_if_needed()
+        if now >= self._stream_check_time:
+            self._stream_check_time = now + _STREAM_CHECK_SECONDS_PER_STREAM * len(self._streams)
+            for call in self._streams:
+                call.upstream.enforce_deadline(now)
         failing_names, stalled_calls = self._router.get_failing_endpoints(), []
         for call in self._calls:
             call.upstream.enforce_deadline(now)
@@ -254,6 +272,9 @@ class CompletionService:
                 stalled_calls.append(call)
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
+
+    def _has_urgent_work(self) -> bool:
+        return self._admission.has_starts() or self._router.decisions.is_active() or self._router.usage.is_flushing()
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         call = await self._find_answer(stalled_call.exchange, await self._start_fallback(stalled_call.exchange))
@@ -270,6 +291,7 @@ class CompletionService:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
         recorded_count, error_kind = None, ErrorKind.PROVIDER
+        self._streams[call] = self._calls.pop(call, None)
         self._router.usage.start_answer(call.attempt.estimate)
         if self._is_interrupting:
             upstream.interrupt_stream()
@@ -284,8 +306,8 @@ class CompletionService:
                 if events:
                     stream.write(EVENT_END.join(events) + EVENT_END)
                     events.clear()
-                    await stream.connection.drain()
-                await upstream.read_events()
+                await stream.connection.drain()
+                await upstream.read_events(stream.continue_body)
             content = EVENT_END.join(events) + EVENT_END
             if upstream.ending is EventKind.ERROR:
                 error_kind = classify_error(find_error_status(data := get_event_data(events[-1])), data)
@@ -314,8 +336,9 @@ class CompletionService:
         routing, answer = call.exchange.routing, call.upstream.answer
         routing.record_turn(call.attempt, answer.identifiers, answer)
         usage = routing.record_usage(call.attempt, answer)
-        self._rate_limiter.count_output_tokens(call.exchange.grant.rate_limits, usage.output_tokens)
-        self._end_call(call, outcome)
+        if rate_limits := call.exchange.grant.rate_limits:
+            self._rate_limiter.count_output_tokens(rate_limits, usage.output_tokens)
+        self._close_call(call, outcome)
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)
             if call.is_sampled and self.grader is not None:
@@ -323,9 +346,13 @@ class CompletionService:
                 self.grader.start_grading(FinishedExchange(request, routing.profile, answer, usage, decision))
 
     def _end_call(self, call: _Call, outcome: Outcome, may_be_billed: bool = True) -> None:
-        self._calls.pop(call, None)
         is_sent = call.upstream.has_connected()
         call.exchange.routing.end_attempt(call.attempt, may_be_billed and is_sent, call.upstream.answer, is_sent)
+        self._close_call(call, outcome)
+
+    def _close_call(self, call: _Call, outcome: Outcome) -> None:
+        self._calls.pop(call, None)
+        self._streams.pop(call, None)
         call.upstream.close()
         duration_seconds = self._router.clock.get_time() - call.attempt.call.start_time
         self._metrics.count_upstream_call(call.attempt.decision.model, outcome, duration_seconds)

@@ -70,9 +70,9 @@ class Upstream(ModelEndpoint):
 
     def _post_document(self, path: str, request: ModelRequest, document: dict[str, Any], may_reuse: bool) -> HttpReply:
         """A header of the endpoint replaces the caller's."""
-        lines, headers = self._header_lines[request.api.name], self._headers[request.api.name]
+        lines = self._header_lines[request.api.name]
         for line in request.header_lines.splitlines(keepends=True):
-            if line.partition(b":")[0].decode() not in headers:
+            if line.partition(b":")[0].decode() not in self._headers[request.api.name]:
                 lines += line
         return self._clients[path].post(lines, msgspec.json.encode(document), self.timeout_seconds, may_reuse)
 

@@ -1,10 +1,11 @@
 """Error replies in a form that the clients of both OpenAI and Anthropic read."""
 
+import functools
 from typing import Any
 
 import msgspec
 
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.http.server.messages import HttpError, encode_reply
 from fedrouter.integrations.gateway.event_stream import encode_event
 from fedrouter.integrations.rules.apis import CHAT_API, RESPONSES_API, Api
@@ -60,3 +61,9 @@ def encode_openai_error_reply(error: FedRouterError) -> bytes:
     status = error.http_status
     header_lines = error.headers if isinstance(error, HttpError) else _HEADER_LINES_BY_STATUS.get(status, b"")
     return encode_reply(status, encode_error(status, error.code, str(error)), headers=header_lines)
+
+
+@functools.lru_cache(8)
+def encode_overload_reply(cause: str, unix_seconds: int) -> bytes:
+    """`unix_seconds` is only a cache key, for the reply's date."""
+    return encode_openai_error_reply(RetryLaterError(cause, "overloaded"))

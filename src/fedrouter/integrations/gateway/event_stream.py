@@ -8,8 +8,10 @@ from fedrouter.integrations.rules.answers import DONE_DATA
 MAX_EVENT_SIZE = 64 << 20
 EVENT_END = b"\n\n"
 
-_LINE_FEED = ord("\n")
+_LINE_FEED, _CARRIAGE_RETURN = b"\n\r"
 _DATA_FIELD = re.compile(rb"^data: ?(.*)", re.MULTILINE)
+# An event with its blank line, whose data is one line.
+match_plain_event = re.compile(rb"(?:event: [\w.]+\n)?data: (.*)(?<!\r)\n\n").match
 
 
 class EventBuffer:
@@ -17,6 +19,9 @@ class EventBuffer:
 
     def __init__(self) -> None:
         self._buffer = bytearray()
+
+    def is_empty(self) -> bool:
+        return not self._buffer
 
     def take_events(self, chunk: bytes) -> list[bytes]:
         """Return the events that `chunk` completes."""
@@ -28,8 +33,9 @@ class EventBuffer:
             if EVENT_END not in boundary and b"\n\r\n" not in boundary:
                 return []
             chunk = bytes(self._buffer)
-        events = (chunk.replace(b"\r\n", b"\n") if b"\r" in chunk else chunk).split(EVENT_END)
-        self._buffer[:] = events.pop()
+        events = (chunk.replace(b"\r\n", b"\n") if _CARRIAGE_RETURN in chunk else chunk).split(EVENT_END)
+        if (rest := events.pop()) or self._buffer:
+            self._buffer[:] = rest
         return events
 
     def take_final_events(self) -> list[bytes]:

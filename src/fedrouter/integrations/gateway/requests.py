@@ -1,5 +1,6 @@
 """Decodes only those fields of a request that routing needs."""
 
+import functools
 from typing import Annotated, Any, NamedTuple
 from urllib.parse import parse_qs, unquote_to_bytes
 
@@ -43,6 +44,16 @@ _FORWARDED_HEADERS = (
 _LABEL_HEADERS = {b"x-fedrouter-client": "client", b"x-fedrouter-matter": "matter"}
 _QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
 _repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
+_PROMPT_PLACEHOLDER, _PROMPT_PREFIX_SIZE = b"[{}]", 64
+# An application repeats its parameters. Larger ones hold tools or instructions, and are not cached.
+_MAX_CACHED_PARAMETERS_SIZE, _MAX_CACHED_PARAMETERS_COUNT = 512, 8192
+
+
+class _Prompt(msgspec.Struct, gc=False):
+    """The field that `Api.messages_field` names, undecoded."""
+
+    messages: msgspec.Raw = msgspec.Raw()
+    input: msgspec.Raw = msgspec.Raw()
 
 
 class ModelRequest(msgspec.Struct, frozen=True):
@@ -63,8 +74,9 @@ class ModelRequest(msgspec.Struct, frozen=True):
 
     def release_decoded_prompt(self) -> None:
         """Keep only the caller's bytes of the prompt, which halves the memory of a waiting request."""
-        for name in self.fields.keys() & {self.api.messages_field, *SYSTEM_FIELDS}:
-            self.fields[name] = self.document[name]
+        for name in (self.api.messages_field, *SYSTEM_FIELDS):
+            if name in self.fields:
+                self.fields[name] = self.document[name]
 
     def release_body(self) -> None:
         """Each undecoded value keeps the whole body alive."""
@@ -135,10 +147,33 @@ def _select_label(
 
 
 def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> bytes:
+    if headers.keys().isdisjoint(names):
+        return b""
     return b"".join([b"%b: %b\r\n" % (name, headers[name]) for name in names if name in headers])
 
 
 def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
+    """The prompt is decoded apart from the other fields, so their checks neither scan it nor differ by it."""
+    prompt = getattr(decode_json(body, _Prompt), name := api.messages_field)
+    if not prompt or (body_without_prompt := _remove_prompt(body, prompt)) is None:
+        return _decode_fields(api, header_lines, body)
+    is_cached = len(body_without_prompt) <= _MAX_CACHED_PARAMETERS_SIZE
+    request = (_decode_cached_fields if is_cached else _decode_fields)(api, header_lines, body_without_prompt)
+    document, fields = request.document.copy(), request.fields.copy()
+    document[name], fields[name] = prompt, _decode_field(name, prompt)
+    return ModelRequest(api, document, fields, header_lines, request.model, request.is_stream, request.options)
+
+
+def _remove_prompt(body: bytes, prompt: msgspec.Raw) -> bytes | None:
+    """`prompt` is a part of `body`, at an unknown offset. Return None if its start fits several offsets."""
+    prefix, size = memoryview(prompt)[:_PROMPT_PREFIX_SIZE], len(prompt)
+    end = len(body) - size + len(prefix)
+    if (start := body.find(prefix, 0, end)) != body.rfind(prefix, 0, end):
+        return None
+    return body[:start] + _PROMPT_PLACEHOLDER + body[start + size :].rstrip()
+
+
+def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
     if _QUOTED_FIELD_NAME in body:
         _repeated_key_check.check_body(body)
@@ -163,6 +198,9 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         refuse_upstream_fallbacks(fields)
     is_stream = bool(fields.get("stream"))
     return ModelRequest(api, document, fields, header_lines, fields["model"], is_stream, options)
+
+
+_decode_cached_fields = functools.lru_cache(_MAX_CACHED_PARAMETERS_COUNT)(_decode_fields)
 
 
 def _decode_field(name: str, content: msgspec.Raw) -> Any:

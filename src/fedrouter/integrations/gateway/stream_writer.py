@@ -1,5 +1,6 @@
 """Writes the body of a streamed reply as it arrives."""
 
+import asyncio
 import time
 
 from fedrouter.http.server.connection import HttpConnection
@@ -13,13 +14,35 @@ MAX_HEAD_DELAY_SECONDS = 10.0
 _KEEP_ALIVE_EVENT = b": keep-alive\n\n"
 
 
+class StreamOutput:
+    """Writes the parts that one iteration of the event loop has relayed in one run.
+
+    The kernel's code then stays in the caches, and a proxy or client on this machine is woken once for all of them.
+    """
+
+    def __init__(self) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.parts: list[tuple[HttpConnection, bytes]] = []
+
+    def write_parts(self) -> None:
+        parts, self.parts = self.parts, []
+        for connection, content in parts:
+            try:
+                connection.write(content)
+            except RuntimeError:  # The socket has failed, and the request's task is about to be cancelled.
+                continue
+
+
 class StreamWriter:
     """The head goes out with the first part, and has the `header_lines` of that time."""
 
-    header_lines, has_started = b"", False
+    __slots__ = ("_is_chunked", "_keep_alive_time", "_output", "connection", "has_started", "header_lines")
 
-    def __init__(self, connection: HttpConnection, accepts_chunks: bool, start_time: float) -> None:
+    def __init__(
+        self, connection: HttpConnection, output: StreamOutput, accepts_chunks: bool, start_time: float
+    ) -> None:
         self.connection, self._keep_alive_time = connection, start_time + MAX_HEAD_DELAY_SECONDS
+        self._output, self.header_lines, self.has_started = output, b"", False
         # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes,
         # so only a reset can show that it is incomplete.
         self._is_chunked = accepts_chunks
@@ -30,8 +53,16 @@ class StreamWriter:
             self._keep_alive_time = now + 1
             self.write(_KEEP_ALIVE_EVENT)
 
+    def continue_body(self, content: bytes) -> bool:
+        """`write` for a part that is neither the first nor the last. Return False if the connection must drain."""
+        if not (parts := self._output.parts):
+            self._output.loop.call_soon(self._output.write_parts)
+        parts.append((self.connection, b"%x\r\n%b\r\n" % (len(content), content) if self._is_chunked else content))
+        return not self.connection.is_write_paused
+
     def write(self, content: bytes, is_last: bool = False) -> None:
         """`content` must not be empty."""
+        self._output.write_parts()
         if self._is_chunked:
             content = b"%x\r\n%b\r\n%b" % (len(content), content, b"0\r\n\r\n" if is_last else b"")
         elif is_last or not self.has_started:

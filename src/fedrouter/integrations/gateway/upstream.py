@@ -9,7 +9,7 @@ import msgspec
 from fedrouter.http.client import ConnectError, LocalResourceError, TransferError
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data
+from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data, match_plain_event
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API
@@ -58,9 +58,11 @@ class UpstreamCall:
     stream's last event once that has been read. `on_keep_alive` is called for data that precedes a stream's content.
     """
 
-    body = header_lines = b""
-    ending: EventKind | None = None
-    is_interrupted = _has_content = _has_expired = False
+    __slots__ = (
+        "_buffer", "_choice_count", "_deadline", "_get_time", "_has_content", "_has_expired", "_hides_usage",
+        "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream", "_write_events",
+        "answer", "body", "ending", "events", "header_lines", "is_interrupted", "timeout_seconds",
+    )  # fmt: skip
 
     def __init__(
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
@@ -68,7 +70,10 @@ class UpstreamCall:
     ) -> None:  # fmt: skip
         self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
-        self._choice_count = count if isinstance(count := request.fields.get("n"), int) and count > 1 else 1
+        self.body = self.header_lines = b""
+        self.is_interrupted = self._has_content = self._has_expired = self._is_reading = False
+        self.ending: EventKind | None = None
+        self._write_events: Callable[[bytes], bool] | None = None
         # The Messages API states a substitution in its usage.
         self._may_substitute = request.api is not MESSAGES_API and bool(list_upstream_fallbacks(request.fields))
         self.answer = Answer(request.api)
@@ -81,7 +86,7 @@ class UpstreamCall:
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
         self._reply = upstream.send_request(request, self._hides_usage)
-        self._deadline = self._get_time() + self.timeout_seconds
+        self._deadline = get_time() + self.timeout_seconds
 
     async def read_start(self) -> None:
         """Wait for the first content, or raise UpstreamError."""
@@ -109,35 +114,24 @@ class UpstreamCall:
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             raise self._create_error(502, "upstream_invalid_reply", "the reply is not JSON") from None
 
-    async def read_events(self) -> None:
-        """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError."""
+    async def read_events(self, write_events: Callable[[bytes], bool] | None = None) -> None:
+        """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError.
+
+        Until then, `write_events` gets each mere increment at once, for as long as it returns True.
+        """
         if self._deadline == math.inf:
             self._deadline = self._get_time() + self.timeout_seconds
-        chunk = await self._reply.read_chunk()
+        self._write_events, self._is_reading = write_events if self._buffer.is_empty() else None, True
+        try:
+            chunk = await self._reply.read_chunk(self._write_events and self._relay_increments)
+        finally:
+            self._write_events, self._is_reading = None, False
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
         if not chunk and not events and len(self.answer.finished_choices) >= self._choice_count:
             events = [b"data: " + DONE_DATA]  # Some servers send none, and the clients need none.
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
-        if text_count := self.answer.read_text_chunks(map(get_event_data, events)):
-            self.events += events[:text_count]
-            self._record_content()
-        for event in events[text_count:]:
-            kind = self.answer.read_event(get_event_data(event))
-            if kind is EventKind.CONTENT:
-                self._record_content()
-            elif kind is EventKind.LAST or kind is EventKind.ERROR:
-                self.events.append(event)
-                self.ending = kind
-                self._check_model()
-                return
-            elif (kind is EventKind.USAGE and self._hides_usage) or not (
-                self._has_content
-                or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and get_event_data(event)[:1] == b"{")
-                or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.STRUCTURE)
-            ):
-                continue
-            self.events.append(event)
+        self._add_events(events)
 
     def has_connected(self) -> bool:
         return self._reply.has_connected()
@@ -146,6 +140,8 @@ class UpstreamCall:
         if now > self._deadline:
             self._has_expired = True
             self.close()
+        elif self._deadline == math.inf and self._is_reading:
+            self._deadline = now + self.timeout_seconds
 
     def interrupt_stream(self) -> None:
         if self._has_content:
@@ -158,9 +154,39 @@ class UpstreamCall:
             self._reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
         self._reply.close()
 
-    def _record_content(self) -> None:
+    def _relay_increments(self, part: bytes) -> bytes:
+        """Return the rest of `part`."""
+        end, size = 0, len(part)
+        while self._write_events and (match := match_plain_event(part, end)) and self.answer.read_increment(match[1]):
+            if (end := match.end()) == size:
+                break
+        if end:
+            self._deadline = math.inf
+            if not self._write_events(part[:end]):  # type: ignore[misc]
+                self._write_events = None
+        return part[end:]
+
+    def _add_events(self, events: list[bytes]) -> None:
         """The time that the caller takes to read the content does not count toward the deadline."""
-        self._has_content, self._deadline = True, math.inf
+        for event in events:
+            kind = self.answer.read_event(data := get_event_data(event))
+            if kind is EventKind.CONTENT:
+                self._has_content, self._deadline = True, math.inf
+            elif kind is EventKind.LAST or kind is EventKind.ERROR:
+                self.events.append(event)
+                self.ending = kind
+                self._check_model()
+                return
+            elif not self._is_forwarded(kind, data):
+                continue
+            self.events.append(event)
+
+    def _is_forwarded(self, kind: EventKind, data: bytes) -> bool:
+        return not (kind is EventKind.USAGE and self._hides_usage) and (
+            self._has_content
+            or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and data[:1] == b"{")
+            or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.STRUCTURE)
+        )
 
     def _check_model(self) -> None:
         if self._may_substitute and self.answer.model != self._upstream.upstream_model:
@@ -205,6 +231,7 @@ class UpstreamCall:
 
     async def _read_first_events(self) -> None:
         self._buffer = EventBuffer()
+        self._choice_count = count if isinstance(count := self._request.fields.get("n"), int) and count > 1 else 1
         await self.read_events()
         while not self._has_content and self.ending is None:
             self._on_keep_alive()

@@ -1,12 +1,11 @@
 """Reads a model's answer, whole or event by event, in any of the three APIs."""
 
 import enum
-from collections.abc import Iterable
-from typing import Annotated, Any
+from typing import Any, Literal
 
 import msgspec
 
-from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API, Api
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.reported_usage import ReportedUsage, get_objects
 
 DONE_DATA = b"[DONE]"
@@ -19,7 +18,9 @@ _EMPTY_EVENT_TYPES = frozenset(
 )
 _LAST_EVENT_TYPES = frozenset(("message_stop", "response.completed", "response.incomplete"))
 _ERROR_EVENT_TYPES = frozenset(("error", "response.failed"))
-_OTHER_OUTPUT_FIELDS = ("arguments", "partial_json", "thinking", "reasoning", "reasoning_content", "refusal")
+_OTHER_OUTPUT_FIELDS = frozenset(("arguments", "partial_json", "thinking", "reasoning", "reasoning_content", "refusal"))
+# An entry without these has no tool call and no other output than text.
+_NON_TEXT_FIELDS = frozenset(("tool_calls", "call_id", "type", "input", *_OTHER_OUTPUT_FIELDS))
 _FAILED_FINISH_REASONS = ("error", "insufficient_system_resource")
 
 
@@ -32,28 +33,65 @@ class EventKind(enum.Enum):
     ERROR = enum.auto()
 
 
-class _TextDelta(msgspec.Struct, gc=False):
-    content: Annotated[str, msgspec.Meta(min_length=1)]
-    tool_calls: None = None
+class _Function(msgspec.Struct, gc=False):
+    arguments: str
 
 
-class _TextChoice(msgspec.Struct, gc=False):
-    delta: _TextDelta
+class _ToolCallDelta(msgspec.Struct, gc=False):
+    function: _Function
+    id: None = None
+
+
+class _ChatDelta(msgspec.Struct, gc=False):
+    content: str | None = None
+    reasoning: str | None = None
+    reasoning_content: str | None = None
+    tool_calls: tuple[_ToolCallDelta] | None = None
+
+
+class _ChatChoice(msgspec.Struct, gc=False):
+    delta: _ChatDelta
     finish_reason: None = None
+    error: None = None
 
 
-class _TextChunk(msgspec.Struct, gc=False):
-    """Nearly every event of a chat stream has this form, and needs none of the general reader's work."""
-
-    choices: tuple[_TextChoice]
+class _ChatChunk(msgspec.Struct, gc=False):
+    choices: tuple[_ChatChoice]
     usage: None = None
     error: None = None
 
 
-_decode_text_chunk = msgspec.json.Decoder(_TextChunk).decode
+class _BlockDelta(msgspec.Struct, gc=False, forbid_unknown_fields=True):
+    type: Literal["text_delta", "input_json_delta", "thinking_delta"]
+    text: str = ""
+    partial_json: str = ""
+    thinking: str = ""
 
 
-class Answer:
+class _MessagesChunk(msgspec.Struct, gc=False, forbid_unknown_fields=True):
+    type: Literal["content_block_delta"]
+    delta: _BlockDelta
+    index: int = 0
+
+
+class _ResponsesChunk(msgspec.Struct, gc=False):
+    type: Literal[
+        "response.output_text.delta", "response.function_call_arguments.delta", "response.reasoning_summary_text.delta"
+    ]
+    delta: str
+    sequence_number: int
+    usage: None = None
+    error: None = None
+
+
+_decode_chat_chunk, _decode_messages_chunk, _decode_responses_chunk = (
+    msgspec.json.Decoder(_ChatChunk).decode,
+    msgspec.json.Decoder(_MessagesChunk).decode,
+    msgspec.json.Decoder(_ResponsesChunk).decode,
+)
+
+
+class Answer(msgspec.Struct, eq=False):
     """What has been read of one answer.
 
     `identifiers` are those of its tool calls, of a stored response and of its items, by which a later request refers
@@ -61,15 +99,17 @@ class Answer:
     that the reply states. `sequence_number` is that of the latest event of a Responses stream.
     """
 
+    api: Api
+    usage: ReportedUsage = msgspec.field(default_factory=ReportedUsage)
+    text_parts: list[str] = []
+    identifiers: list[object] = []
+    finished_choices: set[str] = set()
     model: object = None
-    has_tool_call = _has_filter_stop = False
-    other_output_size, sequence_number, _other_reply_size = 0, -1, 0
-
-    def __init__(self, api: Api) -> None:
-        self.api, self.usage = api, ReportedUsage()
-        self.text_parts: list[str] = []
-        self.identifiers: list[object] = []
-        self.finished_choices: set[str] = set()
+    has_tool_call: bool = False
+    other_output_size: int = 0
+    sequence_number: int = -1
+    _has_filter_stop: bool = False
+    _other_reply_size: int = 0
 
     def is_filtered(self) -> bool:
         """Return whether a content filter has stopped the answer before any output."""
@@ -84,39 +124,58 @@ class Answer:
         # As in the `openai` client, an empty or null `error` is no error.
         if not isinstance(document, dict) or document.get("error"):
             return False
-        self._read_metadata(document)
-        if document.get("status") == "failed" or _has_only_failed_choices(document):
+        if self._read_metadata(document) or document.get("status") == "failed":
             return False
         entries = document.get(self.api.answer_field)
         # The other two APIs have an empty array if the model stops, or reaches its limit, before any output.
         if not isinstance(entries, list) or not (entries or document.get("stop_reason") or document.get("status")):
             return False
         if self.api is CHAT_API:
-            entries = [choice.get("message") for choice in get_objects(entries)]
+            entries = [choice.get("message") for choice in entries if isinstance(choice, dict)]
             if not (any(entries) or self._has_filter_stop):
                 return False
         elif self.api is RESPONSES_API:
             self.identifiers.append(document.get("id"))
             self.usage.read_tool_use(get_objects(entries))
-        self.text_parts.clear()
-        for entry in get_objects(entries):
-            self._read_entry(entry)
-        self._other_reply_size = sum(map(_measure_other_output, get_objects(entries)))
+        self.text_parts, self._other_reply_size = [], 0
+        for entry in entries:
+            if isinstance(entry, dict):
+                self._other_reply_size += self._read_entry(entry)
         return True
 
-    def read_text_chunks(self, event_data: Iterable[bytes]) -> int:
-        """Read the leading events that hold only chat text, and return their count."""
-        start_count = len(self.text_parts)
-        if self.api is CHAT_API:
-            try:
-                for data in event_data:
-                    self.text_parts.append(_decode_text_chunk(data).choices[0].delta.content)
-            except (ValueError, RecursionError):
-                pass
-        return len(self.text_parts) - start_count
+    def read_increment(self, data: bytes) -> bool:
+        """Read an event that only continues a text, reasoning or a tool's arguments, and else return False.
+
+        Nearly all events of a stream do, and a typed decoder skips the rest of them. They have the kind CONTENT.
+        """
+        try:
+            if self.api is CHAT_API:
+                delta = _decode_chat_chunk(data).choices[0].delta
+                text, other_output = delta.content, delta.reasoning_content or delta.reasoning or ""
+                if delta.tool_calls:
+                    self.has_tool_call = True
+                    other_output += delta.tool_calls[0].function.arguments
+            elif self.api is MESSAGES_API:
+                block = _decode_messages_chunk(data).delta
+                text, other_output = block.text, block.partial_json or block.thinking
+            elif self.api is RESPONSES_API:
+                chunk = _decode_responses_chunk(data)
+                self.sequence_number = chunk.sequence_number
+                text, other_output = (chunk.delta, "") if "output_text" in chunk.type else ("", chunk.delta)
+            else:
+                return False
+        except (ValueError, RecursionError):
+            return False
+        if other_output:
+            self.other_output_size += len(other_output)
+        elif not text:
+            return False
+        if text:
+            self.text_parts.append(text)
+        return True
 
     def read_event(self, data: bytes) -> EventKind:
-        if self.read_text_chunks((data,)):
+        if self.read_increment(data):
             return EventKind.CONTENT
         try:
             document = msgspec.json.decode(data)
@@ -124,18 +183,17 @@ class Answer:
             return EventKind.LAST if data == DONE_DATA else EventKind.EMPTY
         if not isinstance(document, dict):
             return EventKind.EMPTY
-        self._read_metadata(document)
-        if document.get("error") or (not self._has_output() and _has_only_failed_choices(document)):
+        if (self._read_metadata(document) and not self._has_output()) or document.get("error"):
             return EventKind.ERROR
         if self.api not in (CHAT_API, COMPLETIONS_API):
             return self._read_typed_event(document)
         kind = EventKind.USAGE if document.get("usage") else EventKind.EMPTY
         for choice in get_objects(document.get("choices")):
             delta = choice.get("delta") if self.api is CHAT_API else {"text": choice.get("text")}
-            if isinstance(delta, dict) and (
-                self._read_delta(delta) or any(value for name, value in delta.items() if name != "role")
-            ):
-                kind = EventKind.CONTENT
+            if isinstance(delta, dict):
+                self.other_output_size += self._read_entry(delta)
+                if any(value for name, value in delta.items() if name != "role"):
+                    kind = EventKind.CONTENT
             if choice.get("finish_reason"):
                 self.finished_choices.add(str(choice.get("index")))
                 kind = EventKind.STRUCTURE if self.is_filtered() else EventKind.CONTENT
@@ -144,11 +202,24 @@ class Answer:
     def _has_output(self) -> bool:
         return bool(self.other_output_size or self.has_tool_call or any(self.text_parts))
 
-    def _read_metadata(self, document: dict[str, Any]) -> None:
+    def _read_metadata(self, document: dict[str, Any]) -> bool:
+        """Return whether all choices have failed without any text, as OpenRouter and DeepSeek can report."""
         self.model = document.get("model") or self.model
         self.usage.read_service_tier(document)
         self.usage.read_usage(document.get("usage"))
-        self._has_filter_stop |= _has_filter_stop(document)
+        if not isinstance(choices := document.get("choices"), list):
+            self._has_filter_stop |= _has_typed_filter_stop(document)
+            return False
+        choice_count = failure_count = 0
+        for choice in choices:
+            if isinstance(choice, dict):
+                choice_count, reason = choice_count + 1, str(choice.get("finish_reason"))
+                if reason.startswith("content_filter"):  # Gemini appends the filter's name.
+                    self._has_filter_stop = True
+                if choice.get("error") or reason in _FAILED_FINISH_REASONS:
+                    message = choice.get("message") or choice.get("delta")
+                    failure_count += not (isinstance(message, dict) and message.get("content"))
+        return 0 < failure_count == choice_count
 
     def _read_typed_event(self, document: dict[str, Any]) -> EventKind:
         event_type = document.get("type")
@@ -164,7 +235,7 @@ class Answer:
             self.read_reply(document.get("response"))
             return EventKind.LAST
         if isinstance(entry := document.get("delta") or document.get("content_block"), dict):
-            self._read_delta(entry)
+            self.other_output_size += self._read_entry(entry)
         elif isinstance(entry, str) and event_type == "response.output_text.delta":
             self.text_parts.append(entry)
         elif isinstance(entry, str) and event_type != "response.audio.delta":
@@ -180,14 +251,17 @@ class Answer:
             return EventKind.STRUCTURE
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
 
-    def _read_delta(self, delta: dict[str, Any]) -> bool:
-        self.other_output_size += _measure_other_output(delta)
-        return self._read_entry(delta)
-
-    def _read_entry(self, entry: dict[str, Any]) -> bool:
-        """Read a message, an output item, a content block or a delta of one. Return whether it has text."""
+    def _read_entry(self, entry: dict[str, Any]) -> int:
+        """Read a message, an output item, a content block or a delta of one. Return the size of its other output."""
         if self.api is RESPONSES_API:
             self.identifiers.append(entry.get("id"))
+        content = entry.get("content") or entry.get("text")
+        if isinstance(content, str):
+            self.text_parts.append(content)
+        elif content and entry.get("type") != "reasoning":
+            self.text_parts += [text for part in get_objects(content) if isinstance(text := part.get("text"), str)]
+        if _NON_TEXT_FIELDS.isdisjoint(entry):
+            return 0
         if entry.get("tool_calls"):
             self.has_tool_call = True
             self.identifiers += [call["id"] for call in get_objects(entry["tool_calls"]) if call.get("id")]
@@ -198,23 +272,22 @@ class Answer:
             self.identifiers.append(entry.get("id"))
             if entry["type"] == "server_tool_use" and str(entry.get("name")).endswith("code_execution"):
                 self.usage.count_code_execution()
-        content = entry.get("content") or entry.get("text")
-        if isinstance(content, str):
-            self.text_parts.append(content)
-        elif content and entry.get("type") != "reasoning":
-            self.text_parts += [text for part in get_objects(content) if isinstance(text := part.get("text"), str)]
-        return bool(content)
+        size = len(str(entry.get("input") or "")) + _measure_other_output(entry)
+        for call in get_objects(entry["tool_calls"]) if "tool_calls" in entry else ():
+            size += _measure_other_output(call["function"]) if isinstance(call.get("function"), dict) else 0
+        return size
 
 
-def _measure_other_output(entry: dict[str, Any]) -> int:
-    """Return the characters of reasoning and tool arguments in a message, an item, a block or a delta."""
-    size = len(str(entry.get("input") or ""))
-    for fields in get_objects([entry, *(call.get("function") for call in get_objects(entry.get("tool_calls")))]):
-        size += max(len(value) if isinstance(value, str) else 0 for value in map(fields.get, _OTHER_OUTPUT_FIELDS))
+def _measure_other_output(fields: dict[str, Any]) -> int:
+    """Return the characters of reasoning or tool arguments. A provider may repeat them under two names."""
+    size = 0
+    for name in _OTHER_OUTPUT_FIELDS.intersection(fields):
+        if isinstance(value := fields[name], str):
+            size = max(size, len(value))
     return size
 
 
-def _has_filter_stop(document: dict[str, Any]) -> bool:
+def _has_typed_filter_stop(document: dict[str, Any]) -> bool:
     match document:
         case (
             {"stop_reason": "refusal"}
@@ -222,17 +295,7 @@ def _has_filter_stop(document: dict[str, Any]) -> bool:
             | {"incomplete_details": {"reason": "content_filter"}}
         ):
             return True
-    # Gemini appends the filter's name.
-    reasons = (str(choice.get("finish_reason")) for choice in get_objects(document.get("choices")))
-    return any(reason.startswith("content_filter") for reason in reasons)
-
-
-def _has_only_failed_choices(document: dict[str, Any]) -> bool:
-    """OpenRouter and DeepSeek can report a failure in a choice. One that has text is an answer, with its usage."""
-    choices = get_objects(document.get("choices"))
-    messages = get_objects([choice.get("message") or choice.get("delta") for choice in choices])
-    has_failed = all(entry.get("error") or entry.get("finish_reason") in _FAILED_FINISH_REASONS for entry in choices)
-    return bool(choices) and has_failed and not any(message.get("content") for message in messages)
+    return False
 
 
 def _is_text_start(event: dict[str, Any]) -> bool:

@@ -1,7 +1,8 @@
 """Which models can serve a request: by declaration, and by the refusals of similar requests."""
 
 import functools
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Mapping, Sequence
 from typing import Annotated
 
 import msgspec
@@ -62,29 +63,30 @@ def estimate_context_tokens(profile: RequestProfile) -> int:
     return int(_CONTEXT_SAFETY_FACTOR * profile.get_required_tokens())
 
 
-def select_capable_models(
-    models: Collection[tuple[str, ModelSettings]], allowed_models: Collection[str] | None, profile: RequestProfile
-) -> list[str]:
-    """Return the allowed models that support the request's features and whose context holds it."""
-    allowed = models if allowed_models is None else [entry for entry in models if entry[0] in allowed_models]
-    if not allowed:
+def select_supporting_models(
+    models: Mapping[str, ModelSettings], features: frozenset[str]
+) -> tuple[tuple[str, ...], tuple[float, ...]]:
+    """Return the names and the context sizes of those allowed `models` that support `features`."""
+    if not models:
         raise NoEligibleModelError("no configured model is both in the table's pool and in allowed_models")
-    features = profile.features
-    capable = [entry for entry in allowed if features.isdisjoint(entry[1].unsupported)]
-    if not capable:
-        causes = {name: sorted(features & settings.unsupported) for name, settings in allowed}
+    if not (names := tuple(name for name, settings in models.items() if features.isdisjoint(settings.unsupported))):
+        causes = {name: sorted(features & settings.unsupported) for name, settings in models.items()}
         raise NoEligibleModelError(f"every allowed model declares a feature of the request as unsupported: {causes}")
+    return names, tuple(models[name].context_tokens or math.inf for name in names)
+
+
+def select_fitting_models(names: tuple[str, ...], limits: Sequence[float], profile: RequestProfile) -> tuple[str, ...]:
+    """If no context holds the request, the largest is tried, because the request's size is an estimate."""
     token_count = estimate_context_tokens(profile) + profile.max_output_tokens
-    if fitting := [name for name, settings in capable if token_count <= (settings.context_tokens or token_count)]:
-        return fitting
-    max_limit = max(settings.context_tokens or 0 for _, settings in capable)
-    if token_count > _MAX_OVERESTIMATE_FACTOR * max_limit:
+    if token_count <= min(limits):
+        return names
+    if token_count > _MAX_OVERESTIMATE_FACTOR * (max_limit := max(limits)):
         raise InvalidInputError(
             f"the request needs about token_count={token_count}, "
             f"and the largest allowed model has context_tokens={max_limit}",
             "context_length_exceeded",
         )
-    return [name for name, settings in capable if settings.context_tokens == max_limit]
+    return tuple(name for name, limit in zip(names, limits, strict=True) if limit >= min(token_count, max_limit))
 
 
 def get_refusal_scope(profile: RequestProfile, header_lines: bytes) -> Scope:

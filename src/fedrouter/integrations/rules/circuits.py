@@ -4,7 +4,6 @@ One scope holds the failures of providers. Each kind of request has another, for
 journal/failing-providers.md has the measurements behind the constants.
 """
 
-import functools
 from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
@@ -14,6 +13,9 @@ from fedrouter.integrations.rules.shared_map import SharedMap, compute_key
 FAILURE_THRESHOLD = 3
 _COUNT_BITS = 8
 _MAX_FAILURE_COUNT = 2**_COUNT_BITS - 1
+_MAX_SNAPSHOT_COUNT = 256
+# Of one scope: the bucket of its marker, the probe times of its open circuits, and its failure counts.
+_Snapshot = tuple[bytes | bytearray, Mapping[str, float], Mapping[str, int]]
 
 
 class Scope(NamedTuple):
@@ -27,6 +29,8 @@ class Scope(NamedTuple):
         return min(self.min_interval_seconds * 2.0 ** (failure_count - FAILURE_THRESHOLD), self.max_interval_seconds)
 
 
+# For each scope with an open circuit, the time from which each such name may be probed.
+ProbeTimes = Mapping[Scope, Mapping[str, float]]
 PROVIDER_SCOPE = Scope(compute_key("providers"), 1.0, 8.0)
 EMBEDDER_SCOPE = PROVIDER_SCOPE._replace(key=compute_key("embedder"))
 
@@ -36,12 +40,14 @@ class Circuits:
 
     def __init__(self, entries: SharedMap, names: Iterable[str]) -> None:
         self._entries, self._names = entries, tuple(names)
-        self._read_cached_circuits = functools.lru_cache(256)(self._read_open_circuits)
+        self._snapshots: dict[int, _Snapshot] = {}
 
     def get_open_circuits(self, scope: Scope) -> Mapping[str, float]:
         """Return, for each name whose circuit is open, the time from which it may be probed."""
-        marker = self._entries.get_entry(scope.key)
-        return {} if marker is None else self._read_cached_circuits(scope, marker)
+        return self._get_snapshot(scope)[1]
+
+    def get_probe_times(self, *scopes: Scope) -> ProbeTimes:
+        return {scope: probe_times for scope in scopes if (probe_times := self._get_snapshot(scope)[1])}
 
     def start_probe(self, scope: Scope, model: str, now: float) -> None:
         """Count a call through an open circuit as failed in advance, so that one request per interval is a probe."""
@@ -60,14 +66,20 @@ class Circuits:
 
     def record_success(self, scope: Scope, model: str, now: float, is_probe: bool) -> None:
         """Only a probe closes an open circuit, because any other call began before the failures."""
-        count = self._get_state(scope, model)[0]
-        if count and (is_probe or count < FAILURE_THRESHOLD):
+        if (count := self._get_snapshot(scope)[2].get(model)) and (is_probe or count < FAILURE_THRESHOLD):
             self._set_state(scope, model, 0, 0.0, now)
 
-    def _read_open_circuits(self, scope: Scope, marker: object) -> Mapping[str, float]:
-        """`marker` serves only as part of the cache key."""
-        states = ((name, self._get_state(scope, name)) for name in self._names)
-        return {name: probe_time for name, (count, probe_time) in states if count >= FAILURE_THRESHOLD}
+    def _get_snapshot(self, scope: Scope) -> _Snapshot:
+        bucket, snapshot = self._entries.read_bucket(scope.key), self._snapshots.get(scope.key)
+        if snapshot is None or snapshot[0] != bucket:
+            names = () if self._entries.get_entry(scope.key) is None else self._names
+            states = {name: self._get_state(scope, name) for name in names}
+            probe_times = {name: time for name, (count, time) in states.items() if count >= FAILURE_THRESHOLD}
+            if len(self._snapshots) >= _MAX_SNAPSHOT_COUNT:
+                self._snapshots.clear()
+            counts = {name: count for name, (count, _) in states.items()}
+            snapshot = self._snapshots[scope.key] = bucket, probe_times, counts
+        return snapshot
 
     def _get_state(self, scope: Scope, model: str) -> tuple[int, float]:
         entry = self._entries.get_entry(compute_key(model, scope.key))

@@ -33,6 +33,7 @@ _PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
 INSPECTED_FIELDS = frozenset(
     ("n", "truncation", "service_tier", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
 )
+_PROFILED_FIELDS = frozenset((*INSPECTED_FIELDS, *_TOOL_FIELDS, *TIER_FIELDS))
 
 # These hold no prompt text. Ciphertext and signatures are far longer than the tokens that they stand for.
 _IGNORED_KEYS = frozenset(
@@ -41,6 +42,7 @@ _IGNORED_KEYS = frozenset(
 _IGNORED_TYPES = ("redacted_thinking", "reasoning.encrypted")
 # Only these identify a conversation. Clients add, drop and reorder the others between turns.
 _TEXT_KEYS = ("content", "text", "output", "source", "data")
+_OTHER_TEXT_KEYS = frozenset(_TEXT_KEYS[1:])
 _INITIAL_KEY = compute_key("")
 _WHITESPACE = b" \t\r\n"
 # LiteLLM appends Gemini's signature to the ID of a tool call, and Anthropic accepts only some characters in one.
@@ -88,50 +90,57 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
 class _ContentReader:
     """Collects the size and the features of messages."""
 
-    __slots__ = ("extra_size", "features", "texts")
+    __slots__ = ("features", "size")
 
     def __init__(self, api: Api) -> None:
-        self.texts: list[str] = []
-        self.features = {api.name}
-        self.extra_size = 0  # In bytes, of what is part of the prompt but not of `texts`.
+        self.features, self.size = {api.name}, 0  # In bytes.
 
     def read_value(self, value: object, is_tool_input: bool = False) -> None:
         """In the arguments of a tool call, the keys `role` and `type` are the tool's own."""
-        pending_values = [value]
-        while pending_values:
-            value = pending_values.pop()
+        values, size = [value], 0
+        for value in values:  # The list grows meanwhile.
             if isinstance(value, str):
-                self.texts.append(value)
-            elif isinstance(value, list):
-                pending_values += value
+                size += len(value) if value.isascii() else len(value.encode(errors="replace"))
             elif isinstance(value, dict):
                 kind = None if is_tool_input else value.get("role") or value.get("type")
-                if kind in _IGNORED_TYPES:
+                if not isinstance(kind, str):
+                    kind = ""
+                elif kind in _IGNORED_TYPES:
                     continue
-                if isinstance(kind, str):
-                    self.features.add(_FEATURES_BY_ATTACHMENT_TYPE.get(kind, kind))
-                    if kind in _FEATURES_BY_ATTACHMENT_TYPE and not _is_text_document(value):
-                        self.extra_size += TOKENS_PER_ATTACHMENT * BYTES_PER_TOKEN
+                elif kind not in _FEATURES_BY_ATTACHMENT_TYPE:
+                    self.features.add(kind)
+                else:
+                    self.features.add(_FEATURES_BY_ATTACHMENT_TYPE[kind])
+                    if not _is_text_document(value):
+                        size += TOKENS_PER_ATTACHMENT * BYTES_PER_TOKEN
                         continue
                 for key in value:
-                    if key == "input" and isinstance(kind, str) and kind.endswith("tool_use"):
-                        self.read_value(value[key], is_tool_input=True)
-                    elif key not in _IGNORED_KEYS:
-                        pending_values.append(value[key])
-
-    def get_size(self) -> int:
-        sizes = (len(text) if text.isascii() else len(text.encode(errors="replace")) for text in self.texts)
-        return sum(sizes) + self.extra_size
+                    if key in _IGNORED_KEYS:
+                        continue
+                    if isinstance(entry := value[key], str) and entry.isascii():
+                        size += len(entry)
+                    elif key == "input" and kind.endswith("tool_use"):
+                        self.read_value(entry, is_tool_input=True)
+                    elif entry:
+                        values.append(entry)
+            elif isinstance(value, list):
+                values += value
+        self.size += size
 
 
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     reader, max_output_tokens, answer_count, stored_ids = _ContentReader(api), 0, 1, {}
+    key = _INITIAL_KEY
+    tiers: tuple[str, ...] = ()
     for name, value in fields.items():
         if value is None or value is False:
             continue
         reader.features.add(name)
+        if name not in _PROFILED_FIELDS:
+            continue
         if name in SYSTEM_FIELDS:
             reader.read_value(value)
+            key = _hash_prompts(list(map(fields.get, SYSTEM_FIELDS)), _INITIAL_KEY)
         elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
             max_output_tokens = int(min(value, 2**31))
         elif name == "n" and isinstance(value, int | float) and value > 1:
@@ -139,35 +148,45 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         elif name in _PROVIDER_STATE_FIELDS:
             stored_ids[name] = str(value.get("id") if isinstance(value, dict) else value)
         elif name in _TOOL_FIELDS or name in _FORMAT_FIELDS:
-            reader.extra_size += len(msgspec.json.encode(value, enc_hook=str))
+            reader.size += len(msgspec.json.encode(value, enc_hook=str))
             reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
+        elif name in TIER_FIELDS:
+            tiers = select_special_tiers(map(fields.get, TIER_FIELDS))
 
-    repeated_size = reader.get_size() if api is RESPONSES_API else 0
+    repeated_size = reader.size if api is RESPONSES_API else 0
     messages = fields.get(api.messages_field)
     messages = messages if isinstance(messages, list) else [messages]
     reader.read_value(messages)
-    messages, prefill = _split_prefill(messages)
-    answer_start, answer_end = _find_last_answer(messages)
-    earlier_key = _hash_prompts([*map(fields.get, SYSTEM_FIELDS), *messages[:answer_start]], _INITIAL_KEY)
-    key = _hash_prompts(messages[answer_end:], earlier_key)
+    prefill: list[Any] = []
+    answer_end, item_ids, result_ids, earlier_key = 0, [], [], key
+    if "assistant" in reader.features or not all(map(_has_role, messages)):
+        messages, prefill = _split_prefill(messages)
+        answer_start, answer_end = _find_last_answer(messages)
+        earlier_key = _hash_prompts(messages[:answer_start], key)
+        item_ids = [
+            entry["id"] for entry in messages[:answer_end] if not _has_role(entry) and _is_item_reference(entry)
+        ]
+        result_ids = [identifier for message in prefill for identifier in _get_server_call_ids(message)][::-1]
+    key = _hash_prompts(new_messages := messages[answer_end:], earlier_key)
     if "conversation" in stored_ids:
         key = compute_key(stored_ids["conversation"])
+    for message in new_messages:
+        result_ids += _get_result_ids(message)
 
-    result_ids = [identifier for message in messages[answer_end:] for identifier in _get_result_ids(message)]
-    result_ids[:0] = [identifier for message in prefill for identifier in _get_server_call_ids(message)][::-1]
-    item_ids = [message.get("id") for message in messages[:answer_end] if _is_item_reference(message)]
-    identifiers = [*stored_ids.values(), *result_ids, *item_ids[::-1]]
-    earlier_keys = [
-        *compute_identifier_keys(identifiers, earlier_key),
-        *[key] * bool(prefill and not stored_ids),  # A prefill can be the unfinished answer to the same messages.
-        *[earlier_key] * bool(answer_end),
-        *compute_identifier_keys(identifiers),
-    ]
+    # A prefill can be the unfinished answer to the same messages.
+    earlier_keys = [key] if prefill and not stored_ids else []
+    if answer_end:
+        earlier_keys.append(earlier_key)
+    if stored_ids or result_ids or item_ids:
+        identifiers = [*stored_ids.values(), *result_ids, *item_ids[::-1]]
+        earlier_keys[:0] = compute_identifier_keys(identifiers, earlier_key)
+        earlier_keys += compute_identifier_keys(identifiers)
     return RequestProfile(
-        max(1, reader.get_size() // BYTES_PER_TOKEN), max_output_tokens, frozenset(reader.features), key,
-        tuple(dict.fromkeys(earlier_keys)), bool(result_ids), bool(stored_ids), bool(item_ids), answer_count,
-        repeated_size // BYTES_PER_TOKEN, fields.get("truncation") == "auto" or "context_management" in reader.features,
-        fields.get("service_tier") == "flex", select_special_tiers(map(fields.get, TIER_FIELDS)),
+        reader.size // BYTES_PER_TOKEN or 1, max_output_tokens, frozenset(reader.features), key,
+        tuple(dict.fromkeys(earlier_keys)) if earlier_keys else (), bool(result_ids), bool(stored_ids), bool(item_ids),
+        answer_count, repeated_size // BYTES_PER_TOKEN,
+        fields.get("truncation") == "auto" or "context_management" in reader.features,
+        fields.get("service_tier") == "flex", tiers,
     )  # fmt: skip
 
 
@@ -183,17 +202,26 @@ def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> lis
 def _hash_prompts(messages: list[Any], key: int) -> int:
     """Extend `key` by each message that no model wrote. Clients rewrite answers, as by dropping their reasoning."""
     for message in messages:
-        texts, pending_values = [], [] if _is_model_output(message) else [message]
-        while pending_values:
-            if isinstance(value := pending_values.pop(), str):
-                texts.append(value)
-            elif isinstance(value, list):
-                pending_values += reversed(value)
-            elif isinstance(value, dict):
-                pending_values += map(value.get, _TEXT_KEYS)
-        if texts:
-            key = compute_key("".join(texts).encode(errors="replace").translate(None, _WHITESPACE), key)
+        if isinstance(message, dict):
+            if message["role"] == "assistant" if "role" in message else _is_model_output(message):
+                continue
+            if _OTHER_TEXT_KEYS.isdisjoint(message):
+                message = message.get("content")
+        if (text := message if isinstance(message, str) else _join_texts(message)) is not None:
+            key = compute_key(text.encode(errors="replace").translate(None, _WHITESPACE), key)
     return key
+
+
+def _join_texts(value: object) -> str | None:
+    texts, pending_values = [], [value]
+    while pending_values:
+        if isinstance(value := pending_values.pop(), str):
+            texts.append(value)
+        elif isinstance(value, list):
+            pending_values += reversed(value)
+        elif isinstance(value, dict):
+            pending_values += [value[key] for key in _TEXT_KEYS if key in value]
+    return "".join(texts) if texts else None
 
 
 def _split_prefill(messages: list[Any]) -> tuple[list[Any], list[Any]]:
@@ -221,6 +249,10 @@ def _find_last_answer(messages: list[Any]) -> tuple[int, int]:
     return start, end
 
 
+def _has_role(message: object) -> bool:
+    return isinstance(message, dict) and "role" in message
+
+
 def _is_model_output(message: object) -> bool:
     if not isinstance(message, dict):
         return False
@@ -238,13 +270,14 @@ def _is_item_reference(message: object) -> bool:
 
 def _get_result_ids(message: object) -> list[object]:
     """Return the ID of each tool call whose result is in `message`."""
-    match message:
-        case {"role": "tool" | "function", **fields}:
-            return [fields.get("tool_call_id")]
-        case {"call_id": call_id} | {"approval_request_id": call_id}:
-            return [call_id]
-        case {"content": list(parts)}:
-            return [part["tool_use_id"] for part in parts if isinstance(part, dict) and "tool_use_id" in part]
+    if not isinstance(message, dict):
+        return []
+    if message.get("role") in ("tool", "function"):
+        return [message.get("tool_call_id")]
+    if "call_id" in message or "approval_request_id" in message:
+        return [message.get("call_id", message.get("approval_request_id"))]
+    if isinstance(parts := message.get("content"), list):
+        return [part["tool_use_id"] for part in parts if isinstance(part, dict) and "tool_use_id" in part]
     return []
 
 

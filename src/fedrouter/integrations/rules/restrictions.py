@@ -82,6 +82,8 @@ def refuse_misplaced_parameters(names: Iterable[object]) -> None:
 
 
 def list_upstream_fallbacks(fields: Mapping[str, Any]) -> list[str]:
+    if fields.keys().isdisjoint(UPSTREAM_FALLBACK_FIELDS):
+        return []
     return [name for name in UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]
 
 

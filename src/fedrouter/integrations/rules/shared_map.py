@@ -1,6 +1,7 @@
 """A hash table of fixed size over a buffer that several processes read and write without a lock."""
 
 import struct
+from operator import xor
 from typing import Protocol
 
 import xxhash
@@ -9,7 +10,6 @@ import xxhash
 # exclusive or of the key and the other two, so an entry that two writers mixed matches no key.
 _ENTRY = struct.Struct("<3Q")
 _BUCKET = struct.Struct("<12Q")
-_ENTRY_INDICES = (0, 3, 6, 9)
 ENTRY_SIZE, BUCKET_SIZE = _ENTRY.size, _BUCKET.size
 
 
@@ -37,24 +37,23 @@ class SharedMap:
     def __init__(self, buffer: _Buffer) -> None:
         self._buffer, self._bucket_count = buffer, len(buffer) // BUCKET_SIZE
 
+    def read_bucket(self, key: int) -> bytes | bytearray:
+        """Return bytes that change whenever the entry of `key` does."""
+        offset = key % self._bucket_count * BUCKET_SIZE
+        return self._buffer[offset : offset + BUCKET_SIZE]
+
     def get_entry(self, key: int) -> tuple[int, float] | None:
         """Return the value and the time at which it was set."""
-        offset = key % self._bucket_count * BUCKET_SIZE
-        words = _BUCKET.unpack(self._buffer[offset : offset + BUCKET_SIZE])
-        for index in _ENTRY_INDICES:
-            if words[index] ^ words[index + 1] ^ words[index + 2] == key:
-                return words[index + 1], words[index + 2] / 1000
+        for check, value, time_ms in _ENTRY.iter_unpack(self.read_bucket(key)):
+            if check ^ value ^ time_ms == key:
+                return value, time_ms / 1000
         return None
 
     def set_value(self, key: int, value: int, now: float) -> None:
         offset, time_ms = key % self._bucket_count * BUCKET_SIZE, int(now * 1000)
-        words, target_index = _BUCKET.unpack(self._buffer[offset : offset + BUCKET_SIZE]), 0
-        for index in _ENTRY_INDICES:
-            if words[index] ^ words[index + 1] ^ words[index + 2] == key:
-                target_index = index
-                break
-            if words[index + 2] < words[target_index + 2]:
-                target_index = index
-        offset += 8 * target_index
+        words = _BUCKET.unpack(self._buffer[offset : offset + BUCKET_SIZE])
+        times = words[2::3]
+        keys = list(map(xor, map(xor, words[::3], words[1::3]), times))
+        offset += ENTRY_SIZE * (keys.index(key) if key in keys else times.index(min(times)))
         # `pack_into` would zero the entry first, and a concurrent reader would miss it.
-        self._buffer[offset : offset + _ENTRY.size] = _ENTRY.pack(key ^ value ^ time_ms, value, time_ms)
+        self._buffer[offset : offset + ENTRY_SIZE] = _ENTRY.pack(key ^ value ^ time_ms, value, time_ms)

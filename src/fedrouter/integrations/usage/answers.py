@@ -22,6 +22,7 @@ class AnswerFinder:
         self._lookup = SharedLookup(
             "usage_lookup", functools.partial(find_records, store, data_directory), 2 * TIMEOUT_TICK_COUNT
         )
+        self.close = self._lookup.close
 
     async def find_record(self, decision_id: str, is_required: bool) -> UsageRecord | None:
         """After an outage, the record can still be in another machine's log.

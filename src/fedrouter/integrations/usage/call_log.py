@@ -11,7 +11,7 @@ import fcntl
 import itertools
 import os
 import threading
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -109,7 +109,9 @@ class CallLog:
         self._volatile_file = _LogFile(volatile_paths[0], is_volatile=True) if volatile_paths else None
         self._volatile_mutex = threading.Lock()
         self._buffer: list[_Item] = []
-        self._buffer_mutex = threading.Lock()
+        self._buffer_mutex, self._is_scheduled = threading.Lock(), False
+        # While this returns True, somebody is about to submit the entries, together with later ones.
+        self.is_flush_pending: Callable[[], bool] = lambda: False
         self._queue = collections.deque[list[_Item]]()  # What `_log` has yet to write.
         self._log = RecordLog[list[_Item]](
             "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
@@ -119,21 +121,19 @@ class CallLog:
 
     def append_entry(self, item: _Item) -> None:
         """The entries of one event loop iteration wake the log's thread once."""
-        with self._buffer_mutex:
-            self._buffer.append(item)
-            is_first = len(self._buffer) == 1
-        try:
-            loop = asyncio.get_running_loop()
-        except RuntimeError:
-            self.submit_entries()
-        else:
-            if is_first:
-                loop.call_soon(self.submit_entries)
+        self._buffer.append(item)
+        if not self._is_scheduled:
+            try:
+                asyncio.get_running_loop().call_soon(self._submit_unawaited_entries)
+                self._is_scheduled = True
+            except RuntimeError:
+                self.submit_entries()
 
     def submit_entries(self) -> None:
         with self._buffer_mutex:
-            items, self._buffer = self._buffer, []
-            if items:
+            self._is_scheduled = False
+            if items := self._buffer[:]:
+                del self._buffer[: len(items)]  # Another thread may have appended meanwhile.
                 self._queue.append(items)
                 try:
                     self._position = self._log.append_record(items)
@@ -142,8 +142,6 @@ class CallLog:
 
     async def wait_until_written(self) -> None:
         """Afterwards, the entries so far survive a power loss, or only this process if the disk has failed."""
-        if self._buffer:
-            await asyncio.sleep(0)
         self.submit_entries()
         await self._log.wait_until_finished(self._position)
 
@@ -158,6 +156,11 @@ class CallLog:
         """A forked child gives up its copies of the parent's locks."""
         for file in filter(None, (self._disk_file, self._volatile_file)):
             file.close()
+
+    def _submit_unawaited_entries(self) -> None:
+        self._is_scheduled = False
+        if self._buffer and not self.is_flush_pending():
+            self.submit_entries()
 
     def _write_group(self, items: list[list[_Item]]) -> None:
         snapshot, entries = _split_group(items)

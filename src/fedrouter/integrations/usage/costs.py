@@ -59,32 +59,36 @@ def compute_usage(
 
     A model that the provider has used by itself is priced from `tariffs_by_provider_name`, or as the dearest of them.
     """
-    reported = answer.usage
-    reported.discard_placeholders(output_size := answer.get_output_size())
-    calls = [(reported, reported.count_tokens(expected_input_tokens, output_size // BYTES_PER_TOKEN))]
-    calls += [(iteration, iteration.count_tokens(0, 0)) for iteration in reported.iterations]
-    counts = [sum(getattr(tokens, name) for _, tokens in calls) for name in Usage._fields[:3]]
-    usage = Usage(counts[0], counts[1], counts[2], expected_cost, True, "estimate", is_substituted=bool(reported.model))
-    if reported.cost is not None and not reported.is_estimate:
-        return usage._replace(cost=reported.cost, is_estimate=False, cost_source="provider")
-    if reported.cost is not None or tariff is None:
-        return usage._replace(cost=expected_cost if reported.cost is None else reported.cost)
-    cost, is_estimate = 0.0, False
-    for call, tokens in calls:
-        candidates = [tariff]
-        if call.model is not None:
-            known_tariff = tariffs_by_provider_name.get(call.model)
-            candidates = [known_tariff] if known_tariff else [tariff, *tariffs_by_provider_name.values()]
-        call_cost = max(compute_call_cost(tokens, candidate.prices) for candidate in candidates)
-        cost += call_cost.amount
-        is_estimate |= call_cost.is_assumed or call.has_estimated_counts() or call.model is not None
-    if is_estimate:
-        return usage._replace(cost=cost)
-    usage = usage._replace(cost=cost, is_estimate=False)
-    if tariff.registered_prices is None:
-        return usage._replace(cost_source="firm_price")
-    factor = _compute_price_factor(cost, [tokens for _, tokens in calls], tariff.registered_prices)
-    return usage._replace(cost_source="list_price", price_version=tariff.table_version, price_factor=factor)
+    reported, output_size = answer.usage, 0
+    if not (reported.input_tokens and reported.output_tokens):
+        reported.discard_placeholders(output_size := answer.get_output_size())
+    tokens = reported.count_tokens(expected_input_tokens, output_size // BYTES_PER_TOKEN)
+    input_tokens, cached_tokens, output_tokens = tokens.input_tokens, tokens.cached_tokens, tokens.output_tokens
+    calls, is_substituted = [(reported, tokens)], bool(reported.model)
+    for iteration in reported.iterations:
+        calls.append((iteration, tokens := iteration.count_tokens(0, 0)))
+        input_tokens, cached_tokens = input_tokens + tokens.input_tokens, cached_tokens + tokens.cached_tokens
+        output_tokens += tokens.output_tokens
+    cost, is_estimate, version, factor = 0.0, False, None, None
+    source: CostSource = "firm_price"
+    if reported.cost is not None:
+        cost, is_estimate, source = reported.cost, reported.is_estimate, "provider"
+    elif tariff is None:
+        cost, is_estimate = expected_cost, True
+    else:
+        for call, tokens in calls:
+            if call.model is None:
+                amount, is_assumed = compute_call_cost(tokens, tariff.prices)
+            else:
+                known_tariff, is_assumed = tariffs_by_provider_name.get(call.model), True
+                candidates = [known_tariff] if known_tariff else [tariff, *tariffs_by_provider_name.values()]
+                amount = max(compute_call_cost(tokens, candidate.prices).amount for candidate in candidates)
+            cost, is_estimate = cost + amount, is_estimate or is_assumed or call.has_estimated_counts()
+        if not is_estimate and tariff.registered_prices is not None:
+            source, version = "list_price", tariff.table_version
+            factor = _compute_price_factor(cost, [tokens for _, tokens in calls], tariff.registered_prices)
+    source = "estimate" if is_estimate else source
+    return Usage(input_tokens, cached_tokens, output_tokens, cost, is_estimate, source, version, factor, is_substituted)
 
 
 def _compute_price_factor(cost: float, calls: list[TokenUsage], registered_prices: Prices) -> float | None:

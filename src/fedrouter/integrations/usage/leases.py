@@ -21,6 +21,7 @@ _TOLERANCE_SHARE = 0.01
 _ROUNDING_SHARE = 1e-9
 _IDLE_RENEWAL_SECONDS = 30.0
 _REFUSAL_SECONDS = 1.0
+_MAX_CACHED_CALLER_COUNT = 16_384
 
 
 class Verdict(enum.IntEnum):
@@ -72,12 +73,14 @@ class Leases:
     def __init__(self) -> None:
         self.limits: Mapping[str, float] = {}
         self._accounts: dict[AccountKey, _Account] = {}
+        self._accounts_by_scopes: dict[tuple[str, tuple[str, ...]], dict[AccountKey, _Account]] = {}
         self._waiting: dict[Reservation, None] = {}
         self._month, self._poll_time = "", -math.inf
         self.is_urgent = False  # Some request waits for the next renewal.
 
     def set_limits(self, limits: Mapping[str, float]) -> None:
         self.limits, self._month = dict(limits), ""
+        self._accounts_by_scopes.clear()
         for (_, scope), account in self._accounts.items():
             if (limit := limits.get(scope, math.inf)) != account.limit:
                 account.cap = account.cap if limit > account.limit else 0.0
@@ -86,9 +89,12 @@ class Leases:
     def has_accounts(self) -> bool:
         return bool(self.limits or self._accounts)
 
-    def create_reservation(self, month: str, scopes: Collection[str], amount: float) -> Reservation:
-        keys = [(month, scope) for scope in scopes if scope in self.limits]
-        return Reservation({key: self._accounts.get(key) or self._add_account(key) for key in keys}, amount)
+    def create_reservation(self, month: str, scopes: tuple[str, ...], amount: float) -> Reservation:
+        if (accounts := self._accounts_by_scopes.get((month, scopes))) is None:
+            if len(self._accounts_by_scopes) >= _MAX_CACHED_CALLER_COUNT:
+                self._accounts_by_scopes.clear()
+            accounts = self._accounts_by_scopes[month, scopes] = self._find_accounts(month, scopes)
+        return Reservation(accounts, amount)
 
     def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
         """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
@@ -121,9 +127,10 @@ class Leases:
     def release_reservation(self, reservation: Reservation) -> None:
         self._waiting.pop(reservation, None)
         self._set_held(reservation, False)
-        self.is_urgent |= any(account.is_contended for account in reservation.accounts.values())
+        for account in reservation.accounts.values():
+            self.is_urgent |= account.is_contended
 
-    def add_cost(self, month: str, scopes: Collection[str], cost: float) -> None:
+    def add_cost(self, month: str, scopes: tuple[str, ...], cost: float) -> None:
         for account in self.create_reservation(month, scopes, cost).accounts.values():
             account.spent, account.demand = account.spent + cost, account.demand + cost
             account.highest_cost, account.is_changed = max(account.highest_cost, cost), True
@@ -135,7 +142,8 @@ class Leases:
                 key: entry for key, entry in self._accounts.items() if key[0] >= month or entry.open_count
             }
             self._month = month
-            self.create_reservation(month, self.limits, 0.0)
+            self._accounts_by_scopes.clear()
+            self._find_accounts(month, self.limits)
         for signal in signals:
             if account := self._accounts.get((signal.month, signal.scope)):
                 account.is_changed |= bool(signal.waiting_count) or signal.highest_cost > account.highest_cost
@@ -202,6 +210,10 @@ class Leases:
             elif reservation.is_held:
                 self._set_held(reservation, False)
                 self._waiting[reservation] = None
+
+    def _find_accounts(self, month: str, scopes: Collection[str]) -> dict[AccountKey, _Account]:
+        keys = [(month, scope) for scope in scopes if scope in self.limits]
+        return {key: self._accounts.get(key) or self._add_account(key) for key in keys}
 
     def _add_account(self, key: AccountKey) -> _Account:
         account = self._accounts[key] = _Account(self.limits[key[1]])

@@ -37,6 +37,7 @@ _FIRST_SYNC_TIMEOUT_SECONDS = 2.0
 _ADMISSION_INTERVAL_SECONDS = 0.05
 _ADMISSION_TIMEOUT_SECONDS = 60.0
 
+_process_id = os.getpid()  # Reading it for each call would cost 7 system calls a request.
 _logger = logging.getLogger(__name__)
 
 
@@ -61,8 +62,8 @@ class UsageRecorder:
         self._firm_limits: Mapping[str, float] = {}
         self._other_limits: Mapping[str, float] = {}
         self._active_writer: Writer | None = None
-        self._process_id, self._start_mutex = os.getpid(), threading.Lock()
-        self.budget_cost_weight = 0.0
+        self._process_id, self._start_mutex = _process_id, threading.Lock()
+        self.budget_cost_weight, self.has_budget = 0.0, False
         self.prices: Mapping[str, Prices] = {}
         self.highest_costs: dict[str, float] = {}
         self.periodic_callback: Callable[[bool], object] = lambda is_offline: None  # Called by the syncing thread.
@@ -74,17 +75,15 @@ class UsageRecorder:
 
     def set_budgets(self, limits: Mapping[str, float]) -> None:
         """Replace the ceilings of the scopes other than the firm's, in USD for each month."""
-        self._other_limits = dict(limits)
-        if (writer := self._active_writer) is not None and self._process_id == os.getpid():
+        self._other_limits, self.has_budget = dict(limits), bool(limits or self._firm_limits)
+        if (writer := self._active_writer) is not None and self._process_id == _process_id:
             with writer.mutex:
                 writer.leases.set_limits({**self._other_limits, **self._firm_limits})
 
-    def has_budget(self) -> bool:
-        return bool(self._firm_limits or self._other_limits)
-
     def start_syncing(self) -> Writer:
         """Every method calls this, because a forked worker has none of its parent's threads."""
-        self._leave_parent()
+        if self._process_id != _process_id:
+            self._leave_parent()
         return self._active_writer or self._start_writer()
 
     async def wait_until_started(self) -> None:
@@ -98,22 +97,23 @@ class UsageRecorder:
 
         This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
         """
-        if not self.has_budget():
+        if not self.has_budget:
             return None
         writer, start_time = self.start_syncing(), time.monotonic()
         with writer.mutex:
             reservation = writer.leases.create_reservation(get_month(time.time()), caller.list_scopes(), amount)
+            verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
+        attempt_index = 0
         try:
-            for attempt_index in range(2**31):
-                with writer.mutex:
-                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
-                if verdict is Verdict.GRANTED:
-                    break
+            while verdict is not Verdict.GRANTED:
                 self._check_admission(writer, reservation, attempt_index > 0, time.monotonic() - start_time)
                 if attempt_index % 2 or not writer.can_renew():
                     await asyncio.sleep(_ADMISSION_INTERVAL_SECONDS)
                 else:
                     await writer.wait_for_commit(writer.start_commit())
+                attempt_index += 1
+                with writer.mutex:
+                    verdict = writer.leases.request_reservation(reservation, time.monotonic(), not writer.can_renew())
         except BaseException:
             self.release_budget(reservation)
             raise
@@ -172,18 +172,23 @@ class UsageRecorder:
         with (writer := self.start_syncing()).mutex:
             writer.append_turns(logged_turns, other_turns)
 
+    def start_logging(self) -> None:
+        """Start what `wait_until_logged` waits for, so that another flush can overlap it."""
+        self.start_syncing().start_logging()
+
     async def wait_until_logged(self) -> None:
         await self.start_syncing().wait_until_logged()
 
     async def flush_records(self) -> None:
         """Wait until a shared store has all entries so far, or else the local log. No failure of either raises."""
-        writer = self.start_syncing()
-        if not self._store.is_shared or writer.is_offline or not await writer.wait_for_commit(writer.start_commit()):
-            await writer.wait_until_logged()
+        await self.start_syncing().flushes.add_item(None)
+
+    def is_flushing(self) -> bool:
+        return self.start_syncing().flushes.is_active()
 
     def close(self) -> None:
         """A later call starts another writer."""
-        if self._process_id == os.getpid():
+        if self._process_id == _process_id:
             with self._start_mutex:
                 if (writer := self._active_writer) is not None:
                     self._stop_event.set()
@@ -193,10 +198,10 @@ class UsageRecorder:
                     atexit.unregister(self.close)
 
     def _leave_parent(self) -> None:
-        if self._process_id != os.getpid():
+        if self._process_id != _process_id:
             if self._active_writer is not None:
                 self._active_writer.abandon_files()
-            self._active_writer, self._process_id, self._start_mutex = None, os.getpid(), threading.Lock()
+            self._active_writer, self._process_id, self._start_mutex = None, _process_id, threading.Lock()
 
     def _start_writer(self) -> Writer:
         with self._start_mutex:
@@ -302,3 +307,11 @@ class UsageRecorder:
         self._store.run(leases.update_controller, get_month(now), update_state)
         self.budget_cost_weight = state.get_cost_weight(budget)
         self._spent_point = state.month, recorded_cost + budget - state.spend
+
+
+def _update_process_id() -> None:
+    global _process_id
+    _process_id = os.getpid()
+
+
+os.register_at_fork(after_in_child=_update_process_id)

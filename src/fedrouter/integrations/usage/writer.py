@@ -1,5 +1,6 @@
 """One process's entries on their way to the local log and the firm store, and the renewal of its leases."""
 
+import asyncio
 import collections
 import contextlib
 import itertools
@@ -18,12 +19,14 @@ from fedrouter.firm_store import leases, usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.usage import Turn, UsageRecord, get_month
+from fedrouter.integrations.shared_step import SharedStep
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
 from fedrouter.integrations.usage.leases import Leases, Renewal
 from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, create_batch, ship_log
 from fedrouter.router.storage.record_log import REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT, RecordLog
 
 _HEARTBEAT_SECONDS = 1.5
+_MAX_LOG_DELAY_SECONDS = 0.02
 # Beyond this, the oldest entries leave the memory, and are read from the log once the store is back.
 _MAX_PENDING_COUNT = 200_000
 
@@ -57,7 +60,10 @@ class Writer:
         self._commits = RecordLog[None](
             "usage_store", self._commit_group, refusal_tick_count=tick_count, full_group_size=MAX_BATCH_SIZE
         )
-        self.wait_until_logged, self.abandon_files = self._log.wait_until_written, self._log.abandon_files
+        self.start_logging, self.wait_until_logged = self._log.submit_entries, self._log.wait_until_written
+        self.abandon_files = self._log.abandon_files
+        self.flushes = SharedStep[None](self._flush_entries)
+        self._log.is_flush_pending = self.flushes.is_filling
 
     def append_record(self, record: UsageRecord, is_open: bool = False) -> None:
         self._sequence += 1
@@ -133,6 +139,14 @@ class Writer:
                 self._store.run(usage.close_writer, self.writer_id)
                 is_closed = True
         self._log.close(should_delete=is_closed)
+
+    async def _flush_entries(self, _: object) -> None:
+        if self._store.is_shared and not self.is_offline:
+            # After a prompt commit the log does not need the entries, and writes them with its next ones.
+            timer = asyncio.get_running_loop().call_later(_MAX_LOG_DELAY_SECONDS, self.start_logging)
+            if await self.wait_for_commit(self.start_commit()):
+                return timer.cancel()
+        await self.wait_until_logged()
 
     def _commit_group(self, _: object) -> None:
         """A second attempt keeps one broken connection from passing for an outage."""

@@ -1,0 +1,96 @@
+"""The models that a firm can call under one table and one configuration, and what requests derive from them."""
+
+import functools
+import operator
+from collections.abc import Collection, Mapping
+
+from fedrouter.errors import NoEligibleModelError
+from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.pricing import TokenUsage, compute_call_cost
+from fedrouter.integrations.rules.capabilities import ModelSettings, select_fitting_models, select_supporting_models
+from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
+from fedrouter.integrations.rules.request_profile import RequestProfile
+from fedrouter.integrations.usage.costs import create_tariff
+from fedrouter.policy.table.routing_table import RoutingTable
+
+# The budget reserves this for an answer whose request sets no limit.
+_RESERVED_OUTPUT_TOKENS = 8192
+# Some clients send a huge limit to mean none. Reserving that would make every other request wait.
+_MAX_RESERVED_OUTPUT_TOKENS = 131_072
+_CACHE_SIZE = 1024
+_get_output_shape = operator.attrgetter("max_output_tokens", "answer_count", "service_tiers")
+_OutputShape = tuple[int, int, tuple[str, ...]]
+
+
+class ModelPool:
+    """`models` are in the table's pool, and have its limits and prices as defaults. `tariffs` also has the others."""
+
+    def __init__(
+        self, table: RoutingTable, models: Mapping[str, ModelSettings],
+        endpoints_by_model: Mapping[str, Collection[ModelEndpoint]],
+    ) -> None:  # fmt: skip
+        self.table, self.endpoints_by_model = table, endpoints_by_model
+        specs = {spec.name: spec for spec in table.header.models if spec.name in models}
+        self.models = {name: models[name].complete_from_pool(spec) for name, spec in specs.items()}
+        self.tariffs = {
+            name: tariff
+            for name, settings in models.items()
+            if (tariff := create_tariff(settings, specs.get(name) or ModelSpec(name), table.version))
+        }
+        self._names = frozenset(self.models)
+        self._unsupported_features = frozenset[str]().union(*(entry.unsupported for entry in self.models.values()))
+        self._get_supporting_models = functools.lru_cache(_CACHE_SIZE)(self._select_supporting_models)
+        self._get_limits = functools.lru_cache(_CACHE_SIZE)(self._list_limits)
+        self._get_dearest_models = functools.lru_cache(_CACHE_SIZE)(self._find_dearest_models)
+
+    def select_capable_models(
+        self, profile: RequestProfile, allowed_models: Collection[str] | None, providers: AllowedProviders
+    ) -> tuple[str, ...]:
+        """Return the allowed models that support the request's features and whose context holds it."""
+        names = self._names if allowed_models is None else self._names.intersection(allowed_models)
+        features = profile.features & self._unsupported_features
+        return select_fitting_models(*self._get_supporting_models(names, providers, features), profile)
+
+    def compute_max_cost(self, model: str, profile: RequestProfile) -> float:
+        """Return what the call can cost at the model's prices, or 0 without any."""
+        max_cost = 0.0
+        for output_tokens, tiers in self._get_limits(model, _get_output_shape(profile)):
+            usage = TokenUsage(profile.input_tokens, 0, output_tokens, service_tiers=tiers)
+            max_cost = max(max_cost, compute_call_cost(usage, self.tariffs[model].prices).amount)
+        return max_cost
+
+    def get_dearest_models(self, models: tuple[str, ...], profile: RequestProfile) -> Collection[str]:
+        """Return the one with the highest input price, and the one whose answer can cost most."""
+        return self._get_dearest_models(
+            models, (profile.max_output_tokens, profile.answer_count, profile.service_tiers)
+        )
+
+    def _select_supporting_models(
+        self, names: frozenset[str], providers: AllowedProviders, features: frozenset[str]
+    ) -> tuple[tuple[str, ...], tuple[float, ...]]:
+        models = {name: settings for name, settings in self.models.items() if name in names}
+        if providers is not None:
+            models = {
+                name: models[name] for name in models if select_endpoints(self.endpoints_by_model[name], providers)
+            }
+            if not models:
+                raise NoEligibleModelError("no allowed model has an endpoint at one of the client's allowed_providers")
+        return select_supporting_models(models, features)
+
+    def _list_limits(self, model: str, shape: _OutputShape) -> list[tuple[int, tuple[str, ...]]]:
+        """The provider may serve the request in the tier that it asks for, or in the standard one."""
+        if model not in self.tariffs:
+            return []
+        (max_output_tokens, answer_count, tiers), endpoints = shape, self.endpoints_by_model[model]
+        limits = max_output_tokens or _RESERVED_OUTPUT_TOKENS, *(entry.max_output_tokens for entry in endpoints)
+        output_tokens = min(answer_count * max(limits), _MAX_RESERVED_OUTPUT_TOKENS)
+        return [(output_tokens, entry) for entry in {(), tiers, *(entry.service_tiers for entry in endpoints)}]
+
+    def _find_dearest_models(self, models: tuple[str, ...], shape: _OutputShape) -> Collection[str]:
+        prices = {name: self.tariffs[name].prices for name in models if name in self.tariffs}
+
+        def compute_output_cost(name: str) -> float:
+            usages = (TokenUsage(0, 0, count, service_tiers=tiers) for count, tiers in self._list_limits(name, shape))
+            return max(compute_call_cost(usage, prices[name]).amount for usage in usages)
+
+        return {max(prices, key=key) for key in (lambda name: prices[name].input_price, compute_output_cost) if prices}
