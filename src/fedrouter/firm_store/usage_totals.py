@@ -69,7 +69,7 @@ _NO_LABELS = ("",) * (KEY_NAMES.index("outcome") - KEY_NAMES.index("client"))
 
 def sum_records(records: Iterable[UsageRecord]) -> list[UsageTotal]:
     """Return the monthly and daily totals. A call that reached no provider is in none."""
-    groups = collections.defaultdict[tuple[object, ...], list[Sequence[object]]](list)
+    groups: dict[tuple[object, ...], list[Sequence[object]]] = collections.defaultdict(list)
     for record in records:
         if record.outcome != "unsent":
             day, is_graded = get_day(record.time), record.quality is not None

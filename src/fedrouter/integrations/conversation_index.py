@@ -54,7 +54,7 @@ class ConversationIndex:
 
     def record_turn(self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0) -> None:
         """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
-        uptime, now, logged_turns, other_turns = time.monotonic(), time.time(), list[Turn](), list[Turn]()
+        uptime, now, logged_turns, other_turns = time.monotonic(), time.time(), [], []
         for key, token_count in token_counts.items():
             token_count = min(token_count, _HALF_WORD_MASK)
             if tag:

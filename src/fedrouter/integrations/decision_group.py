@@ -33,7 +33,8 @@ async def decide_group(node: Router, circuits: Circuits, usage: UsageRecorder, g
     embed_texts([request for _, request in pending])
     decisions: list[Decision] = []
     while pending:
-        entries, queries, probe_times_by_refusal_scope = [], [], dict[Scope, ProbeTimes]()
+        entries, queries = [], []
+        probe_times_by_refusal_scope: dict[Scope, ProbeTimes] = {}
         while pending:
             entries.append(entry := pending.popleft())
             if (probe_times := probe_times_by_refusal_scope.get(scope := entry[1].refusal_scope)) is None:

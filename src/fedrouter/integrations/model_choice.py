@@ -61,6 +61,13 @@ class ModelChoice:
     Only `allowed_providers` receive the request's text.
     """
 
+    __slots__ = (
+        "_capable_models", "_cost_weight", "_decision_time", "_may_add_model", "_options", "_owner", "_pool",
+        "_preferences", "_probe_times_by_scope", "_reasons", "_rejected_preferences", "_space", "_spare_endpoints",
+        "allowed_providers", "inline_embedder", "previous_turn", "profile", "query", "refusal_scope",
+        "refusals_by_model",
+    )  # fmt: skip
+
     _pool: ModelPool
     _capable_models: tuple[str, ...]
     _probe_times_by_scope: ProbeTimes

@@ -62,6 +62,11 @@ class RoutedRequest(ModelChoice):
     `conversation_tag` goes into the next request's PreviousTurn.
     """
 
+    __slots__ = (
+        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "caller", "conversation_tag",
+        "is_retry",
+    )  # fmt: skip
+
     def __init__(
         self, owner: TextRouter, api: Api, fields: Mapping[str, Any], options: RouteOptions, header_lines: bytes = b"",
         caller: Caller = Caller(),  # noqa: B008

@@ -15,11 +15,13 @@ from fedrouter.http.client.reply import HttpReply
 
 # After this time the host's next address is tried too (RFC 8305).
 _NEXT_ADDRESS_DELAY_SECONDS = 0.25
+# The transport writes a single buffer with less work, which pays for copying a body of this size.
+_MAX_COPIED_SIZE = 16 << 10
 
 
 def encode_headers(headers: Mapping[str, str]) -> bytes:
     """Return complete header lines. No name or value may contain a line break."""
-    return "".join([f"{name}: {value}\r\n" for name, value in headers.items()]).encode()
+    return "".join(map("%s: %s\r\n".__mod__, headers.items())).encode()
 
 
 class HttpClient:
@@ -40,7 +42,8 @@ class HttpClient:
     def post(self, header_lines: bytes, body: bytes, timeout_seconds: float, may_reuse: bool = True) -> HttpReply:
         """Start the request, so that the caller can work until it reads the reply."""
         loop, pools = asyncio.get_running_loop(), self._idle_connections_by_loop
-        parts = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body)), body
+        head = b"%b%bcontent-length: %d\r\n\r\n" % (self._head_start, header_lines, len(body))
+        parts = (head, body) if len(body) > _MAX_COPIED_SIZE else (head + body,)
         while may_reuse and (idle_connections := pools.get(loop)):
             if not (connection := idle_connections.popitem()[0]).is_closing():
                 connection.send_requests(parts, [reply := HttpReply(connection, timeout_seconds)])

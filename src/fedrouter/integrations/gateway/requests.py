@@ -170,7 +170,7 @@ def _remove_prompt(body: bytes, prompt: msgspec.Raw) -> bytes | None:
     end = len(body) - size + len(prefix)
     if (start := body.find(prefix, 0, end)) != body.rfind(prefix, 0, end):
         return None
-    return body[:start] + _PROMPT_PLACEHOLDER + body[start + size :].rstrip()
+    return body[:start] + _PROMPT_PLACEHOLDER + body[start + size : body.rindex(b"}") + 1]
 
 
 def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
