@@ -15,6 +15,13 @@ SHORT_TIMEOUT_SECONDS = 3.0
 # For transactions that move a table, or many rows.
 LONG_TIMEOUT_SECONDS = 20.0
 BARRIER_SLOT_COUNT = 256
+# SQL in the driver's format, and its parameters.
+Statement = tuple[str, tuple[object, ...]]
+
+
+def format_assertion(condition: str) -> str:
+    """Return an expression for PostgreSQL that fails its transaction unless `condition` holds."""
+    return f"1 / CAST({condition} AS INTEGER)"
 
 
 def define_barrier_table(metadata: MetaData) -> Table:

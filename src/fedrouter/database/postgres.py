@@ -8,7 +8,7 @@ import contextlib
 import random
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import Any, cast
 
 import psycopg
@@ -17,8 +17,15 @@ from sqlalchemy.engine import ExecutionContext
 from sqlalchemy.exc import DBAPIError, DisconnectionError, InterfaceError, InternalError, OperationalError
 from sqlalchemy.pool import ConnectionPoolEntry
 
-from fedrouter.database.interface import BARRIER_SLOT_COUNT, LockMode, StoreUnavailableError
+from fedrouter.database.interface import (
+    BARRIER_SLOT_COUNT,
+    LockMode,
+    Statement,
+    StoreUnavailableError,
+    format_assertion,
+)
 from fedrouter.database.postgres_connections import Deadline, PrimaryConnector
+from fedrouter.database.postgres_pipeline import run_pipeline
 
 POOL_SIZE = 16
 MAX_IDLE_SECONDS = 5.0
@@ -50,10 +57,10 @@ _ABANDONED_COMMIT_STATEMENT = f"{_TERMINATE_OVERDUE_STATEMENT} AND wait_event = 
 _OUTAGE_ERRORS = (OperationalError, InterfaceError, InternalError, psycopg.OperationalError)
 
 
-def _create_begin_statement(lock: LockMode, timeout_seconds: float, lock_name: str) -> str:
-    """Return the settings and the lock as one round trip. SET LOCAL also works behind a connection pooler."""
+def _get_settings(timeout_seconds: float) -> dict[str, str]:
+    """They are local to a transaction, which also works behind a connection pooler."""
     timeout_ms = round(1000 * timeout_seconds)
-    settings = {
+    return {
         "application_name": f"fedrouter timeout={timeout_ms}ms",
         "synchronous_commit": "on",
         "client_min_messages": "warning",
@@ -62,8 +69,34 @@ def _create_begin_statement(lock: LockMode, timeout_seconds: float, lock_name: s
         # Releases the locks of a process that is paused or cut off.
         "idle_in_transaction_session_timeout": f"{timeout_ms // 3}ms",
     }
-    lock_statement = _LOCK_STATEMENTS[lock].format(key=int.from_bytes(lock_name.encode()) % (2**63 - 25))
-    return "".join(f"SET LOCAL {name} = '{value}'; " for name, value in settings.items()) + lock_statement
+
+
+def _format_lock(lock: LockMode, lock_name: str) -> str:
+    return _LOCK_STATEMENTS[lock].format(key=int.from_bytes(lock_name.encode()) % (2**63 - 25))
+
+
+def _create_begin_statement(lock: LockMode, timeout_seconds: float, lock_name: str) -> str:
+    """Return the settings and the lock as one round trip."""
+    settings = "".join(f"SET LOCAL {name} = '{value}'; " for name, value in _get_settings(timeout_seconds).items())
+    return settings + _format_lock(lock, lock_name)
+
+
+def _enclose_script(
+    lock: LockMode, timeout_seconds: float, lock_name: str, statements: Sequence[Statement]
+) -> list[Statement]:
+    """Three statements come before `statements`. The barrier fails where `_write_barrier` would raise."""
+    settings = _get_settings(timeout_seconds)
+    clause = "RETURNING false" if lock == "read" else _ASYNCHRONOUS_STANDBY_CLAUSE
+    assertion = format_assertion("count(*) FILTER (WHERE is_unsafe IS NOT TRUE) = 1")
+    barrier = f"WITH barrier (is_unsafe) AS ({_BARRIER_STATEMENT} {clause}) SELECT {assertion} FROM barrier"
+    return [
+        ("BEGIN ISOLATION LEVEL READ COMMITTED", ()),
+        ("SELECT " + ", ".join(f"set_config('{name}', %s, true)" for name in settings), tuple(settings.values())),
+        (_format_lock(lock, lock_name) or "SELECT 1", ()),
+        *statements,
+        (barrier, (random.randrange(BARRIER_SLOT_COUNT),)),
+        ("COMMIT", ()),
+    ]
 
 
 def _get_driver_connection(connection: sqlalchemy.Connection) -> psycopg.Connection[Any]:
@@ -93,16 +126,17 @@ def _write_barrier(connection: sqlalchemy.Connection, lock: LockMode) -> None:
         )
 
 
-def _commit_transaction(connection: sqlalchemy.Connection) -> None:
+@contextlib.contextmanager
+def _check_commit(driver_connection: psycopg.Connection[Any]) -> Iterator[None]:
     """PostgreSQL reports success, with only a warning, if the wait for a standby is cancelled."""
-    driver_connection, warnings = _get_driver_connection(connection), []
+    warnings = []
 
     def record_warning(notice: psycopg.errors.Diagnostic) -> None:
         warnings.append(notice.message_primary)
 
     driver_connection.add_notice_handler(record_warning)
     try:
-        connection.commit()
+        yield
     finally:
         driver_connection.remove_notice_handler(record_warning)
     if warnings:
@@ -140,7 +174,7 @@ class PostgresDatabase:
     def __init__(self, url: str, url_name: str = "database_url") -> None:
         self._connector = PrimaryConnector(url, url_name)
         self._thread_state = threading.local()
-        self._engine = sqlalchemy.create_engine(
+        self.engine = sqlalchemy.create_engine(
             "postgresql+psycopg://",
             isolation_level="READ COMMITTED",
             pool_size=POOL_SIZE,
@@ -150,30 +184,62 @@ class PostgresDatabase:
             hide_parameters=True,
             use_native_hstore=False,
         )
-        _IdleConnectionCloser(self._engine)
-        sqlalchemy.event.listen(self._engine, "do_connect", self._open_connection)
-        sqlalchemy.event.listen(self._engine, "before_cursor_execute", _select_result_format, named=True)
+        _IdleConnectionCloser(self.engine)
+        sqlalchemy.event.listen(self.engine, "do_connect", self._open_connection)
+        sqlalchemy.event.listen(self.engine, "before_cursor_execute", _select_result_format, named=True)
 
     @contextlib.contextmanager
     def begin_transaction(
         self, lock: LockMode, timeout_seconds: float, lock_name: str = "fedround"
     ) -> Iterator[sqlalchemy.Connection]:
         """Raise StoreUnavailableError, with the outcome unknown, unless the commit is confirmed in time."""
+        with self._use_connection(timeout_seconds) as (connection, deadline):
+            try:
+                statement = _create_begin_statement(lock, timeout_seconds, lock_name)
+                self._start_transaction(connection, statement, deadline)
+                yield connection
+                _write_barrier(connection, lock)
+                with _check_commit(_get_driver_connection(connection)):
+                    connection.commit()
+            except DBAPIError as error:
+                if isinstance(error.orig, psycopg.errors.LockNotAvailable):
+                    connection.rollback()
+                    connection.exec_driver_sql(_EVICTION_STATEMENT)
+                raise
+
+    def try_script(
+        self, lock: LockMode, timeout_seconds: float, lock_name: str, statements: Sequence[Statement]
+    ) -> list[bytes | None] | None:
+        """Run `statements` as `begin_transaction` would, in one round trip, and return the first value of each.
+
+        After None, the outcome is unknown, and `begin_transaction` can show the cause.
+        """
+        with self._use_connection(timeout_seconds) as (connection, deadline):
+            deadline.watch_connection(driver_connection := _get_driver_connection(connection))
+            self._thread_state.endpoint = connection.info["endpoint"]
+            script = _enclose_script(lock, timeout_seconds, lock_name, statements)
+            try:
+                with _check_commit(driver_connection):
+                    if (values := run_pipeline(driver_connection.pgconn, script)) is not None:
+                        return values[3:-2]
+                    driver_connection.rollback()
+            except psycopg.Error:
+                connection.invalidate()
+                if deadline.has_expired:  # Otherwise the server may have closed a pooled connection long ago.
+                    raise
+        return None
+
+    def close(self) -> None:
+        self.engine.dispose()
+
+    @contextlib.contextmanager
+    def _use_connection(self, timeout_seconds: float) -> Iterator[tuple[sqlalchemy.Connection, Deadline]]:
         deadline = self._thread_state.deadline = Deadline(timeout_seconds)
         self._thread_state.endpoint = None
         try:
-            with self._engine.connect() as connection:
+            with self.engine.connect() as connection:
                 try:
-                    statement = _create_begin_statement(lock, timeout_seconds, lock_name)
-                    self._start_transaction(connection, statement, deadline)
-                    yield connection
-                    _write_barrier(connection, lock)
-                    _commit_transaction(connection)
-                except DBAPIError as error:
-                    if isinstance(error.orig, psycopg.errors.LockNotAvailable):
-                        connection.rollback()
-                        connection.exec_driver_sql(_EVICTION_STATEMENT)
-                    raise
+                    yield connection, deadline
                 finally:
                     self._release_connection(connection, deadline)
         except (DBAPIError, psycopg.Error) as error:
@@ -188,9 +254,6 @@ class PostgresDatabase:
             raise StoreUnavailableError(f"PostgreSQL is unavailable: {reason.partition(chr(10))[0]}") from None
         finally:
             deadline.cancel()
-
-    def close(self) -> None:
-        self._engine.dispose()
 
     def _open_connection(
         self, dialect: object, record: ConnectionPoolEntry, arguments: object, parameters: object
@@ -235,4 +298,4 @@ class PostgresDatabase:
         """Each pooled connection to a paused or deposed primary would cost another timeout."""
         if self._thread_state.endpoint is not None:
             self._connector.record_failure(self._thread_state.endpoint)
-            self._engine.dispose()
+            self.engine.dispose()

@@ -5,83 +5,58 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
 from sqlalchemy import Column, ColumnElement, Connection, Select, Table, Text, any_, bindparam, func, select, text
 from sqlalchemy.dialects import postgresql
 
+from fedrouter.database.interface import Statement
+
 # Few sizes keep SQLite's cache of prepared statements effective.
 _SQLITE_ROW_COUNTS = (1024, 256, 64, 16)
 _SQLITE_MAX_PARAMETER_COUNT = 32_766
-_ALL_NEW_CONDITION = "(SELECT count(*) FROM new_rows) = (SELECT count FROM expected)"
-# The driver's SQL and its parameters.
-Statement = tuple[str, tuple[object, ...]]
 
 
 class Insert(NamedTuple):
-    """Each row has the columns `names`, by default all. `clause` starts with ON CONFLICT."""
+    """The arguments of `insert_rows`."""
 
     table: Table
     rows: Sequence[Sequence[object]]
     clause: str
     names: Sequence[str] = ()
 
-    def list_statements(self, connection: Connection, condition: str = "true") -> list[Statement]:
-        """`condition` applies only in PostgreSQL."""
-        table, rows, clause = self[:3]
-        names, start = tuple(self.names) or _get_names(table), 0
-        statements: list[Statement] = []
-        if connection.dialect.name == "postgresql":
-            return [(_create_postgres_insert(table, names, clause, condition), (_encode_json(rows),))] * bool(rows)
-        while remaining_count := len(rows) - start:
-            max_count = min(remaining_count, _SQLITE_MAX_PARAMETER_COUNT // len(names))
-            count = next((count for count in _SQLITE_ROW_COUNTS if count <= max_count), max_count)
-            values = tuple(itertools.chain.from_iterable(rows[start : start + count]))
-            statements.append((_create_sqlite_insert(table, names, clause, count), values))
-            start += count
-        return statements
-
-    def run(self, connection: Connection) -> None:
-        for statement in self.list_statements(connection):
-            connection.exec_driver_sql(*statement)
+    def format_for_postgres(self) -> Statement:
+        return _create_postgres_insert(self.table, tuple(self.names), self.clause), (_encode_json(self.rows),)
 
 
 def insert_rows(
     connection: Connection, table: Table, rows: Sequence[Sequence[object]], clause: str, names: Sequence[str] = ()
 ) -> None:
-    Insert(table, rows, clause, names).run(connection)
-
-
-def insert_new_rows(
-    connection: Connection, table: Table, rows: Sequence[Sequence[object]],
-    earlier_statements: Sequence[Statement] = (),
-    list_later_inserts: Callable[[set[Any]], Iterable[Insert]] = lambda keys: (), may_assume_new: bool = True,
-) -> None:  # fmt: skip
-    """Run the `earlier_statements`, insert the new `rows`, and then run the later inserts for their keys.
-
-    The first column is the key, and no two rows share one. With `may_assume_new`, the later inserts are also listed
-    before anything has run, so that PostgreSQL needs only one round trip if all rows are new.
-    """
-    key, keys, insert = table.c[0], {row[0] for row in rows}, Insert(table, rows, "ON CONFLICT DO NOTHING")
+    """Each row has the columns `names`, by default all. `clause` starts with ON CONFLICT."""
     if rows and connection.dialect.name == "postgresql":
-        statements = [*earlier_statements, *insert.list_statements(connection)]
-        for later_insert in list_later_inserts(keys) if may_assume_new else ():
-            statements += later_insert.list_statements(connection, _ALL_NEW_CONDITION)
-        texts, values = zip(*statements, strict=True)
-        text = _combine_statements(texts, len(earlier_statements), key.name)
-        new_keys = set(connection.exec_driver_sql(text, (len(keys), *itertools.chain(*values))).one()[-1] or ())
-        if may_assume_new and len(new_keys) == len(keys):
-            return
-    else:
-        for statement in earlier_statements:
-            connection.exec_driver_sql(*statement)
-        # SQLite has only one writer.
-        new_keys = keys and keys - set(connection.scalars(select(key).where(is_in(connection, key, keys))))
-        insert.run(connection)
-    for later_insert in list_later_inserts(new_keys):
-        later_insert.run(connection)
+        connection.exec_driver_sql(*Insert(table, rows, clause, names).format_for_postgres())
+        return
+    names, start = tuple(names or table.c.keys()), 0
+    while remaining_count := len(rows) - start:
+        max_count = min(remaining_count, _SQLITE_MAX_PARAMETER_COUNT // len(names))
+        count = next((count for count in _SQLITE_ROW_COUNTS if count <= max_count), max_count)
+        values = tuple(itertools.chain.from_iterable(rows[start : start + count]))
+        connection.exec_driver_sql(_create_sqlite_insert(table, names, clause, count), values)
+        start += count
+
+
+def insert_new_rows(connection: Connection, table: Table, rows: Sequence[Sequence[object]]) -> set[object]:
+    """Return the keys that were new. The first column is the key, and no two rows share one."""
+    key = table.c[0]
+    if connection.dialect.name == "postgresql":
+        insert = Insert(table, rows, f"ON CONFLICT DO NOTHING RETURNING {key.name}")
+        return set(connection.exec_driver_sql(*insert.format_for_postgres()).scalars().all())
+    keys = {row[0] for row in rows}  # SQLite has only one writer.
+    keys -= set(connection.scalars(select(key).where(is_in(connection, key, keys))))
+    insert_rows(connection, table, rows, "ON CONFLICT DO NOTHING")
+    return keys
 
 
 def select_rows(connection: Connection, statement: Select[Any]) -> Sequence[Sequence[Any]]:
@@ -131,28 +106,11 @@ def convert_to_signed(digests: Iterable[int]) -> list[int]:
 
 
 @functools.cache
-def _get_names(table: Table) -> tuple[str, ...]:
-    return tuple(table.c.keys())
-
-
-@functools.cache
-def _create_postgres_insert(table: Table, names: tuple[str, ...], clause: str, condition: str) -> str:
+def _create_postgres_insert(table: Table, names: tuple[str, ...], clause: str) -> str:
+    names = names or tuple(table.c.keys())
     values = (f"CAST(value ->> {index} AS {_get_postgres_type(table.c[name])})" for index, name in enumerate(names))
-    source = f"SELECT {', '.join(values)} FROM jsonb_array_elements(CAST(%s AS jsonb)) WHERE {condition}"
+    source = f"SELECT {', '.join(values)} FROM jsonb_array_elements(CAST(%s AS jsonb))"
     return f"INSERT INTO {table.name} ({', '.join(map(_quote, names))}) {source} {clause}"
-
-
-@functools.cache
-def _combine_statements(texts: tuple[str, ...], main_index: int, key_name: str) -> str:
-    """The result ends with the keys that the main insert has added. Its other columns fix the order of the locks."""
-    names = ["new_rows" if index == main_index else f"part_{index}" for index in range(len(texts))]
-    parts = [
-        f"{name} AS ({text} RETURNING {key_name if name == 'new_rows' else 1})"
-        for name, text in zip(names, texts, strict=True)
-    ]
-    counts = "".join(f"(SELECT count(*) FROM {name}), " for name in names)
-    keys = f"(SELECT json_agg({key_name}) FROM new_rows)"
-    return f"WITH expected AS (SELECT %s AS count), {', '.join(parts)} SELECT {counts}{keys}"
 
 
 @functools.cache

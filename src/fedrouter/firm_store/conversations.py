@@ -2,11 +2,12 @@
 
 from collections.abc import Collection, Sequence
 
+import msgspec
 from msgspec.structs import astuple
-from sqlalchemy import BigInteger, Column, Connection, Double, Table, Text, delete, select
+from sqlalchemy import BigInteger, Column, Connection, Double, Engine, Table, Text, delete, select
 
 from fedrouter.firm_store import bulk
-from fedrouter.firm_store.topic import Topic
+from fedrouter.firm_store.topic import Script, Topic
 from fedrouter.formats.usage import Turn
 
 TOPIC = Topic("conversations")
@@ -28,11 +29,16 @@ _REPLACE_OLDER = (
     bulk.format_upsert(turns, bulk.format_replacements(turns.c.keys()[1:]))
     + f" WHERE excluded.time >= {turns.name}.time"
 )
+_LOOKUP = (
+    f"SELECT json_agg(json_build_array({', '.join(turns.c.keys())})) FROM {turns.name} "
+    "WHERE key = ANY(CAST(%s AS BIGINT[]))"
+)
+_decode_turns = msgspec.json.Decoder(list[Turn]).decode
 
 
 @TOPIC.procedure("shared")
 def add_turns(connection: Connection, new_turns: Sequence[Turn]) -> None:
-    create_turn_insert(new_turns).run(connection)
+    bulk.insert_rows(connection, *create_turn_insert(new_turns))
 
 
 def create_turn_insert(new_turns: Sequence[Turn]) -> bulk.Insert:
@@ -44,6 +50,16 @@ def create_turn_insert(new_turns: Sequence[Turn]) -> bulk.Insert:
 def find_turns(connection: Connection, keys: Collection[int]) -> dict[int, Turn]:
     rows = connection.execute(select(turns).where(bulk.is_in(connection, turns.c.key, keys)))
     return {row[0]: Turn(*row) for row in rows.all()}
+
+
+def _create_lookup_script(engine: Engine, keys: Collection[int]) -> Script[dict[int, Turn]]:
+    def read_result(values: list[bytes | None]) -> dict[int, Turn]:
+        return {turn.key: turn for turn in _decode_turns(values[0] or b"[]")}
+
+    return Script([(_LOOKUP, ("{" + ",".join(map(str, keys)) + "}",))], read_result)
+
+
+find_turns.create_script = _create_lookup_script
 
 
 def delete_expired_turns(connection: Connection, now: float, max_count: int) -> int:

@@ -7,7 +7,7 @@ import weakref
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
-from typing import ParamSpec, Self, TypeVar
+from typing import TYPE_CHECKING, ParamSpec, Self, TypeVar, cast
 
 from sqlalchemy.exc import ProgrammingError
 
@@ -23,6 +23,9 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.firm_store.schema import prepare_topic
 from fedrouter.firm_store.topic import Procedure, Topic
 from fedrouter.formats.credentials import Credentials
+
+if TYPE_CHECKING:
+    from fedrouter.database.postgres import PostgresDatabase
 
 __all__ = ["SHARED_MARKER_NAME", "STORE_FILE_NAME", "FirmStore", "StoreUnavailableError"]
 
@@ -148,7 +151,14 @@ class FirmStore:
         self, deadline: float, target: Procedure[Parameters, ResultT], /, *args: Parameters.args,
         **kwargs: Parameters.kwargs,
     ) -> ResultT:  # fmt: skip
-        timeout_seconds = _get_remaining_seconds(deadline + self._prepare_topic(target.topic, deadline))
+        deadline += self._prepare_topic(target.topic, deadline)
+        if target.create_script is not None and self.is_shared:
+            database = cast("PostgresDatabase", self._database)
+            if (script := target.create_script(database.engine, *args, **kwargs)) is not None:
+                timeout_seconds = _get_remaining_seconds(deadline)
+                if values := database.try_script(target.lock, timeout_seconds, target.topic.name, script.statements):
+                    return script.read_result(values)
+        timeout_seconds = _get_remaining_seconds(deadline)
         try:
             with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
                 return target(connection, *args, **kwargs)

@@ -4,6 +4,7 @@ import weakref
 
 from sqlalchemy import Connection, Engine
 
+from fedrouter.database.interface import Statement, format_assertion
 from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.formats.erasure_log import ErasedSet
 
@@ -19,3 +20,9 @@ def get_erased_set(connection: Connection) -> ErasedSet:
         entries = load_erasures(connection)
         _cache[connection.engine] = len(entries), (erased_set := ErasedSet(entries))
     return erased_set
+
+
+def assume_erased_set(engine: Engine) -> tuple[ErasedSet, Statement]:
+    """Return the last result of `get_erased_set`, and a statement for a script that fails unless that is current."""
+    count, erased_set = _cache.get(engine, _NO_ERASURES)
+    return erased_set, (f"SELECT {format_assertion('count(*) = %s')} FROM erasures", (count,))

@@ -1,15 +1,15 @@
 """How a module declares its part of the firm store."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import Concatenate, Generic, ParamSpec, TypeVar
+from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 
-from sqlalchemy import Connection, MetaData, Table
+from sqlalchemy import Connection, Engine, MetaData, Table
 from sqlalchemy.dialects import postgresql, sqlite
 
-from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode
+from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
 
-__all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Topic", "create_insert"]
+__all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Script", "Topic", "create_insert"]
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
@@ -34,14 +34,26 @@ class Topic:
         return lambda function: Procedure(self, function, lock, timeout_seconds)
 
 
-@dataclass(frozen=True)
+class Script(NamedTuple, Generic[ResultT]):
+    """A procedure's statements for PostgreSQL. `read_result` gets the first value of each, as text."""
+
+    statements: Sequence[Statement]
+    read_result: Callable[[list[bytes | None]], ResultT]
+
+
+@dataclass(eq=False)
 class Procedure(Generic[Parameters, ResultT]):
-    """What `FirmStore.run` takes. Another procedure may call it directly, with its own connection."""
+    """What `FirmStore.run` takes. Another procedure may call it directly, with its own connection.
+
+    A procedure that a request waits for also has `create_script`, whose statements take one round trip and need no
+    result in between. If they fail, as they must on a wrong assumption, or if there are none, `function` runs.
+    """
 
     topic: Topic
     function: Callable[Concatenate[Connection, Parameters], ResultT]
     lock: LockMode
     timeout_seconds: float
+    create_script: Callable[Concatenate[Engine, Parameters], Script[ResultT] | None] | None = None
 
     def __call__(self, connection: Connection, /, *args: Parameters.args, **kwargs: Parameters.kwargs) -> ResultT:
         return self.function(connection, *args, **kwargs)

@@ -7,7 +7,7 @@ insert of a decision ID adds to the sums. See journal/usage-in-the-store.md.
 import collections
 import time
 import zlib
-from collections.abc import Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from sqlalchemy import (
     ColumnElement,
     Connection,
     Double,
+    Engine,
     Executable,
     Index,
     Table,
@@ -32,10 +33,12 @@ from sqlalchemy import (
     update,
 )
 
+from fedrouter.database.interface import Statement
 from fedrouter.firm_store import bulk, conversations, erasures
-from fedrouter.firm_store.erasure_filter import get_erased_set
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.firm_store.erasure_filter import assume_erased_set, get_erased_set
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Script, Topic, create_insert
 from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import Caller, Turn, UsageRecord, get_month
 
@@ -157,34 +160,60 @@ class Batch(NamedTuple):
     records: Sequence[UsageRecord]
     turns: Sequence[Turn]
 
+    def get_shard(self) -> int:
+        return zlib.crc32(self.writer_id.encode()) % _SHARD_COUNT
+
 
 @TOPIC.procedure("shared")
 def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: int, is_complete: bool) -> None:
-    heartbeat = _HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence, int(is_complete))
-    add_batch(connection, batch, [heartbeat])
+    connection.exec_driver_sql(
+        _HEARTBEATS[connection.dialect.name], (batch.writer_id, node, sequence, int(is_complete))
+    )
+    add_batch(connection, batch)
+
+
+def _create_batch_script(
+    engine: Engine, batch: Batch, node: str, sequence: int, is_complete: bool
+) -> Script[None] | None:
+    """It assumes that all records are new, and that there is no new erasure."""
+    if any(record.quality is not None for record in batch.records):
+        return None
+    erased_set, assertion = assume_erased_set(engine)
+    records_by_id = _index_records(batch.records, lambda: erased_set)
+    new_totals = sum_records(records_by_id.values())
+    inserts = (
+        conversations.create_turn_insert(batch.turns),
+        bulk.Insert(records, _list_rows(records_by_id), ""),
+        _create_spend_insert(batch.writer_id, new_totals, records_by_id.values()),
+        _create_totals_insert(new_totals, batch.get_shard()),
+    )
+    statements: list[Statement] = [(_HEARTBEATS["postgresql"], (batch.writer_id, node, sequence, int(is_complete)))]
+    statements += [assertion] * _has_labels(batch.records)
+    return Script([*statements, *(insert.format_for_postgres() for insert in inserts if insert.rows)], lambda _: None)
+
+
+add_live_batch.create_script = _create_batch_script
 
 
 @TOPIC.procedure("shared")
-def add_batch(connection: Connection, batch: Batch, earlier_statements: Sequence[bulk.Statement] = ()) -> None:
+def add_batch(connection: Connection, batch: Batch) -> None:
     """Of several records with one ID, the first counts."""
-
-    def list_sum_inserts(new_ids: Collection[str]) -> list[bulk.Insert]:
-        new_records = [record for key, record in records_by_id.items() if key in new_ids]
-        spend_insert = _create_spend_insert(batch.writer_id, new_totals := sum_records(new_records), new_records)
-        if grades:
-            new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
-        return [spend_insert, _create_totals_insert(new_totals, zlib.crc32(batch.writer_id.encode()) % _SHARD_COUNT)]
-
-    records_by_id = _index_records(connection, batch.records)
-    grades = {record.decision_id: record.quality for record in batch.records if record.quality is not None}
-    statements = [*earlier_statements, *conversations.create_turn_insert(batch.turns).list_statements(connection)]
-    bulk.insert_new_rows(connection, records, _list_rows(records_by_id), statements, list_sum_inserts, not grades)
+    conversations.add_turns(connection, batch.turns)
+    if not batch.records:
+        return
+    new_totals = sum_records(new_records := insert_records(connection, batch.records))
+    bulk.insert_rows(connection, *_create_spend_insert(batch.writer_id, new_totals, new_records))
+    if grades := {record.decision_id: record.quality for record in batch.records if record.quality is not None}:
+        new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
+    add_totals(connection, new_totals, batch.get_shard())
 
 
 @TOPIC.procedure("shared")
-def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> None:
-    """This adds to no sum."""
-    bulk.insert_rows(connection, records, _list_rows(_index_records(connection, batch)), "ON CONFLICT DO NOTHING")
+def insert_records(connection: Connection, batch: Sequence[UsageRecord]) -> list[UsageRecord]:
+    """Return those that were new, as stored. This adds to no sum."""
+    records_by_id = _index_records(batch, lambda: get_erased_set(connection))
+    new_ids = bulk.insert_new_rows(connection, records, _list_rows(records_by_id))
+    return [record for key, record in records_by_id.items() if key in new_ids]
 
 
 def _list_rows(records_by_id: Mapping[str, UsageRecord]) -> list[Sequence[object]]:
@@ -192,20 +221,24 @@ def _list_rows(records_by_id: Mapping[str, UsageRecord]) -> list[Sequence[object
     return [astuple(records_by_id[key]) for key in sorted(records_by_id)]
 
 
-def _index_records(connection: Connection, batch: Sequence[UsageRecord]) -> dict[str, UsageRecord]:
+def _has_labels(batch: Sequence[UsageRecord]) -> bool:
+    return any(record.client or record.matter for record in batch)
+
+
+def _index_records(batch: Sequence[UsageRecord], get_erasures: Callable[[], ErasedSet]) -> dict[str, UsageRecord]:
     """Return the first record with each ID, without erased labels."""
-    if any(record.client or record.matter for record in batch) and (erased_set := get_erased_set(connection)):
+    if _has_labels(batch) and (erased_set := get_erasures()):
         batch = [record.remove_erased_labels(erased_set) for record in batch]
     return {record.decision_id: record for record in reversed(batch)}
 
 
 def add_totals(connection: Connection, additions: Sequence[UsageTotal], shard: int = 0) -> None:
     """No two `additions` have the same keys."""
-    _create_totals_insert(additions, shard).run(connection)
+    bulk.insert_rows(connection, *_create_totals_insert(additions, shard))
 
 
 def add_spend(connection: Connection, writer_id: str, additions: Iterable[UsageTotal]) -> None:
-    _create_spend_insert(writer_id, additions, ()).run(connection)
+    bulk.insert_rows(connection, *_create_spend_insert(writer_id, additions, ()))
 
 
 def _create_totals_insert(additions: Sequence[UsageTotal], shard: int) -> bulk.Insert:
@@ -309,7 +342,7 @@ def sum_missing_records(
     connection: Connection, statement: Executable, local_records: Sequence[UsageRecord]
 ) -> tuple[list[Sequence[Any]], list[UsageTotal]]:
     """Return the rows of `statement`, and the totals of those `local_records` that the store lacked when it ran."""
-    missing_records = _index_records(connection, local_records)
+    missing_records = _index_records(local_records, lambda: get_erased_set(connection))
     while True:
         stored_ids = {record.decision_id for record in find_records(connection, missing_records)}
         rows: list[Sequence[Any]] = list(connection.execute(statement).all())
