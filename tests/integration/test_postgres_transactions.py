@@ -56,6 +56,16 @@ def run_statement(database, statement, lock="read", timeout_seconds=LONG_TIMEOUT
         return result.scalars().all() if result.returns_rows else None
 
 
+def run_script(database, statement, lock="read", timeout_seconds=LONG_TIMEOUT_SECONDS):
+    """Like `FirmStore.run`. `statement` returns at most one integer."""
+    if (values := database.try_script(lock, timeout_seconds, "fedround", [(statement, ())])) is None:
+        return run_statement(database, statement, lock, timeout_seconds)
+    return values[0] and [int(values[0])]
+
+
+in_both_forms = pytest.mark.parametrize("run_statement", [run_statement, run_script])
+
+
 @contextlib.contextmanager
 def require_absent_standby(server, url):
     """Put the server in the state of a primary that is deposed, or cut off from both standbys."""
@@ -85,7 +95,8 @@ def pause_processes(processes):
         send_signal(processes, signal.SIGCONT)
 
 
-def test_read_of_an_unreplicated_row_is_not_reported(server, url, database):
+@in_both_forms
+def test_read_of_an_unreplicated_row_is_not_reported(run_statement, server, url, database):
     with require_absent_standby(server, url):
         server.execute_statement("INSERT INTO records VALUES (1)", url.rpartition("/")[2])
         with pytest.raises(StoreUnavailableError, match="timeout_seconds=1 passed"):
@@ -93,7 +104,8 @@ def test_read_of_an_unreplicated_row_is_not_reported(server, url, database):
     assert run_statement(database, "SELECT record_id FROM records") == [1]
 
 
-def test_cancelled_replication_wait_is_not_a_success(server, url):
+@in_both_forms
+def test_cancelled_replication_wait_is_not_a_success(run_statement, server, url):
     # The URL's own options must not silence the warning or skip the wait.
     database = PostgresDatabase(url + "?options=-cclient_min_messages%3Derror%20-csynchronous_commit%3Doff")
     with contextlib.closing(database), ThreadPoolExecutor() as executor, require_absent_standby(server, url):
@@ -103,7 +115,8 @@ def test_cancelled_replication_wait_is_not_a_success(server, url):
             future.result()
 
 
-def test_commits_that_time_out_without_a_standby_do_not_accumulate_backends(server, url, database):
+@in_both_forms
+def test_commits_that_time_out_without_a_standby_do_not_accumulate_backends(run_statement, server, url, database):
     with require_absent_standby(server, url):
         for _ in range(8):
             with pytest.raises(StoreUnavailableError):
@@ -112,7 +125,8 @@ def test_commits_that_time_out_without_a_standby_do_not_accumulate_backends(serv
     assert run_statement(database, "SELECT 1") == [1]
 
 
-def test_deadline_ends_a_transaction_on_a_paused_server(server, database):
+@in_both_forms
+def test_deadline_ends_a_transaction_on_a_paused_server(run_statement, server, database):
     run_statement(database, "SELECT 1")
     with pause_processes(find_server_processes(server.data_path)), pytest.raises(StoreUnavailableError):
         run_statement(database, "SELECT 1", timeout_seconds=0.5)
@@ -191,7 +205,8 @@ def test_lock_holder_within_its_deadline_is_not_evicted(url, database):
         assert run_statement(other_database, "SELECT count(*) FROM records", "exclusive") == [2]
 
 
-def test_closed_pooled_connection_is_replaced_without_an_error(server, database):
+@in_both_forms
+def test_closed_pooled_connection_is_replaced_without_an_error(run_statement, server, database):
     [backend_pid] = run_statement(database, "SELECT pg_backend_pid()")
     server.execute_statement(f"SELECT pg_terminate_backend({backend_pid}, 30000)")
     assert run_statement(database, "SELECT pg_backend_pid()") != [backend_pid]
@@ -217,6 +232,23 @@ def test_error_in_the_body_rolls_back_and_passes_through(database):
     assert run_statement(database, "SELECT count(*) FROM records") == [0]
 
 
+def test_scripts_hold_their_lock_and_roll_back_on_failure_behind_a_pooler(url, tmp_path):
+    def try_script(*texts):
+        statements = [(text, ()) for text in texts]
+        return database.try_script("exclusive", LONG_TIMEOUT_SECONDS, "fedround", statements)
+
+    def insert_record(_):
+        insert = "INSERT INTO records SELECT count(*) FROM records"
+        assert try_script(insert, "SELECT 1 / 0") is None
+        return int(try_script(insert, "SELECT count(*) FROM records")[1])
+
+    with run_pooler(url, tmp_path) as pooler_url, contextlib.closing(PostgresDatabase(pooler_url)) as database:
+        with ThreadPoolExecutor(6) as executor:
+            assert sorted(executor.map(insert_record, range(60))) == list(range(1, 61))
+        large_statement = "SELECT length(%s)", ("a" * (32 << 20),)
+        assert database.try_script("read", LONG_TIMEOUT_SECONDS, "fedround", [large_statement]) == [b"%d" % (32 << 20)]
+
+
 def test_transactions_work_behind_a_pooler_in_transaction_mode(url, tmp_path):
     def insert_record(_):
         with database.begin_transaction("exclusive", LONG_TIMEOUT_SECONDS) as connection:
@@ -238,7 +270,10 @@ def test_transactions_work_behind_a_pooler_in_transaction_mode(url, tmp_path):
         ("replication=database&application_name=subscriber", False),
     ],
 )
-def test_write_is_refused_beside_a_standby_that_no_commit_waits_for(server, database, sender_options, is_refused):
+@in_both_forms
+def test_write_is_refused_beside_a_standby_that_no_commit_waits_for(
+    run_statement, server, database, sender_options, is_refused
+):
     insert_record = functools.partial(run_statement, database, "INSERT INTO records VALUES (1)", "shared")
     with psycopg.connect(f"postgresql://postgres@127.0.0.1:{server.port}/postgres?{sender_options}", autocommit=True):
         wait_until(lambda: server.execute_statement("SELECT 1 FROM pg_stat_replication"))

@@ -369,11 +369,12 @@ def test_failure_of_a_handler_reveals_nothing_and_keeps_the_connection(caplog):
     assert b"secret" not in client.output and "secret" not in caplog.text
 
 
-def test_head_with_another_length_is_not_parsed_again_but_is_checked():
+@pytest.mark.parametrize("last_body", [b"", b"a" * 1001], ids=["head", "whole"])
+def test_head_with_another_length_is_not_parsed_again_but_is_checked(last_body):
     client, template = Client(), b"POST /echo HTTP/1.1\r\nHost: a\r\nContent-Length: %d\r\nX: y\r\n\r\n%b"
     client.send(template % (1, b"a"))
     client.state.application.resolve_endpoint = None
-    client.send(template % (3, b"abc"), template % (0, b""), template % (1001, b""))
+    client.send(template % (3, b"abc"), template % (0, b""), template % (1001, last_body))
     assert client.get_replies()[:3] == [(200, b"a"), (200, b"abc"), (200, b"")]
     assert client.get_statuses()[3:] == [413]
 

@@ -96,16 +96,20 @@ class ServerState:
         self.is_stopping = False
 
     def find_similar_head(self, data: bytes, head_size: int) -> CachedHead | None:
-        """Return the accepted head that differs from that of `data` only in its Content-Length, with the new length."""
+        """Return the accepted head that differs from that of `data` only in its Content-Length, with the new length.
+
+        The caller checks that length.
+        """
         if (match := _search_length(data, 0, head_size)) is None:
             return None
         start, end = match.span(1)
         if (entry := self._heads_by_template.get((data[:start], data[end:head_size]))) is None:
             return None
         (head, endpoint), length = entry, int(match[1])
-        if length > endpoint.max_body_size:
-            return None
-        return endpoint.handle, msgspec.structs.replace(head, content_length=length), length, endpoint
+        cached = endpoint.handle, msgspec.structs.replace(head, content_length=length), length, endpoint
+        if len(self.cached_heads) < _MAX_CACHED_HEAD_COUNT and length <= endpoint.max_body_size:
+            self.cached_heads[data[:head_size]] = cached
+        return cached
 
     def clear_heads(self) -> None:
         self.cached_heads.clear()

@@ -69,7 +69,9 @@ class HttpProtocol(asyncio.Protocol):
             cached = state.cached_heads.get(data[: (head_size := self._head_size)])
             if cached is None:
                 self._head_size = head_size = data.find(b"\r\n\r\n") + 4
-                cached = state.cached_heads.get(data[:head_size]) or state.find_similar_head(data, head_size)
+                if (cached := state.cached_heads.get(data[:head_size])) is None:
+                    similar = state.find_similar_head(data, head_size)
+                    cached = similar if similar and similar[2] <= similar[3].max_body_size else None
             if cached is not None and cached[2] == len(data) - head_size:
                 self._endpoint = cached[3]
                 self._deadline = state.seconds + state.limits.idle_timeout_seconds
@@ -279,6 +281,7 @@ class HttpProtocol(asyncio.Protocol):
             _, self._head, _, self._endpoint = cached
         elif similar := state.find_similar_head(head_bytes, len(head_bytes)):
             _, self._head, _, self._endpoint = similar
+            self._check_body_size(self._head.content_length)
             state.cache_head(head_bytes, self._head, self._endpoint)
         else:
             self._head = RequestParser().parse_head(head_bytes)
