@@ -132,8 +132,8 @@ class DescribedLogSource(LogSource, Protocol):
         """Return each kind of label that has exclusions, and whether a row needs such a label to be released."""
         ...
 
-    def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
-        """Yield the queries of those rows, so that the ledger can retire their sums."""
+    def read_excluded_queries(self, embedding_space: EmbeddingSpace, is_new: bool = False) -> Iterator[ExcludedQueries]:
+        """Yield the queries of those rows, or with `is_new` of the latest read's, so that their sums can retire."""
         ...
 
     def read_in_two_spaces(

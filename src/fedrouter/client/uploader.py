@@ -223,17 +223,20 @@ def _prepare_upload(
     else:
         if approved_digest is None:
             _check_embedder_consent(session, header, settings)
-        with update_ledger(session.store, source) as ledger:
+
+        def prepare_bytes(ledger: Ledger) -> tuple[LedgerHeader, PreparedUpload]:
             summary, statistics = create_round_summary(session, ledger, source, settings)
             _check_approval(summary, approved_digest)
-            prepared = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
-            header = ledger.header
-            header.append_release(
+            upload = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
+            ledger.header.append_release(
                 "upload",
-                round_id=prepared.round_id,
-                upload_digest=prepared.digest,
+                round_id=upload.round_id,
+                upload_digest=upload.digest,
                 exclusion_digest=_compute_exclusion_digest(source, settings),
             )
+            return ledger.header, upload
+
+        header, prepared = update_ledger(session.store, source, prepare_bytes)
         session.store.save_upload(prepared.sequence, prepared.content)
         # No backup can repeat a first upload, and a shared store needs no backup.
         is_repeatable = prepared.sequence > 1 and not session.store.is_shared

@@ -1,5 +1,7 @@
 """An exact index from the 64-bit keys of one of the ledger's identifier tables to their queries."""
 
+from collections.abc import Callable
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -29,6 +31,13 @@ class KeyIndex:
     def add_keys(self, keys: Array, queries: Array) -> None:
         records = self._records.extend(len(keys))
         records["hash"], records["query"] = keys, queries
+
+
+def create_key_filter(keys: Array) -> Callable[[Array], NDArray[np.bool_]]:
+    """Return `np.isin` with the hashes `keys`. It sorts nothing, and any thread may call it."""
+    slots, keys = np.full(4 * len(keys) + 1024, NO_INDEX, np.int32), np.ascontiguousarray(keys)
+    _find_records(slots, keys, 0, keys[:0])
+    return lambda values: _find_records(slots, keys, len(keys), np.ascontiguousarray(values)) != NO_INDEX
 
 
 def extend_keys(keys: Array, values: Array) -> NDArray[np.uint64]:

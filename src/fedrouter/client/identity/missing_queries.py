@@ -7,28 +7,37 @@ of them each has one missing query far nearer than any other, a search at any di
 journal/query-identity.md.
 """
 
+from collections.abc import Callable
 from concurrent.futures import Executor
 
 import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.signature_search import MIN_DISTANCE_RATIO, PartitionedSignatures, compute_distance
-from fedrouter.client.ledger.state import NO_INDEX
+from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
 # About cosine 0.99. The eight half words find every signature within 7 bits.
 MAX_MISSING_DISTANCE = 12
-_MAX_CANDIDATE_COUNT = 64
+_MAX_CANDIDATE_COUNT, _MAX_FILTERED_COUNT = 64, 4096
 _HALF_WORD_SIZE = np.uint64(32)
+_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _SAMPLE_SIZE, _MIN_COPY_SHARE = 16, 0.125
 
 
 class MissingQueries:
     """The queries that `is_missing` marks. The caller may clear entries of that array."""
 
-    def __init__(self, known: NDArray[np.uint64], is_missing: NDArray[np.bool_], executor: Executor | None) -> None:
-        self._known, self._is_missing, self._executor = known, is_missing, executor
+    def __init__(
+        self,
+        known: NDArray[np.uint64],
+        is_missing: NDArray[np.bool_],
+        executor: Executor | None,
+        ledger: Ledger | None = None,
+    ) -> None:
+        """With the `ledger` of `known`, `match_rows` also considers the queries that it has not loaded."""
+        self._known, self._is_missing, self._executor, self._ledger = known, is_missing, executor, ledger or Ledger()
         query_indices = np.flatnonzero(is_missing)
         # Per half word of a signature, the sorted values of (half word, query index).
         self._entries = known[query_indices].view(np.uint32).T.astype(np.uint64, order="C")
@@ -57,13 +66,31 @@ class MissingQueries:
             _update_matches(entries, keys, starts, self._known, signatures, matches, distances)
         return matches
 
+    def create_neighbor_filter(self) -> Callable[[Array], NDArray[np.bool_]]:
+        """Return a function that marks each signature which a search by words or half words for a query can find."""
+        shift = np.uint64(64 - max((16 * self._entries.size).bit_length(), 15))
+        half_words = self._entries >> _HALF_WORD_SIZE
+        bits = (
+            (half_words * np.uint64(len(half_words)) + np.arange(len(half_words), dtype=np.uint64)[:, None])
+            * _HASH_MULTIPLIER
+        ) >> shift
+        key_filter = np.zeros(1 << (58 - int(shift)), np.uint64)
+        np.bitwise_or.at(key_filter, bits >> np.uint64(6), np.uint64(1) << (bits & np.uint64(63)))
+        return lambda signatures: _mark_neighbors(
+            key_filter, shift, self._entries, self._known, signatures, signatures.view(np.uint32)
+        )
+
     def _match_reembedded_rows(self, signatures: NDArray[np.uint64]) -> Array:
         sample = signatures[:: -(-len(signatures) // _SAMPLE_SIZE)].copy()
         self._partitions = self._partitions or self._partition_queries(has_pivots=False)
-        _, distances, second_distances = self._partitions.find_neighbors(sample, self._is_missing, NO_INDEX)
+        neighbors = self._partitions.find_neighbors(sample, self._is_missing, NO_INDEX)
+        distances, second_distances = np.sort(
+            [*neighbors[1:], *self._ledger.measure_missing_distances(sample)], axis=0
+        )[:2]
         is_copy = MIN_DISTANCE_RATIO * distances <= second_distances
         if is_copy.mean() < _MIN_COPY_SHARE:
             return np.full(len(signatures), NO_INDEX)
+        self._ledger.require_all_records("rows seem to be embedded again")
         if not self._partitions.has_pivots:
             self._partitions = self._partition_queries(has_pivots=True)
         # Variants of one template have no single nearest query, but are as near as the sample's copies.
@@ -92,3 +119,28 @@ def _update_matches(
             distance = compute_distance(known, query, signatures, row)
             if distance < distances[row]:
                 matches[row], distances[row] = query, distance
+
+
+@njit(cache=True, nogil=True)
+def _mark_neighbors(
+    key_filter: Array, shift: np.uint64, entries: Array, known: Array, signatures: Array, half_words: Array
+) -> NDArray[np.bool_]:
+    is_neighbor, count = np.zeros(len(signatures), np.bool_), 2 * SIGNATURE_WORD_COUNT
+    for row in range(len(signatures)):
+        for index in range(count):
+            half_word = np.uint64(half_words[row, index])
+            bit = ((half_word * np.uint64(count) + np.uint64(index)) * _HASH_MULTIPLIER) >> shift
+            if not (key_filter[bit >> np.uint64(6)] >> (bit & np.uint64(63))) & np.uint64(1):
+                continue
+            key = half_word << _HALF_WORD_SIZE
+            position = start = int(np.searchsorted(entries[index], key))
+            while position < entries.shape[1] and not (
+                is_neighbor[row] or (entries[index, position] ^ key) >> _HALF_WORD_SIZE
+            ):
+                query, position = int(np.int64(entries[index, position] ^ key)), position + 1
+                is_neighbor[row] = (
+                    compute_distance(known, query, signatures, row) <= MAX_MISSING_DISTANCE
+                    or known[query, index // 2] == signatures[row, index // 2]
+                    or position - start > _MAX_FILTERED_COUNT
+                )
+    return is_neighbor

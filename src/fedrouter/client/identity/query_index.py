@@ -51,8 +51,8 @@ class QueryIndex:
         Only the NO_INDEX entries of `query_indices` are searched. `link_rows` may change the search's matches.
         """
         known = self._ledger.signatures
-        if known.count + len(signatures) > MAX_QUERY_COUNT:
-            raise InputTooLargeError(f"the ledger has query_count={known.count}, expected <= {MAX_QUERY_COUNT}")
+        if (count := known.count + self._ledger.totals.unloaded_counts["queries"]) + len(signatures) > MAX_QUERY_COUNT:
+            raise InputTooLargeError(f"the ledger has query_count={count}, expected <= {MAX_QUERY_COUNT}")
         keys_per_row = SIGNATURE_WORD_COUNT + (id_hashes is not None and bool(id_hashes.any()))
         id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
         table = self._prepare_table(signatures, id_hashes, keys_per_row)
@@ -120,5 +120,7 @@ class QueryIndex:
         known, unmatched = self._ledger.signatures.values, np.flatnonzero(query_indices == NO_INDEX)
         self.mark_present(query_indices)
         if len(unmatched) and self._is_missing.any():
-            self._missing_queries = self._missing_queries or MissingQueries(known, self._is_missing, self._executor)
+            self._missing_queries = self._missing_queries or MissingQueries(
+                known, self._is_missing, self._executor, self._ledger
+            )
             query_indices[unmatched] = self._missing_queries.match_rows(signatures[unmatched])

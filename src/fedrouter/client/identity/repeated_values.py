@@ -6,11 +6,12 @@ A checklist with fixed costs does so too, so a match only holds rows until the f
 import bisect
 import math
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.key_index import extend_keys
+from fedrouter.client.identity.key_index import create_key_filter, extend_keys
 from fedrouter.numerics.arrays import Array
 
 # The probability of a chance match in one pass, for each form of the values.
@@ -25,32 +26,80 @@ _SAMPLE_SIZE = 50_000
 _FLOAT32_COLLISION_PROBABILITY = 2.0**-23
 # Rounding moves some values to another bin, which ends a run. Gaps of up to this many run lengths count too.
 _MAX_GAP_RATIO = 4
-_MIN_MATCH_RATIO = 4
-_FILTER_BIT_COUNT = 20
+_MIN_MATCH_RATIO, _THREAD_COUNT = 4, 4
+# The keys of this many old rows are computed at a time, so that they stay in the cache.
+_PART_ROW_COUNT = 1 << 16
 # Coarse values are in bins of 0.1 in quality and 10% in cost. With the offset, no usual score is on a boundary.
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
 
 def list_value_keys(quality: Array, cost: Array) -> Iterator[NDArray[np.uint64]]:
     """Yield a key per row for each form that an edit can keep: both values or one, exact or rounded."""
-    exact_columns = [values.view(np.uint32).astype(np.uint64) for values in (quality, cost)]
-    coarse_columns = [
-        np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET).astype(np.uint64)
-        for values in (quality, np.log1p(cost.astype(np.float64) / _MIN_COST))
-    ]
-    for columns in (exact_columns, coarse_columns):
-        yield from (extend_keys(*columns), *columns)
+    return (_compute_form(quality, cost, form) for form in range(6))
 
 
-def find_repeated_runs(
-    new_keys: Array, old_keys: Array, original_keys: Array, min_probability: float, has_own_keys: bool
+def _compute_form(quality: Array, cost: Array, form: int) -> NDArray[np.uint64]:
+    if form % 3 == 0:
+        return extend_keys(_compute_form(quality, cost, form + 1), _compute_form(quality, cost, form + 2))
+    if form < 3:
+        return np.asarray((quality if form == 1 else cost).view(np.uint32), np.uint64)
+    values = quality if form == 4 else np.log1p(cost.astype(np.float64) / _MIN_COST)
+    return np.asarray(np.floor(_BINS_PER_UNIT * values + _BIN_OFFSET), np.uint64)
+
+
+class ValueKeys:
+    """The keys of one of the forms of `list_value_keys`, or for -1 of both exact values and the model, by slice."""
+
+    def __init__(self, values: Array, form: int) -> None:
+        self._values, self._form = values, form
+
+    def __len__(self) -> int:
+        return len(self._values)
+
+    def __getitem__(self, rows: slice) -> NDArray[np.uint64]:
+        values = self._values[rows]
+        keys = _compute_form(values["quality"], values["cost"], max(self._form, 0))
+        return extend_keys(keys, values["model"]) if self._form < 0 else keys
+
+
+def find_repeated_values(new: Array, old: Array, absent: Array, originals: Array, has_own_keys: bool) -> Array:
+    """Return which of `new` repeat a run of `old` or of `absent`, or a rare value of `originals`.
+
+    Each has the fields `quality`, `cost` and `model`.
+    """
+    is_repeat, sample = np.zeros(len(new), np.bool_), originals[-_SAMPLE_SIZE:]
+    # A small sample has too few pairs to show how often both values collide.
+    min_probability = math.prod(_estimate_collision_probability(ValueKeys(sample, form)[:]) for form in (1, 2))
+
+    def match_form(form: int) -> Array:
+        new_keys, original_keys = ValueKeys(new, form)[:], ValueKeys(sample, form)[:]
+        probability = min_probability if form < 1 else _estimate_collision_probability(original_keys)
+        sources = (ValueKeys(values, form) for values in (old, absent))
+        return np.asarray(
+            np.any(
+                [_find_repeated_runs(new_keys, keys, original_keys, probability, has_own_keys) for keys in sources],
+                axis=0,
+            )
+        )
+
+    with ThreadPoolExecutor(_THREAD_COUNT, "repeated-values") as executor:
+        for is_match in (executor.map if len(old) > _PART_ROW_COUNT else map)(match_form, range(-1, 6)):
+            is_repeat |= is_match
+    for name in ("quality", "cost"):
+        is_repeat |= _find_repeated_rare_values(new[name].view(np.uint32), originals[name].view(np.uint32))
+    return is_repeat
+
+
+def _find_repeated_runs(
+    new_keys: Array, old_keys: ValueKeys, original_keys: Array, min_probability: float, has_own_keys: bool
 ) -> NDArray[np.bool_]:
     """Return which `new_keys` are in or beside a run of `old_keys`, so long that `original_keys` repeats none.
 
     Two keys are equal by chance with at least `min_probability`. Two sorted logs are aligned, so their keys are equal
     as often as neighbors are. That explains a short run only in a log that `has_own_keys`.
     """
-    original_keys = original_keys[-_SAMPLE_SIZE:]
+    if not len(old_keys):
+        return np.zeros(len(new_keys), np.bool_)
     probability = max(min_probability, *map(_compute_collision_probability, (new_keys[-_SAMPLE_SIZE:], original_keys)))
     is_match = _match_runs(new_keys, old_keys, original_keys, probability)
     if has_own_keys and is_match.any() and len(original_keys) > 1:
@@ -60,8 +109,8 @@ def find_repeated_runs(
     return is_match
 
 
-def _match_runs(new_keys: Array, old_keys: Array, original_keys: Array, probability: float) -> NDArray[np.bool_]:
-    if probability == 1 or not len(old_keys):
+def _match_runs(new_keys: Array, old_keys: ValueKeys, original_keys: Array, probability: float) -> NDArray[np.bool_]:
+    if probability == 1:
         return np.zeros(len(new_keys), np.bool_)
     max_probability = _MAX_CHANCE_PROBABILITY / (len(new_keys) * len(old_keys))
 
@@ -82,30 +131,35 @@ def _match_runs(new_keys: Array, old_keys: Array, original_keys: Array, probabil
     return is_match
 
 
-def _mark_runs(new_keys: Array, old_keys: Array, length: int, min_change_count: int = 0) -> NDArray[np.bool_]:
+def _mark_runs(new_keys: Array, old_keys: ValueKeys, length: int, min_change_count: int = 0) -> NDArray[np.bool_]:
     """Return which `new_keys` are in a run of `length`, with `min_change_count` changes, that `old_keys` has too."""
     if length > min(len(new_keys), len(old_keys)):
         return np.zeros(len(new_keys), np.bool_)
-    starts = np.flatnonzero(find_shared_keys(_hash_runs(new_keys, length), _hash_runs(old_keys, length)))
+    is_new_run, old_runs = create_key_filter(new_runs := _hash_runs(new_keys, length)), []
+    for start in range(0, len(old_keys) - length + 1, _PART_ROW_COUNT):
+        runs = _hash_runs(old_keys[start : start + _PART_ROW_COUNT + length - 1], length)
+        old_runs.append(runs[is_new_run(runs)])
+    starts = np.flatnonzero(create_key_filter(np.concatenate(old_runs))(new_runs))
     change_counts, size = np.cumsum(np.diff(new_keys, prepend=new_keys[:1]) != 0), len(new_keys) + 1
     starts = starts[change_counts[starts + length - 1] - change_counts[starts] >= min_change_count]
     return np.cumsum(np.bincount(starts, minlength=size) - np.bincount(starts + length, minlength=size))[:-1] > 0
 
 
-def find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
+def _find_repeated_rare_values(new_values: Array, original_values: Array) -> NDArray[np.bool_]:
     """Return which `new_values` equal one that `original_values` has once, if far more do than by chance."""
-    values, counts = np.unique(original_values, return_counts=True)
-    distinct_values, indices = np.unique(new_values, return_inverse=True)
-    is_match = find_shared_keys(distinct_values, values[counts == 1])
+    values, (distinct_values, indices) = np.sort(original_values), np.unique(new_values, return_inverse=True)
+    is_match = values.searchsorted(distinct_values, "right") - values.searchsorted(distinct_values) == 1
     # A new value equals a single one as often as a value has exactly one twin (Good and Turing), and under 1 / e.
-    chance_count = len(new_values) * 2 * (1 + np.count_nonzero(counts == 2)) / max(len(original_values), 1)
+    is_tied = np.pad(values[1:] == values[:-1], 1)
+    twin_count = np.count_nonzero(is_tied[1:-1] & ~is_tied[:-2] & ~is_tied[2:])
+    chance_count = len(new_values) * 2 * (1 + twin_count) / max(len(original_values), 1)
     is_frequent = np.count_nonzero(is_match) > _MIN_MATCH_RATIO * (1 + chance_count)
     return np.asarray(is_match[indices] & (is_frequent or exceeds_chance(is_match, 1 / math.e)))
 
 
-def estimate_collision_probability(values: Array) -> float:
+def _estimate_collision_probability(values: Array) -> float:
     """Return the probability that two rows have one of the exact `values`, also if this sample has no such pair."""
-    return max(_compute_collision_probability(values[-_SAMPLE_SIZE:]), _FLOAT32_COLLISION_PROBABILITY)
+    return max(_compute_collision_probability(values), _FLOAT32_COLLISION_PROBABILITY)
 
 
 def exceeds_chance(is_match: Array, chance_share: float) -> bool:
@@ -119,17 +173,6 @@ def exceeds_chance(is_match: Array, chance_share: float) -> bool:
 def _compute_collision_probability(keys: Array) -> float:
     counts = np.unique(keys, return_counts=True)[1]
     return float(counts @ (counts - 1)) / max(len(keys) * (len(keys) - 1), 1)
-
-
-def find_shared_keys(keys: Array, old_keys: Array) -> NDArray[np.bool_]:
-    """Return `np.isin(keys, old_keys)` of hashes. It does not sort `old_keys`, which are usually far more."""
-    is_used = np.zeros(1 << _FILTER_BIT_COUNT, np.bool_)
-    is_used[_compute_filter_indices(keys)] = True
-    return np.isin(keys, old_keys[is_used[_compute_filter_indices(old_keys)]])
-
-
-def _compute_filter_indices(keys: Array) -> Array:
-    return np.asarray(extend_keys(keys, keys) & np.uint64((1 << _FILTER_BIT_COUNT) - 1))
 
 
 def _hash_runs(keys: Array, length: int) -> Array:

@@ -4,21 +4,13 @@ Released again, such a row would be in two groups and two cells. Only the firm k
 declares `row_identity` or answers a hold. See journal/row-identity.md.
 """
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.key_index import extend_keys
-from fedrouter.client.identity.repeated_values import (
-    estimate_collision_probability,
-    exceeds_chance,
-    find_repeated_rare_values,
-    find_repeated_runs,
-    find_shared_keys,
-    list_value_keys,
-)
+from fedrouter.client.identity.key_index import create_key_filter, extend_keys
+from fedrouter.client.identity.repeated_values import exceeds_chance, find_repeated_values, list_value_keys
 from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.state import (
     DATED_BIT,
     DELETED_BIT,
@@ -37,6 +29,57 @@ _COPY_REASONS = int(
 )
 # Fewer rows cannot show that their reused keys are only row numbers.
 _MIN_TESTED_ROW_COUNT = 32
+_VALUE_DTYPE = np.dtype([("quality", "<f4"), ("cost", "<f4"), ("model", "<u2"), ("is_absent", "?"), ("kind", "u1")])
+_OTHER, _COPY, _ORIGINAL = range(3)
+
+
+class _History:
+    """Classifies the evaluations that `is_new` does not mark. `columns` has each evaluation's keys, or 0."""
+
+    def __init__(self, ledger: Ledger, is_new: NDArray[np.bool_]) -> None:
+        evaluations, identity = ledger.evaluations.values, ledger.header.row_identity
+        queries, reasons = evaluations["query"], ledger.queries.values["withhold_reasons"][evaluations["query"]]
+        self.is_old = ~is_new & ~is_feedback_only(evaluations)
+        self.has_no_row, self.is_original = (
+            count_current_rows(ledger) == 0,
+            self.is_old & (reasons & _COPY_REASONS == 0),
+        )
+        # A row that was never in a sum, and is not withheld, can return in any form.
+        is_spent = (evaluations["cell"] != NO_INDEX) | (ledger.queries.values["group"][queries] >= 0) | (reasons > 0)
+        self.is_departed = self.is_old & self.has_no_row & is_spent & (evaluations["label_kinds"] & DELETED_BIT == 0)
+        id_hashes = np.zeros(ledger.queries.count, np.uint64)
+        id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
+        times = np.where(evaluations["label_kinds"] & DATED_BIT, evaluations["time_ms"] + 1, 0).astype(np.uint64)
+        self.columns: dict[str, Array] = {"query_id": id_hashes[queries], "timestamp": times}
+        if identity == "embedding":
+            self.is_departed &= reasons & WithholdReason.ABSENT_AT_EMBEDDER_CHANGE.value > 0
+        elif identity and self.is_departed.any():
+            # The declaration does not cover rows that left the log before they had such a key.
+            self.is_departed &= _clear_shared_keys(self.columns[identity], queries, self.is_original) == 0
+
+
+def list_witnesses(ledger: Ledger) -> dict[str, int]:
+    """Return evaluations that give a part of the ledger every maximum and every existence that a pass asks about."""
+    evaluations, history = ledger.evaluations.values, _History(ledger, np.zeros(ledger.evaluations.count, np.bool_))
+    is_routed, times = evaluations["is_routed"] > 0, evaluations["time_ms"]
+    criteria = {
+        "any": (np.ones_like(is_routed), times),
+        "missing": (~find_present_queries(ledger)[evaluations["query"]], times),
+        "latest": (history.is_old, history.columns["timestamp"]),
+        "departed": (history.is_departed, times),
+        "departed_routed": (history.is_departed & is_routed, evaluations["period"]),
+    } | {f"without_{name}": (history.is_old & (keys == 0), times) for name, keys in history.columns.items()}
+    witnesses = {
+        name: int(np.flatnonzero(mask)[values[mask].argmax()])
+        for name, (mask, values) in criteria.items()
+        if mask.any()
+    }
+    if (keys := history.columns.get(ledger.header.row_identity or "")) is not None:
+        for name, index in [entry for entry in witnesses.items() if entry[0].startswith("departed") and keys[entry[1]]]:
+            sharing = np.flatnonzero(history.is_original & (keys == keys[index]))
+            firsts = np.unique(evaluations["query"][sharing], return_index=True)[1][:2]
+            witnesses |= {f"{name}_{rank}": int(sharing[first]) for rank, first in enumerate(firsts)}
+    return witnesses
 
 
 def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict[HoldCause, Array]:
@@ -45,44 +88,28 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
     A node's feedback is never doubtful, because nobody rewrites it.
     """
     evaluations, identity = ledger.evaluations.values, ledger.header.row_identity
-    is_old = ~is_new & ~is_feedback_only(evaluations)
     new_rows = np.flatnonzero(is_new & (evaluations["label_kinds"] & LOG_BIT > 0))
-    if not (len(new_rows) and is_old.any()):
+    if not (len(new_rows) and (is_old := (history := _History(ledger, is_new)).is_old).any()):
         return {}
-    queries, reasons = evaluations["query"], ledger.queries.values["withhold_reasons"][evaluations["query"]]
-    is_absent = is_old & (count_current_rows(ledger) == 0)
-    # A row that was never in a sum, and is not withheld, can return in any form.
-    is_spent = (evaluations["cell"] != NO_INDEX) | (ledger.queries.values["group"][queries] >= 0) | (reasons > 0)
-    is_departed = is_absent & is_spent & (evaluations["label_kinds"] & DELETED_BIT == 0)
-    is_original = is_old & (reasons & _COPY_REASONS == 0)
-    if identity == "embedding":
-        is_departed &= reasons & WithholdReason.ABSENT_AT_EMBEDDER_CHANGE.value > 0
-        return _list_first_causes(new_rows, {"departed_rows": _find_replacements(evaluations, new_rows, is_departed)})
-    id_hashes = np.zeros(ledger.queries.count, np.uint64)
-    id_hashes[ledger.query_ids.values["query"]] = ledger.query_ids.values["hash"]
-    times = np.where(evaluations["label_kinds"] & DATED_BIT, evaluations["time_ms"] + 1, 0).astype(np.uint64)
-    columns = {"query_id": id_hashes[queries], "timestamp": times}
+    queries, columns, is_original = evaluations["query"], history.columns, history.is_original
+    is_replacement = _find_replacements(evaluations, new_rows, history.is_departed)
     if identity:
-        # The declaration does not cover rows that left the log before they had such a key.
-        keys = _clear_shared_keys(columns[identity], queries, is_original if is_departed.any() else is_departed)
-        is_reused = _find_reused_keys(columns[identity], new_rows, is_old)
-        is_replacement = _find_replacements(evaluations, new_rows, is_departed & (keys == 0))
+        is_reused = (
+            np.zeros_like(is_replacement)
+            if identity == "embedding"
+            else _find_reused_keys(columns[identity], new_rows, is_old)
+        )
         return _list_first_causes(new_rows, {"reused_key": is_reused, "departed_rows": is_replacement})
-    value_keys = list(list_value_keys(evaluations["logged_quality"], evaluations["logged_cost"]))
-    is_repeat, is_reused = np.zeros((2, len(new_rows)), np.bool_)
-    # A small sample has too few pairs to show how often both values collide.
-    min_probability = math.prod(estimate_collision_probability(keys[is_original]) for keys in value_keys[1:3])
-    has_own_keys = not is_departed.any() and any(
+
+    has_own_keys = not history.is_departed.any() and any(
         _has_own_keys(keys, queries, new_rows, is_old) for keys in columns.values()
     )
-    for index, keys in enumerate([extend_keys(value_keys[0], evaluations["model"]), *value_keys]):
-        original_keys = keys[is_original]
-        probability = min_probability if index < 2 else estimate_collision_probability(original_keys)
-        for is_source in (is_old, is_absent):
-            is_repeat |= find_repeated_runs(keys[new_rows], keys[is_source], original_keys, probability, has_own_keys)
-    is_later = times[new_rows] > times[is_old].max()
-    for keys in value_keys[1:3]:
-        is_repeat |= find_repeated_rare_values(keys[new_rows], keys[is_original])
+    is_repeat, is_reused = _find_repeats(ledger, is_new, new_rows, history, has_own_keys), np.zeros_like(is_replacement)
+    value_keys = list(list_value_keys(evaluations["logged_quality"], evaluations["logged_cost"]))
+    is_later, is_absent = (
+        columns["timestamp"][new_rows] > columns["timestamp"][is_old].max(),
+        is_old & history.has_no_row,
+    )
     for column in columns.values():
         if not _find_reused_keys(column, new_rows, is_old).any():
             continue
@@ -98,13 +125,34 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
                 vectors, value_keys[:3], evaluations["model"], new_rows[is_selected], is_old
             )
     if _find_reused_keys(columns["query_id"], new_rows, is_absent).any():
+        ledger.require_all_records("a new row has the ID of an absent one")
         # Even a shared ID identifies an absent row, together with a score that only its query has.
         scores = _clear_shared_keys(value_keys[1], queries, is_old)
         pairs = extend_keys(columns["query_id"], scores) * ((columns["query_id"] != 0) & (scores != 0))
         is_reused |= _find_reused_keys(pairs, new_rows, is_absent)
-    is_replacement = _find_replacements(evaluations, new_rows, is_departed)
     causes: dict[HoldCause, Array] = {"repeated_values": is_repeat, "reused_key": is_reused}
     return _list_first_causes(new_rows, causes | {"departed_rows": is_replacement})
+
+
+def _find_repeats(ledger: Ledger, is_new: Array, new_rows: Array, history: _History, has_own_keys: bool) -> Array:
+    """Compare the values of `new_rows` with those of the whole ledger, of which a new one is always loaded."""
+
+    def describe_values(evaluations: Array, reasons: Array, is_absent: Array) -> Array:
+        values = np.empty(len(evaluations), _VALUE_DTYPE)
+        values["quality"], values["cost"] = evaluations["logged_quality"], evaluations["logged_cost"]
+        values["model"], values["is_absent"] = evaluations["model"], is_absent
+        values["kind"] = np.where(reasons & _COPY_REASONS, _COPY, _ORIGINAL) * ~is_feedback_only(evaluations)
+        return values
+
+    values, first_index = ledger.describe_evaluations(describe_values, history.has_no_row), int(is_new.argmax())
+    recent_values = values[len(values) - len(is_new) + first_index :]
+    new_values = recent_values[new_rows - first_index]
+    recent_values["kind"][is_new[first_index:]] = _OTHER
+    # NumPy selects opaque records several times faster.
+    old = values.view(f"V{values.itemsize}")[values["kind"] != _OTHER].view(_VALUE_DTYPE)
+    del values, recent_values
+    originals = old if (old["kind"] == _ORIGINAL).all() else old[old["kind"] == _ORIGINAL]
+    return find_repeated_values(new_values, old, old[old["is_absent"]], originals, has_own_keys)
 
 
 def is_later_evaluation(new: Array, old: Array) -> NDArray[np.bool_]:
@@ -139,7 +187,8 @@ def _has_own_keys(keys: Array, queries: Array, new_rows: Array, is_old: Array) -
 
 
 def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np.bool_]:
-    return find_shared_keys(keys[new_rows], keys[is_old & (keys != 0)])
+    old_keys = keys[is_old & (keys != 0)]
+    return np.isin(keys[new_rows], old_keys[create_key_filter(keys[new_rows])(old_keys)])
 
 
 def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:

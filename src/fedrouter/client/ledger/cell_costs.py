@@ -107,9 +107,8 @@ class CellPrices(NamedTuple):
     is_current: Array  # No price change follows the start of its span.
 
 
-def compute_cell_prices(ledger: Ledger, pool: Sequence[ModelSpec]) -> CellPrices:
+def compute_cell_prices(ledger: Ledger, pool: Sequence[ModelSpec], cells: Array) -> CellPrices:
     """Within its span, a cell's rows are taken to be evenly spread. Their own times would show in the scale."""
-    cells = ledger.cells.values
     scales, (is_uncertain, is_current) = np.ones(len(cells)), np.zeros((2, len(cells)), np.bool_)
     for model, rows in select_by_model(ledger, pool, cells["model"]):
         (starts_ms, ends_ms), factors = cells["span_ms"][rows].T, np.array(model.list_paid_factors())

@@ -92,8 +92,9 @@ class CellCutter:
         self._ledger, self._values, self._center_scores = ledger, values, center_scores
         self._min_size, self._min_time_ms = min_size, min_time_ms
         self._is_unrouted_poolable = np.ones(len(ledger.header.models), np.bool_)
-        if np.count_nonzero(values.row_counts == 0) <= _MAX_ABSENT_SHARE * len(values.row_counts):
-            cells = ledger.cells.values
+        absent_count = np.count_nonzero(values.row_counts == 0) + ledger.totals.unloaded_counts["absent_evaluations"]
+        if absent_count <= _MAX_ABSENT_SHARE * (len(values.row_counts) + ledger.totals.unloaded_counts["evaluations"]):
+            cells, self._is_unrouted_poolable[ledger.totals.header.unrouted_models] = ledger.cells.values, False
             self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)

@@ -128,6 +128,7 @@ def _correct_cells(ledger: Ledger, name: str, current_values: Array, is_edited: 
     is_corrected = np.zeros_like(is_edited)
     if not is_edited.any():
         return is_corrected
+    ledger.require_all_records("a row is edited")
     # The spare last entry is for NO_INDEX.
     is_candidate = np.bincount(evaluations["cell"][is_edited], minlength=len(cells) + 1) >= min_size
     members = np.flatnonzero(is_candidate[evaluations["cell"]] & (evaluations["row_count"] > 0))

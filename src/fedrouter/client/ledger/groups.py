@@ -77,14 +77,23 @@ class GroupCutter:
         ledger.waiting_queries.replace(waiting_queries)
 
 
-def sum_groups(ledger: Ledger, group_indices: Array, labels: Array) -> Array:
-    """Return, per cluster index in `labels`, the exact fixed-point embedding sum of the groups at `group_indices`."""
+def count_grouped_queries(ledger: Ledger, is_live: Array) -> Array:
+    """Return the number of queries in each cluster's live groups, including those of the totals."""
+    groups, totals = ledger.groups.values, ledger.totals.groups
+    labels = ledger.cluster_indices.values[np.concatenate([groups["cluster"], totals[:, 0]])]
+    return np.bincount(labels, np.concatenate([groups["size"] * is_live, totals[:, 1]]), ledger.cluster_masses.count)
+
+
+def sum_groups(ledger: Ledger, is_live: Array) -> Array:
+    """Return the exact fixed-point embedding sum of each cluster's live groups, including those of the totals."""
     sums = np.zeros((ledger.cluster_masses.count, ledger.group_means.buffer.shape[1]), np.int64)
+    groups, live_indices, totals = ledger.groups.values, np.flatnonzero(is_live), ledger.totals.groups
+    labels = ledger.cluster_indices.values[groups["cluster"][live_indices]]
     for label in np.unique(labels):
-        indices = group_indices[labels == label]
-        sums[label] = np.einsum(
-            "i,ij", ledger.groups.values["size"][indices], ledger.group_means.values[indices], dtype=np.int64
-        )
+        indices = live_indices[labels == label]
+        sums[label] = np.einsum("i,ij", groups["size"][indices], ledger.group_means.values[indices], dtype=np.int64)
+    if len(totals):
+        np.add.at(sums, ledger.cluster_indices.values[totals[:, 0]], totals[:, 2:])
     return sums
 
 

@@ -58,6 +58,7 @@ def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None
 def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if not len(indices):
         return
+    ledger.require_all_records("rows are held")
     evaluations, holds = ledger.evaluations.values, ledger.header.holds
     evaluations["hold_id"][indices] = hold_id = len(holds) + 1
     times_ms = evaluations["time_ms"][indices][evaluations["label_kinds"][indices] & DATED_BIT > 0].tolist()
@@ -99,6 +100,7 @@ def declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> No
     header, evaluations = ledger.header, ledger.evaluations.values
     if header.row_identity == row_identity:
         return
+    ledger.require_all_records("row_identity has changed")
     # The next pass verifies every row's key.
     header.row_identity, header.segments, ledger.row_times.count = row_identity, [], 0
     if row_identity == "timestamp":

@@ -38,6 +38,7 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
     if not len(new_indices):
         return
+    ledger.require_all_records("rows have moved to another model")
     own_cells = evaluations["cell"][new_indices]
     np.subtract.at(ledger.cells.values["size"], own_cells[evaluations["row_count"][new_indices] > 0], 1)
     keys = np.stack([evaluations["cell"][old_indices], evaluations["model"][new_indices]])

@@ -157,6 +157,7 @@ class LogCoverage:
     """Which evaluations and queries the log still has, and which of the others a rotation dropped.
 
     A sum retires if it is erased, if a member is too old or unattributed, or if most members are deleted or edited.
+    A settled sum is in the totals, and does not count as live.
     `required_kinds` are the kinds of label without which a row may not be released.
     """
 
@@ -173,12 +174,12 @@ class LogCoverage:
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0
         self._moved_evaluations = list_moved_evaluations(ledger)
-        self._is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self._moved_evaluations)
-        self._is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
+        self.is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self._moved_evaluations)
+        self.is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
         if expired_round_count is not None:
-            self._is_evaluation_rotated &= absent_pass_counts <= expired_round_count
+            self.is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
-        self._is_query_rotated = self._find_queries(self._is_evaluation_rotated)
+        self._is_query_rotated = self._find_queries(self.is_evaluation_rotated)
         self._is_unattributed = find_unattributed_evaluations(ledger, required_kinds)
 
     def classify_groups(self) -> Liveness:
@@ -187,20 +188,24 @@ class LogCoverage:
         # A query that the log still has belongs to the owner of that row too.
         is_withheld |= self._find_queries(self._is_unattributed) & ~self.is_query_present
         groups = self._ledger.groups.values
-        return _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_withheld)
+        liveness = _classify_sums(groups, queries["group"], self.is_query_present, self._is_query_rotated, is_withheld)
+        for flags in liveness:
+            flags[: self._ledger.totals.settled_group_count] = False
+        return liveness
 
     def classify_cells(self) -> Liveness:
         evaluations, cells = self._ledger.evaluations.values, self._ledger.cells.values
         is_unchanged = self.is_evaluation_present & ~self.is_edited
         is_withheld = self.is_too_old | self._is_unattributed
         is_live, is_expired = _classify_sums(
-            cells, evaluations["cell"], is_unchanged, self._is_evaluation_rotated, is_withheld
+            cells, evaluations["cell"], is_unchanged, self.is_evaluation_rotated, is_withheld
         )
         # A cell of which exactly half the rows have moved to another model would be live under both models.
         old_cells, new_cells = evaluations["cell"][self._moved_evaluations]
         ranks = np.arange(len(cells)) - len(cells) * is_expired
         is_replaced = is_live[new_cells] & (ranks[new_cells] > ranks[old_cells])
         is_live &= 2 * np.bincount(old_cells[is_replaced], minlength=len(cells)) < np.maximum(cells["size"], 1)
+        is_live &= self._ledger.find_unsettled_cells()
         return Liveness(is_live, is_live & is_expired)
 
     def _find_queries(self, is_evaluation_selected: Array) -> NDArray[np.bool_]:

@@ -9,7 +9,9 @@ An evaluation is a pair of a distinct query and a model. Rows that repeat the pa
 """
 
 import secrets
+from collections import Counter
 from collections.abc import Callable, Iterable
+from dataclasses import dataclass, field
 from enum import IntFlag
 from typing import Any, Literal
 
@@ -24,7 +26,7 @@ from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasureEntry
 from fedrouter.formats.federation import MIN_CENTROID_SIZE, EmbeddingSpace, get_time_ms
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.period_sums import TASK_SUM_FIELDS, TOKEN_FIELDS
+from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, TASK_SUM_FIELDS, TOKEN_FIELDS
 from fedrouter.numerics.arrays import Array
 
 NO_INDEX = -1
@@ -72,6 +74,8 @@ FEEDBACK_BIT, LOG_BIT = 8, 16
 DATED_BIT, NEW_KEY_BIT = 32, 64
 # Likewise if the absence of its rows is explained: by an exclusion, a renamed model or the answer to a hold.
 DELETED_BIT = 128
+# Likewise if its logged values differed from its frozen ones at the latest pass.
+EDITED_BIT = 256
 # The rows of the log at the latest pass, each with the ID of its segment. A label copy has quality=NaN.
 # `cost` is as logged. `price_factor` is that of a row which names it, and otherwise 0.
 ROW_DTYPE = np.dtype(
@@ -91,6 +95,14 @@ CELL_DTYPE = np.dtype(
         *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
         *[("is_suspended", "<u4"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
         *[("task", "<u4"), *[(name, "<f4") for name in TASK_SUM_FIELDS]],
+    ]
+)
+# Sums of released cells, with a cluster ID as `centroid` and the ledger's index as `model`. They cover the periods up
+# to `last_period`. `zero_cost_kinds` has LOG_BIT if a member has the cost 0, and FEEDBACK_BIT if only feedback says so.
+CELL_TOTAL_DTYPE = np.dtype(
+    [
+        *[*PERIOD_SUM_DTYPE.descr, ("last_period", "<i8"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
+        *[("zero_cost_kinds", "<u4"), ("has_several_spans", "<u4")],
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
@@ -210,14 +222,57 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
         return self.releases[-1]
 
 
+class PartialLedgerError(Exception):
+    """A pass needs records that it has not loaded, and must be repeated on the whole ledger."""
+
+
+class TotalsHeader(msgspec.Struct, kw_only=True):
+    """What a pass has found in the whole ledger. It holds while `conditions` and `price_digest` stay the same.
+
+    No row passes the maximum age while the earliest allowed time stays in `min_time_range`, in seconds.
+    `rotation_end` is the period and the time of the latest row that rotation has dropped, if any sum is expired.
+    `withheld_counts` covers the settled evaluations. The stored records lack `pass_count` passes in their
+    `absent_pass_count`, and include `dropped_row_count` rows of `dropped_segment_ids`.
+    """
+
+    conditions: int = 0
+    price_digest: int | None = None
+    min_time_range: tuple[int, int] = (0, 2**32 - 1)
+    rotation_end: tuple[int, int] = (0, 0)
+    max_time_ms: int = 0
+    counts: dict[str, int] = {}
+    withheld_counts: dict[str, int] = {}
+    unrouted_models: list[int] = []
+    witness_names: list[str] = []
+    pass_count: int = 0
+    dropped_segment_ids: list[int] = []
+    dropped_row_count: int = 0
+
+
+@dataclass
+class Totals:
+    """The live sums among the settled groups and cells, which a pass that only adds rows cannot change.
+
+    A row of `groups` has a cluster ID, a size and an embedding sum. The other fields refer to a ledger in memory: its
+    leading groups, cells and evaluations that are settled, and the queries that every pass must load.
+    """
+
+    header: TotalsHeader = field(default_factory=TotalsHeader)
+    groups: Array = field(default_factory=lambda: np.empty((0, 2), np.int64))
+    cells: Array = field(default_factory=lambda: np.empty(0, CELL_TOTAL_DTYPE))
+    settled_group_count: int = 0
+    is_cell_settled: Array = field(default_factory=lambda: np.empty(0, np.bool_))
+    is_query_open: Array = field(default_factory=lambda: np.empty(0, np.bool_))
+    is_evaluation_settled: Array = field(default_factory=lambda: np.empty(0, np.bool_))
+    unloaded_counts: Counter[str] = field(default_factory=Counter)
+
+
 class GrowableArray:
     """An array that grows along its first axis in amortized constant time."""
 
     def __init__(self, dtype: DTypeLike, row_shape: tuple[int, ...] = ()) -> None:
         self.buffer: Array = np.empty((0, *row_shape), dtype)
         self.count = 0
-        # Called by `mark_settled` with `values`.
-        self.on_settled: Callable[[Array], None] | None = None
 
     @property
     def values(self) -> Array:
@@ -236,11 +291,6 @@ class GrowableArray:
         self.reserve(count)
         self.count += count
         return self.buffer[self.count - count : self.count]
-
-    def mark_settled(self) -> None:
-        """Hint that `values` will probably not change again before the ledger is saved."""
-        if self.on_settled:
-            self.on_settled(self.values)
 
     def replace(self, values: Array) -> None:
         self.buffer, self.count = np.ascontiguousarray(values, self.buffer.dtype), len(values)
@@ -261,10 +311,11 @@ def get_bytes(array: Array) -> NDArray[np.uint8]:
 
 
 class Ledger:
-    """An empty ledger. `ledger_store` loads and saves one."""
+    """An empty ledger. `LedgerStore` loads and saves one, with `next_totals` if a pass has set them."""
 
     def __init__(self, header: LedgerHeader | None = None) -> None:
-        self.header = header or LedgerHeader()
+        self.header, self.totals, self.is_stored = header or LedgerHeader(), Totals(), False
+        self.next_totals: Totals | None = None
         self.queries = GrowableArray(QUERY_DTYPE)
         self.signatures = GrowableArray("<u8", (SIGNATURE_WORD_COUNT,))
         # An erasure finds a node's records from before a change of the embedder by these.
@@ -301,6 +352,26 @@ class Ledger:
     def get_query_clusters(self, query_indices: Array) -> Array:
         """Return the queries' indices into `cluster_centers`."""
         return np.asarray(self.cluster_indices.values[self.queries.values["cluster"][query_indices]])
+
+    def require_all_records(self, reason: str) -> None:
+        """Raise PartialLedgerError if this is only a part of the ledger."""
+
+    def describe_evaluations(self, describe: Callable[[Array, Array, Array], Array], is_absent: Array) -> Array:
+        """Return `describe(evaluations, their queries' withhold_reasons, is_absent)` for the whole ledger."""
+        evaluations = self.evaluations.values
+        return describe(evaluations, self.queries.values["withhold_reasons"][evaluations["query"]], is_absent)
+
+    def measure_missing_distances(self, signatures: Array) -> Array:
+        """Return [k, n]: distances to queries that are not loaded and have no row, including the two shortest."""
+        return np.empty((0, len(signatures)), np.int64)
+
+    def find_affected_evaluations(self) -> Array:
+        """Return the evaluations that may have gained or lost a row in this pass."""
+        return np.ones(self.evaluations.count, np.bool_)
+
+    def find_unsettled_cells(self) -> NDArray[np.bool_]:
+        """Return which cells `totals` does not stand for."""
+        return ~np.pad(self.totals.is_cell_settled, (0, self.cells.count - len(self.totals.is_cell_settled)))
 
     def count_log_rows(self) -> int:
         """Return the number of `rows` that are no label copies."""

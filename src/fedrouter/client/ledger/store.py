@@ -1,10 +1,10 @@
 """The state directory: the lock, the ledger, and the bytes and receipt of every upload.
 
     lock                              held with flock while a process uses the ledger
-    ledger                            header, block digests and the last partial block of each array
+    ledger                            header, block digests and the short last blocks
     restrictions.json                 a second copy of the header's restrictions, for a reset of an unreadable ledger
     erasures.json                     the erasure log
-    blocks/<digest>                   immutable full blocks, so a round writes only those that changed
+    blocks/<digest>                   immutable blocks, so a round writes only those that changed
     uploads/<sequence>.summary        the exact bytes of an upload
     uploads/<sequence>.receipt.json   its verified receipt
 
@@ -13,19 +13,20 @@ firm store, the commit point is there, and the directory is a cache; see `store_
 """
 
 import fcntl
+import logging
 import os
-from collections.abc import Iterator
-from concurrent.futures import ThreadPoolExecutor
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, nullcontext, suppress
 from dataclasses import replace
 from functools import partial
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
+from typing import TYPE_CHECKING, Literal, TypeVar
 
 import msgspec
 import numpy as np
 import xxhash
 
+from fedrouter.client.ledger.blocks import BlockLayout, StoredArrays
 from fedrouter.client.ledger.migration import (
     LEDGER_FORMAT_VERSION,
     EarlierHeader,
@@ -33,7 +34,8 @@ from fedrouter.client.ledger.migration import (
     upgrade_header,
     upgrade_ledger,
 )
-from fedrouter.client.ledger.state import Ledger, LedgerHeader, get_bytes
+from fedrouter.client.ledger.partial import PartialLedger, read_whole_ledger, write_whole_ledger
+from fedrouter.client.ledger.state import Ledger, LedgerHeader, PartialLedgerError, TotalsHeader
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.credentials import Credentials
@@ -53,23 +55,24 @@ from fedrouter.numerics.arrays import Array
 if TYPE_CHECKING:
     from fedrouter.client.ledger.store_copy import LedgerCopy
 
+logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
+
 BLOCK_SIZE = 2 << 20
 _CHECKSUM_SIZE = 16
-_IO_THREAD_COUNT, _EARLY_WRITE_THREAD_COUNT = 8, 2
+# A pass that loads a part of the ledger also verifies this much of the rest, so that damage does not go unnoticed.
+_SCRUBBED_SIZE = 32 << 20
 RESET_ADVICE = "restore the latest state directory, or run `fedrouter client reset-ledger`"
 
 
-class _Manifest(msgspec.Struct):
+class _Manifest(BlockLayout, kw_only=True):
     header: LedgerHeader
-    block_size: int
-    block_digests: dict[str, list[str]]
+    totals: TotalsHeader | None = None
     format_version: int = 1
 
-    def list_block_digests(self) -> set[str]:
-        return set[str]().union(*self.block_digests.values())
 
-
-class _EarlierManifest(_Manifest):
+class _EarlierManifest(_Manifest, kw_only=True):
     header: EarlierHeader
 
 
@@ -88,13 +91,6 @@ _EARLIER_FORMATS = {
     )
     for version in range(1, LEDGER_FORMAT_VERSION)
 }
-
-
-def _split_blocks(values: Array) -> tuple[Array, Array]:
-    """Return the full blocks [n, BLOCK_SIZE] of an array, and its remaining bytes."""
-    content = get_bytes(values)
-    tail_offset = len(content) - len(content) % BLOCK_SIZE
-    return content[:tail_offset].reshape(-1, BLOCK_SIZE), content[tail_offset:]
 
 
 def _decode_manifest(content: bytes) -> tuple[_Manifest, dict[str, Array]]:
@@ -178,74 +174,56 @@ class LedgerStore:
 
     def load_ledger(self) -> Ledger:
         """Return the stored ledger, or an empty one for a directory that has never had one."""
-        if not self._has_ledger():
-            return Ledger()
-        manifest, tails = self._load_manifest()
-        ledger = create_empty_ledger(manifest.header, manifest.format_version)
-        blocks: list[tuple[str, Array]] = []
-        for name, array in ledger.get_arrays().items():
-            # Earlier releases did not write every array.
-            if name not in manifest.block_digests:
-                continue
-            digests, block_size = manifest.block_digests[name], manifest.block_size
-            tail_offset = len(digests) * block_size
-            entry_size = array.buffer.itemsize * int(np.prod(array.buffer.shape[1:]))
-            count = (tail_offset + len(tails[name])) // entry_size
-            content = get_bytes(array.extend(count))
-            content[tail_offset:] = tails[name]
-            blocks += zip(digests, content[:tail_offset].reshape(-1, block_size), strict=True)
-        with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
-            list(executor.map(lambda block: self._read_block(*block), blocks))
-        upgrade_ledger(ledger, manifest.format_version)
+        ledger = Ledger()
+        if self._has_ledger():
+            manifest, tails = self._load_manifest()
+            ledger = create_empty_ledger(manifest.header, manifest.format_version)
+            read_whole_ledger(ledger, self._open_arrays(manifest, tails), manifest.totals)
+            upgrade_ledger(ledger, manifest.format_version)
+        ledger.is_stored = True
         return ledger
+
+    def run_pass(self, function: Callable[[Ledger], ResultT]) -> tuple[Ledger, ResultT]:
+        """Call `function` with a partial ledger, or else with the whole one. Return that ledger and the result."""
+        manifest, tails = self._load_manifest() if self._has_ledger() else (None, {})
+        if manifest and manifest.totals:
+            digests, count = sorted(manifest.list_block_digests()), _SCRUBBED_SIZE // manifest.block_size
+            for digest in np.roll(digests, -count * manifest.header.sequence)[:count].tolist():
+                self._read_block(digest, None)
+            try:
+                ledger = PartialLedger(manifest.header, manifest.totals, self._open_arrays(manifest, tails))
+                return ledger, function(ledger)
+            except PartialLedgerError as error:
+                logger.info("whole_ledger_loaded", extra={"reason": str(error)})
+                del ledger
+        return (whole_ledger := self.load_ledger()), function(whole_ledger)
 
     @contextmanager
     def update_ledger(self) -> Iterator[Ledger]:
-        """Yield the stored ledger, and commit it unless the body raises. Settled blocks are written meanwhile."""
-        ledger, stored_names, futures = self.load_ledger(), self._list_block_files(), []
-        block_counts = {name: array.values.nbytes // BLOCK_SIZE for name, array in ledger.get_arrays().items()}
-
-        def write_settled_blocks(name: str, values: Array) -> None:
-            blocks = _split_blocks(values)[0]
-            if len(blocks) > block_counts[name]:
-                create_private_directory(self._block_directory)
-            # With a copy, a block matches its name even if the array changes after all.
-            for block in blocks[block_counts[name] :]:
-                futures.append(executor.submit(lambda block: self._write_block(block.copy(), stored_names), block))
-            block_counts[name] = len(blocks)
-
-        try:
-            with ThreadPoolExecutor(_EARLY_WRITE_THREAD_COUNT, "ledger-writer") as executor:
-                for name, array in ledger.get_arrays().items():
-                    array.on_settled = partial(write_settled_blocks, name)
-                yield ledger
-                executor.shutdown(cancel_futures=True)
-            for future in futures:
-                if not future.cancelled():
-                    future.result()
-        except BaseException:
-            self._delete_block_files(self._list_block_files() - stored_names)
-            raise
-        finally:
-            for array in ledger.get_arrays().values():
-                array.on_settled = None
+        """Yield the whole ledger, and commit it unless the body raises."""
+        yield (ledger := self.load_ledger())
         self.save_ledger(ledger)
+
+    def _open_arrays(self, layout: BlockLayout, tails: dict[str, Array], rewrite_blocks: bool = False) -> StoredArrays:
+        write_block = partial(self._write_block, reusable_digests=set() if rewrite_blocks else self._list_block_files())
+        return StoredArrays(layout, tails, self._read_block, write_block)
 
     def save_ledger(self, ledger: Ledger, *, rewrite_blocks: bool = False) -> None:
         """Commit `ledger`. `rewrite_blocks` distrusts the existing blocks, which no load has verified."""
         create_private_directory(self._block_directory)
-        stored_digests = self._list_block_files()
-        write_block = partial(self._write_block, reusable_digests=set() if rewrite_blocks else stored_digests)
-        tails, pending_digests = {}, {}
-        with ThreadPoolExecutor(_IO_THREAD_COUNT) as executor:
-            for name, array in ledger.get_arrays().items():
-                blocks, tails[name] = _split_blocks(array.values)
-                pending_digests[name] = executor.map(write_block, blocks)
-        block_digests = {name: list(digests) for name, digests in pending_digests.items()}
-        if stored_digests:
+        if isinstance(ledger, PartialLedger):
+            ledger.write_changes()
+            stored = ledger.stored
+        else:
+            stored = self._open_arrays(BlockLayout(block_size=BLOCK_SIZE, block_digests={}), {}, rewrite_blocks)
+            write_whole_ledger(ledger, stored)
+        if stored.layout.list_block_digests():
             # A killed run may have renamed a reused block without syncing the directory.
             sync_directory(self._block_directory)
-        manifest = _FORMAT.encode(_Manifest(ledger.header, BLOCK_SIZE, block_digests, _FORMAT.format_version), tails)
+        fields = {name: getattr(stored.layout, name) for name in BlockLayout.__struct_fields__}
+        totals, ledger.next_totals = ledger.next_totals.header if ledger.next_totals else None, None
+        header = _Manifest(header=ledger.header, totals=totals, format_version=_FORMAT.format_version, **fields)
+        manifest = _FORMAT.encode(header, stored.tails)
         content = manifest + xxhash.xxh3_128_digest(manifest)
         if self._copy:
             self._copy.save_manifest(content)
@@ -334,15 +312,18 @@ class LedgerStore:
             self.write_file(self._block_directory / digest, block.data)
         return digest
 
-    def _read_block(self, digest: str, block: Array) -> None:
-        with suppress(FileNotFoundError), open(self._block_directory / digest, "rb") as file:
-            is_complete = file.readinto(block.data) == len(block) and not file.read(1)
-            if is_complete and xxhash.xxh3_128_hexdigest(block.data) == digest:
+    def _read_block(self, digest: str, block: Array | None) -> None:
+        """Without `block`, only verify the file."""
+        with suppress(FileNotFoundError), open(self._block_directory / digest, "rb", buffering=0) as file:
+            buffer = np.empty(os.fstat(file.fileno()).st_size, np.uint8) if block is None else block
+            is_complete = file.readinto(buffer.data) == len(buffer) and not file.read(1)
+            if is_complete and xxhash.xxh3_128_hexdigest(buffer.data) == digest:
                 return
         if not (self._copy and (content := self._copy.fetch_block(digest))):
             problem = "does not match its checksum" if (self._block_directory / digest).exists() else "is missing"
             raise self._create_error(f"is damaged: block={digest} {problem}")
-        block[:] = np.frombuffer(content, np.uint8)
+        if block is not None:
+            block[:] = np.frombuffer(content, np.uint8)
 
     def _create_error(self, problem: str) -> LedgerError:
         return LedgerError(f"the ledger in state_directory={str(self.directory)!r} {problem}; {RESET_ADVICE}")

@@ -142,7 +142,7 @@ class FileLog:
         self.unfiltered_space: EarlierSpace | None = None
         self.earlier_common_words: bytes | None = None
         self._digests = ContentDigests(cache_directory and cache_directory / LOG_CACHE_NAME / "file-digests")
-        self._can_store_totals = False
+        self._can_store_totals, self._parts_with_exclusions = False, dict[_Part, list[FileSegment]]()
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -405,19 +405,22 @@ class FileLog:
         vectors = compute_earlier_vectors(texts, len(batch.problems), space, embedder, directory)
         return batch.add_fields(previous_embeddings=vectors)
 
-    def read_excluded_queries(self, embedding_space: EmbeddingSpace) -> Iterator[ExcludedQueries]:
+    def read_excluded_queries(self, embedding_space: EmbeddingSpace, is_new: bool = False) -> Iterator[ExcludedQueries]:
         """Yield the queries of the excluded rows. Their text reaches only an inline embedder."""
-        for embeddings, texts, digests in self.read_excluded_rows(embedding_space):
+        for embeddings, texts, digests in self.read_excluded_rows(embedding_space, is_new):
             if self.cached_texts and texts:
                 embeddings = np.concatenate([embeddings, self.cached_texts.look_up_texts(texts)])
             yield ExcludedQueries(embeddings, digests)
 
-    def read_excluded_rows(self, embedding_space: EmbeddingSpace) -> Iterator[tuple[Array, list[str], Array]]:
+    def read_excluded_rows(
+        self, embedding_space: EmbeddingSpace, is_new: bool = False
+    ) -> Iterator[tuple[Array, list[str], Array]]:
         """Yield the embeddings of the excluded rows, their texts and their text digests."""
-        for part in self._listed_parts:
+        parts = self._parts_with_exclusions if is_new else {part: part.segments for part in self._listed_parts}
+        for part, segments in parts.items():
             convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
-            yield from readers.map_batches(part.segments, request, part.config.encoding, convert)
+            yield from readers.map_batches(segments, request, part.config.encoding, convert)
 
     def list_other_space_ids(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> set[int]:
         """Return the query ID hashes of the rows that have only a vector of another space. A missing ID is 0."""
@@ -534,7 +537,7 @@ class FileLog:
     ) -> Iterator[tuple[int, ConvertedBatch]]:
         """Yield (segment index, batch) and fill `report`, past invalid rows. Only an inline embedder gets any text."""
         self._check_embedding_space(embedding_space)
-        self.report, is_whole_log = LogReport(), True
+        self.report, self._parts_with_exclusions, is_whole_log = LogReport(), {}, True
         self.report.ignored_files = self._ignored_files
         for part in self._listed_parts:
             segments = list(part.select_segments(selection).values())
@@ -548,6 +551,8 @@ class FileLog:
                     if omits_erased_rows:
                         batch.omit_rows(np.flatnonzero(batch.is_erased).tolist(), Problem.ERASED)
                     self._record_batch(batch, models)
+                    if np.isin(batch.problems, EXCLUSION_PROBLEMS).any():
+                        self._parts_with_exclusions[part] = segments
                     if selection:
                         _record_model_names(selection[index], {name for name, _ in batch.name_counts})
                     yield index, batch

@@ -51,7 +51,7 @@ class ClusterSet:
         # Any thread may use this to prepare a proposal.
         self.assigner: CenterAssigner | None = None
         self._has_fitted = False
-        self._rng = np.random.default_rng(ledger.queries.count)
+        self._rng = np.random.default_rng(ledger.queries.count + ledger.totals.unloaded_counts["queries"])
 
     def assign_queries(
         self, embeddings: Array, indices: NDArray[np.intp], query_indices: Array, proposal: Proposal | None

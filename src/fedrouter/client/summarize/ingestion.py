@@ -17,6 +17,7 @@ from fedrouter.client.identity.row_identifier import RowIdentifier
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.registration import (
     Candidates,
     find_first_rows,
@@ -57,15 +58,19 @@ def ingest_log(
     *,
     predictor: Predictor | None = None,
     withhold_queries: bool = False,
+    log_read: LogRead | None = None,
 ) -> int:
     """Bring `ledger.rows` up to date with `source`, and return the number of rows read.
 
     With `withhold_queries`, new queries are only recorded, as never to be released. If a file is rotated
     meanwhile, the log is listed again and its changed segments are read.
+    A partial ledger needs the `log_read` for which it was loaded.
     """
     row_count = 0
     for _ in range(_MAX_READ_COUNT):
-        log_read = LogRead(ledger.header, source, pool)
+        if not log_read:
+            ledger.require_all_records("the log must be read again")
+            log_read = LogRead(ledger.header, source, pool)
         count, needs_full_read = _ingest_changed_segments(
             ledger, source, log_read, settings, now_ms, predictor, withhold_queries
         )
@@ -74,6 +79,7 @@ def ingest_log(
             ledger.header.segments = []
         elif not log_read.listing.has_replaced_file():
             break
+        log_read = None
     record_logged_values(ledger)
     return row_count
 
@@ -88,7 +94,7 @@ def _ingest_changed_segments(
     withhold_queries: bool,
 ) -> tuple[int, bool]:
     log_read.drop_departed_rows(ledger)
-    row_count_estimate = source.estimate_row_count()
+    row_count_estimate = None if isinstance(ledger, PartialLedger) else source.estimate_row_count()
     thread_count = settings.get_thread_count()
     with (
         _defer_full_collections(),
@@ -199,8 +205,6 @@ class _Ingestion:
             candidates, row_count = self._register_window(window, rows.signatures), ledger.rows.count
             predicted = np.flatnonzero(ledger.evaluations.values["period"][old_evaluation_count:] != INITIAL_PERIOD)
             predicted_rows = find_first_rows(ledger.rows.values[-len(window.cost) :], old_evaluation_count)[predicted]
-            for array in (ledger.signatures, ledger.rows, ledger.query_ids, ledger.clients_and_matters):
-                array.mark_settled()
         if self._predictor:
             self._predictor.add_evaluations(
                 old_evaluation_count + predicted, window.model_indices[predicted_rows], rows.embeddings[predicted_rows],
@@ -215,7 +219,6 @@ class _Ingestion:
             cluster_indices = ledger.cluster_indices.values.copy()
         with ticket.enter_section(_GROUPING):
             self._groups.add_queries(cluster_indices, rows.embeddings, candidates.row_indices, candidates.query_indices)
-            ledger.group_means.mark_settled()
         return row_count
 
     def _register_window(self, window: Window, signatures: Array) -> Candidates:
@@ -249,7 +252,6 @@ class _Ingestion:
         if self._predictor:
             self._predictor.save_offsets()
         self._groups.finish_pass()
-        ledger.queries.mark_settled()
         if self._repeated_queries:
             is_repeated = np.zeros(ledger.queries.count, np.bool_)
             is_repeated[np.concatenate(self._repeated_queries)] = True

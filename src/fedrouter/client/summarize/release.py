@@ -5,9 +5,19 @@ from collections.abc import Sequence
 import numpy as np
 
 from fedrouter.client.ledger.cell_costs import CellPrices, compute_cell_prices, select_by_model
-from fedrouter.client.ledger.groups import sum_groups
+from fedrouter.client.ledger.cell_totals import add_cell_totals
+from fedrouter.client.ledger.groups import count_grouped_queries, sum_groups
 from fedrouter.client.ledger.retirement import Liveness
-from fedrouter.client.ledger.state import FIXED_POINT_SCALE, VALUE_FIELDS, Ledger, is_feedback_only
+from fedrouter.client.ledger.state import (
+    CELL_TOTAL_DTYPE,
+    FEEDBACK_BIT,
+    FIXED_POINT_SCALE,
+    LOG_BIT,
+    VALUE_FIELDS,
+    Ledger,
+    Totals,
+    is_feedback_only,
+)
 from fedrouter.client.ledger.token_sums import withhold_input_tokens
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import (
@@ -35,32 +45,42 @@ def sum_live_evidence(
     table_header: TableHeader | None,
     discarded_periods: Sequence[tuple[int, int]],
     tasks: tuple[str, ...] = (),
-) -> Summary:
-    """Return the content of the next release, and mark the groups and cells that it holds as released."""
+) -> tuple[Summary, Totals]:
+    """Return the content of the next release and its sums, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
     assert header.firm_id is not None and header.embedding_space is not None
-    live_groups, group_labels = np.flatnonzero(is_group_live), ledger.cluster_indices.values[groups["cluster"]]
-    sizes = np.bincount(group_labels, groups["size"] * is_group_live, ledger.cluster_masses.count)
-    sums = sum_groups(ledger, live_groups, group_labels[live_groups])
-    is_released = np.asarray(sums.any(axis=1))
+    sizes, sums = count_grouped_queries(ledger, is_group_live), sum_groups(ledger, is_group_live)
+    is_released, cluster_indices = np.asarray(sums.any(axis=1)), ledger.cluster_indices.values
+    columns = np.array([models.index(name) if name in models else -1 for name in header.models])
 
-    entries = _describe_cells(ledger, tasks)
+    cells, entries = ledger.cells.values, _describe_cells(ledger, tasks)
     entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
-    columns = np.array([models.index(name) if name in models else -1 for name in header.models])[entries["model"]]
-    is_sent = cell_liveness.is_live & is_released[entries["centroid"]] & (columns >= 0)
-    prices = compute_cell_prices(ledger, pool)
-    entries["cost"] *= prices.scales
-    # A price factor near 0 can put a cost beyond the format's limit.
-    is_sent &= (entries["cost"] <= MAX_MEAN_COST * entries["count"]) | (entries["output_tokens"] > 0)
+    is_releasable = is_released[cluster_indices[cells["cluster"]]]
+    is_releasable &= _has_valid_cost(entries, compute_cell_prices(ledger, pool, cells))
+    is_sent = cell_liveness.is_live & is_releasable & (columns[cells["model"]] >= 0)
     for start_version, end_version in discarded_periods:
         is_sent &= (entries["period"] < start_version) | (entries["period"] >= end_version)
-    _mark_released(groups, is_group_live & is_released[group_labels], header.sequence + 1)
-    _mark_released(cells := ledger.cells.values, is_sent, header.sequence + 1)
+    _mark_released(groups, is_group_live & is_released[cluster_indices[groups["cluster"]]], header.sequence + 1)
+    _mark_released(cells, is_sent, header.sequence + 1)
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
-    entries = entries[is_sent]
-    prices = CellPrices(*(values[is_sent] for values in prices))
-    _state_costs(ledger, pool, entries, _find_free_cells(ledger, pool)[is_sent], prices)
-    entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[is_sent]
+
+    entries["price_factor"], cluster_ids = cells["price_factor"], np.unique(cluster_indices, return_index=True)[1]
+    entries = np.concatenate([ledger.totals.cells, entries[is_sent]])
+    entries["centroid"] = cluster_ids[cluster_indices[entries["centroid"]]]
+    totals = Totals(
+        groups=np.column_stack([cluster_ids, sizes.astype(np.int64), sums])[sizes > 0],
+        cells=add_cell_totals(ledger, entries, pool, table_header),
+        is_cell_settled=is_releasable | ~cell_liveness.is_live,
+    )
+    entries, prices = (
+        totals.cells[list(PERIOD_SUM_DTYPE.names or ())].astype(PERIOD_SUM_DTYPE),
+        compute_cell_prices(ledger, pool, totals.cells),
+    )
+    if not _has_valid_cost(entries, prices).all():
+        ledger.require_all_records("a price has put a cost beyond the limit")
+    entries["centroid"], entries["cost"] = cluster_indices[entries["centroid"]], entries["cost"] * prices.scales
+    _state_costs(ledger, pool, entries, _find_free_cells(ledger, pool, totals.cells), prices)
+    entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[entries["model"]]
     entries = _merge_old_periods(merge_entries(entries), models, table_header)
 
     shape, parts = (int(is_released.sum()), len(models)), entries[is_in_totals(entries)]
@@ -81,16 +101,24 @@ def sum_live_evidence(
         cost_sums=cost_sums.astype(np.float64),
         period_sums=entries[is_listed],
         tasks=tasks if entries["task"].any() else (),
+    ), totals
+
+
+def _has_valid_cost(entries: Array, prices: CellPrices) -> Array:
+    """A price factor near 0 can put a cost beyond the format's limit."""
+    return np.asarray(
+        (entries["cost"] * prices.scales <= MAX_MEAN_COST * entries["count"]) | (entries["output_tokens"] > 0)
     )
 
 
 def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
-    """Return one entry per cell, with its cluster index as `centroid` and the ledger's index of its model."""
+    """Return one entry of CELL_TOTAL_DTYPE per cell."""
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
-    entries = np.empty(len(cells), PERIOD_SUM_DTYPE)
-    entries["centroid"], entries["count"] = ledger.cluster_indices.values[cells["cluster"]], cells["size"]
+    entries = np.zeros(len(cells), CELL_TOTAL_DTYPE)
+    entries["centroid"], entries["count"] = cells["cluster"], cells["size"]
+    entries["last_period"], entries["net_cost"] = cells["period"], np.nan
     entries["quality_offset"], entries["cost_offset"] = cells["offsets"].T
-    for name in ("model", "period", "flags", *TASK_SUM_FIELDS):
+    for name in ("model", "period", "flags", "span_ms", *TASK_SUM_FIELDS):
         entries[name] = cells[name]
     # A tag belongs to its query, as a prompt's length does, so the same cells could be subtracted. See `token_sums`.
     entries["task"] = find_task_numbers(cells["task"], tasks) * (cells["has_shared_queries"] == 0)
@@ -100,6 +128,9 @@ def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
     for name in VALUE_FIELDS:
         entries[name] = np.bincount(bins, evaluations[name], len(cells) + 1)[1:]
     withhold_input_tokens(ledger, entries)
+    members = evaluations[(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]
+    entries["zero_cost_kinds"][members["cell"]] = LOG_BIT
+    entries["zero_cost_kinds"][members["cell"][is_feedback_only(members)]] |= FEEDBACK_BIT
     return entries
 
 
@@ -136,16 +167,15 @@ def _state_costs(ledger: Ledger, pool: Sequence[ModelSpec], entries: Array, is_f
     entries["cost"][is_missing] = 0
 
 
-def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec]) -> Array:
-    """Return which cells hold a cost of 0 that is no price: of a model with a price, or in feedback without one."""
-    cells, evaluations = ledger.cells.values, ledger.evaluations.values
-    members = evaluations[(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]
+def _find_free_cells(ledger: Ledger, pool: Sequence[ModelSpec], totals: Array) -> Array:
+    """Return which `totals` hold a cost of 0 that is no price: of a model with a price, or in feedback without one."""
     priced_names = {model.name for model in pool if model.price_changes or any(model.get_list_prices())}
     free_names = {model.name for model in pool if model.get_list_prices() == (0, 0)}
     is_priced, is_listed_free = (
-        np.isin(ledger.header.models, list(names))[members["model"]] for names in (priced_names, free_names)
+        np.isin(ledger.header.models, list(names))[totals["model"]] for names in (priced_names, free_names)
     )
-    return np.isin(np.arange(len(cells)), members["cell"][is_priced | (is_feedback_only(members) & ~is_listed_free)])
+    kinds = totals["zero_cost_kinds"]
+    return np.asarray(((kinds > 0) & is_priced) | ((kinds & FEEDBACK_BIT > 0) & ~is_listed_free))
 
 
 def _fill_sums(entries: Array, name: str, is_known: Array, labels: Array) -> Array:

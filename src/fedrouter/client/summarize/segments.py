@@ -7,7 +7,14 @@ from collections.abc import Iterator, Sequence
 import numpy as np
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader
-from fedrouter.client.log_source import LogBatch, LogSource, SegmentedLogSource, list_free_periods, set_model_pool
+from fedrouter.client.log_source import (
+    ExcludedQueries,
+    LogBatch,
+    LogSource,
+    SegmentedLogSource,
+    list_free_periods,
+    set_model_pool,
+)
 from fedrouter.client.segments import SegmentListing
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 
@@ -22,6 +29,8 @@ class LogRead:
         self.listing = _list_segments(header, source, pool, header.embedding_space)
         self.changes = self.listing.find_changes(header.segments, next_id)
         self._row_counts: Counter[int] = Counter()
+        # Those of the segments that are read, for a partial ledger.
+        self.excluded_queries: list[ExcludedQueries] | None = None
         self.batches = self._read_batches(source, header.models, header.embedding_space)
 
     def _read_batches(self, source: LogSource, models: Sequence[str], space: EmbeddingSpace) -> Iterator[LogBatch]:

@@ -46,6 +46,7 @@ def follow_embedding_space(
 ) -> None:
     """Convert `ledger` in memory if it is in another space than `space`, and record the source's embedder."""
     if ledger.header.embedding_space not in (None, space):
+        ledger.require_all_records("the embedding space has changed")
         register_free_models(ledger.header, source, pool)
         declare_row_identity(ledger, get_row_identity(source, settings))
         _convert_ledger(ledger, source, pool, space, settings)

@@ -2,11 +2,10 @@
 
 import logging
 import os
-from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import contextmanager
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import replace
 from pathlib import Path
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, TypeVar
 
 import msgspec
 import numpy as np
@@ -14,6 +13,8 @@ import numpy as np
 from fedrouter.client.erasure.cache_locations import list_recorded_cache_directories
 from fedrouter.client.erasure.exclusion import (
     compute_row_keys,
+    find_excluded_queries,
+    has_excluded_sums,
     record_erased_texts,
     retire_excluded_queries,
     retire_omitted_queries,
@@ -26,23 +27,22 @@ from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.discarded_rows import assign_discarded_periods
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
-from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.groups import GroupCutter, count_grouped_queries
 from fedrouter.client.ledger.holds import (
     declare_row_identity,
     describe_pending_holds,
     get_ledger_sizes,
     hold_new_queries,
 )
+from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.pooling import find_proxy_clusters
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
     LogCoverage,
-    add_feedback_copies,
     count_absent_passes,
-    find_tagged_queries,
 )
-from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason
+from fedrouter.client.ledger.state import EDITED_BIT, NO_INDEX, Ledger, WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
 from fedrouter.client.log_source import (
@@ -57,8 +57,16 @@ from fedrouter.client.summarize.clusters import ClusterSet
 from fedrouter.client.summarize.ingestion import ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
+from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.space_change import follow_embedding_space, get_text_embedder
-from fedrouter.client.summarize.withheld import WAITING_CAUSE, count_unsent_evaluations
+from fedrouter.client.summarize.totals import (
+    check_settled_records,
+    complete_totals,
+    hash_conditions,
+    load_affected_records,
+    settle_records,
+)
+from fedrouter.client.summarize.withheld import WAITING_CAUSE
 from fedrouter.embedders import resolve_embedder
 from fedrouter.embedders.cache import delete_cached_space
 from fedrouter.errors import InvalidInputError, InvalidLogError, check_type, convert_os_errors
@@ -77,6 +85,8 @@ if TYPE_CHECKING:
     from fedrouter.policy.table.routing_table import RoutingTable
 
 logger = logging.getLogger(__name__)
+
+ResultT = TypeVar("ResultT")
 
 DEFAULT_SETTINGS = ReleaseSettings()
 # If more of the queries wait in clusters below the floor, as after a large rotation, those clusters are merged.
@@ -133,24 +143,27 @@ def summarize_log(
     store = LedgerStore(parse_path("state_directory", state_directory))
     with store.hold_lock():
         source = open_source(log, log_config, store, embedding_space.name if embedding_space else None)
-        with update_ledger(store, source) as ledger:
-            if embedder is not None:
-                space, models = (spec := resolve_embedder(embedder)).embedding_space, parse_model_pool(models)
-                space.check_match(embedding_space or space, "the parameter embedding_space")
-                set_default_embedder(source, spec)
-                follow_embedding_space(ledger, source, models, embedding_space := space, settings)
-            summary = summarize_with_ledger(
+        pool, tasks = parse_model_pool(models), None if tasks is None else parse_tasks(tasks)
+        if spec := None if embedder is None else resolve_embedder(embedder):
+            spec.embedding_space.check_match(embedding_space or spec.embedding_space, "the parameter embedding_space")
+            set_default_embedder(source, spec)
+
+        def summarize(ledger: Ledger) -> Summary:
+            if spec:
+                follow_embedding_space(ledger, source, pool, spec.embedding_space, settings)
+            return summarize_with_ledger(
                 ledger,
                 source,
                 firm_id=firm_id,
-                models=models,
+                models=pool,
                 table=table,
-                embedding_space=embedding_space,
+                embedding_space=spec.embedding_space if spec else embedding_space,
                 settings=settings,
                 report_statistics=_log_withheld_counts,
                 tasks=tasks,
             )
-    return summary
+
+        return update_ledger(store, source, summarize)
 
 
 def summarize_with_ledger(
@@ -191,25 +204,27 @@ def summarize_with_ledger(
     return summary
 
 
-@contextmanager
-def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
-    """Yield the stored ledger for a pass over `source`, and commit it unless the body raises.
+def update_ledger(store: LedgerStore, source: LogSource, run_pass: Callable[[Ledger], ResultT]) -> ResultT:
+    """Call `run_pass` over `source` as `LedgerStore.run_pass` does, and commit the ledger unless it raises.
 
     A pass that has nothing to release because it has held rows is committed too, so that the firm can answer.
     """
-    refusal = None
-    with store.update_ledger() as ledger:
+
+    def run_or_hold(ledger: Ledger) -> tuple[EmbeddingSpace | None, ResultT | InvalidLogError]:
         space, hold_count = ledger.header.embedding_space, len(ledger.header.holds)
         try:
-            yield ledger
+            return space, run_pass(ledger)
         except InvalidLogError as error:
             has_new_hold = len(ledger.header.holds) > hold_count and ledger.header.embedding_space == space
             if error.code != "too_few_queries" or not has_new_hold:
                 raise
-            refusal = error
-        record_erased_texts(ledger, source)
-    if refusal:
-        raise refusal
+            return space, error
+
+    ledger, (space, result) = store.run_pass(run_or_hold)
+    record_erased_texts(ledger, source)
+    store.save_ledger(ledger)
+    if isinstance(result, InvalidLogError):
+        raise result
     needed_names = [entry.unfiltered_name for entry in ledger.header.earlier_spaces]
     if space and space != ledger.header.embedding_space and space.name not in needed_names:
         # The ledger now links every text by its digest.
@@ -217,6 +232,7 @@ def update_ledger(store: LedgerStore, source: LogSource) -> Iterator[Ledger]:
             delete_cached_space(directory, space)
     if isinstance(source, DescribedLogSource):
         source.delete_erased_embeddings()
+    return result
 
 
 def open_source(
@@ -273,8 +289,17 @@ def create_summary(
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
     declare_row_identity(ledger, get_row_identity(source, settings))
+    exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
+    retired_models = sorted(set(ledger.header.models) - {model.name for model in pool})
+    conditions = hash_conditions(
+        [settings.min_centroid_size, settings.min_cell_size, settings.max_age_days, settings.expired_round_count],
+        [[*map(int, get_excluded_hashes(source))], exclusion_kinds, retired_models, discarded_periods, tasks],
+    )
+    min_time_ms, log_read = settings.get_min_time_ms(now_ms), None
+    if isinstance(ledger, PartialLedger):
+        log_read = load_affected_records(ledger, source, pool, conditions, min_time_ms)
     sizes = get_ledger_sizes(ledger)
-    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor)
+    read_row_count = _ingest_with_exclusions(ledger, source, pool, settings, now_ms, predictor, log_read)
     if isinstance(source, FileLogSource) and (common_words := source.get_common_words()) is not None:
         ledger.header.common_words = common_words
     withhold_cut_queries(ledger, source)
@@ -287,22 +312,36 @@ def create_summary(
     assign_discarded_periods(ledger, sizes.evaluation_count, discarded_periods)
     if hold_new_queries(ledger, sizes):
         ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
-    exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
-    coverage, groups, cells = _freeze_evidence(
-        ledger, pool, settings, settings.get_min_time_ms(now_ms), required_kinds, predictor
+    coverage, groups, cells, has_small_sums = _freeze_evidence(
+        ledger, pool, settings, min_time_ms, required_kinds, predictor
     )
-    summary = sum_live_evidence(
+    if isinstance(ledger, PartialLedger):
+        check_settled_records(ledger)
+
+    summary, totals = sum_live_evidence(
         ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods, tasks
     )
-    entries = summary.list_entries()
+    counts, withheld_counts = settle_records(ledger, totals, coverage, groups, cells, summary.models)
+    has_expired_sums = groups.is_expired.any() or cells.is_expired.any()
+    # The next pass may change these sums although the log stays the same.
+    if (
+        has_small_sums
+        or (cells.is_expired & ~totals.is_cell_settled).any()
+        or (has_expired_sums and settings.expired_round_count is not None)
+        or has_excluded_sums(ledger, get_excluded_hashes(source))
+    ):
+        ledger.require_all_records("the sums are not settled")
+    elif ledger.is_stored:
+        totals.header.conditions = conditions
+        complete_totals(ledger, totals, coverage, bool(has_expired_sums), pool, min_time_ms)
+        ledger.next_totals = totals
+    entries, waiting_count = summary.list_entries(), withheld_counts.pop(WAITING_CAUSE, 0)
     skipped_rows = source.report.describe_problems() if hasattr(source, "report") else ""
-    withheld_counts = count_unsent_evaluations(ledger, coverage, summary.models)
-    waiting_count = withheld_counts.pop(WAITING_CAUSE, 0)
-    if not (len(entries) and ledger.rows.count):
+    if not (len(entries) and counts["rows"]):
         raise InvalidLogError(
-            f"the log has nothing to release: row_count={ledger.count_log_rows()} usable rows of models="
-            f"{list(summary.models)}, distinct_query_count={coverage.is_query_present.sum()}. A centroid needs "
+            f"the log has nothing to release: row_count={counts['rows']} usable rows of models="
+            f"{list(summary.models)}, distinct_query_count={counts['present_queries']}. A centroid needs "
             f"{settings.min_centroid_size} distinct queries that are not all alike (names and numbers do not count), "
             f"{settings.min_cell_size} of them "
             "evaluated on one model. Rows that are erased, retired, too old, older than a ledger reset or in a period "
@@ -315,17 +354,17 @@ def create_summary(
     summary.validate(settings.min_centroid_size, settings.min_cell_size)
     is_expired = has_flag(entries, SumFlag.EXPIRED)
     statistics = ReleaseStatistics(
-        row_count=ledger.count_log_rows(),
+        row_count=counts["rows"],
         read_row_count=read_row_count,
-        distinct_query_count=int(coverage.is_query_present.sum()),
+        distinct_query_count=counts["present_queries"],
         released_query_count=int(summary.sizes.sum()),
-        evaluation_count=int(coverage.is_evaluation_present.sum()),
+        evaluation_count=counts["evaluations"] - counts["absent_evaluations"],
         released_evaluation_count=int(entries["count"][~is_expired].sum()),
         waiting_evaluation_count=waiting_count,
         expired_evaluation_count=int(entries["count"][is_expired].sum()),
         centroid_count=len(summary.sizes),
-        retired_group_count=int(np.count_nonzero(~groups.is_live)),
-        retired_cell_count=int(np.count_nonzero(~cells.is_live)),
+        retired_group_count=counts["retired_groups"],
+        retired_cell_count=counts["retired_cells"],
         skipped_rows=skipped_rows,
         withheld_evaluation_counts=withheld_counts,
     )
@@ -339,21 +378,20 @@ def _ingest_with_exclusions(
     settings: ReleaseSettings,
     now_ms: int,
     predictor: Predictor | None,
+    log_read: LogRead | None,
 ) -> int:
     """Call `ingest_log`, and retire the sums that hold a row which is excluded by now."""
     excluded_hashes = get_excluded_hashes(source)
     ledger.header.has_exclusions = bool(excluded_hashes)
     if not excluded_hashes:
-        return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
+        return ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor, log_read=log_read)
     assert isinstance(source, DescribedLogSource)
-    tables = ledger.clients_and_matters, ledger.possible_labels
-    excluded_queries = np.union1d(*(find_tagged_queries(table, excluded_hashes) for table in tables))
-    retire_omitted_queries(ledger, add_feedback_copies(ledger, excluded_queries))
+    retire_omitted_queries(ledger, find_excluded_queries(ledger, excluded_hashes))
     old_row_keys = compute_row_keys(ledger)
-    read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
+    read_row_count = ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor, log_read=log_read)
     # The ledger knows a row that was released before it had its label only by its query ID and its signature.
     id_hashes = source.report.excluded_query_id_hashes if hasattr(source, "report") else ()
-    retire_excluded_queries(ledger, old_row_keys, source, id_hashes)
+    retire_excluded_queries(ledger, old_row_keys, source, id_hashes, log_read.excluded_queries if log_read else None)
     return read_row_count
 
 
@@ -364,10 +402,17 @@ def _freeze_evidence(
     min_time_ms: int,
     required_kinds: Sequence[IdentifierKind],
     predictor: Predictor | None,
-) -> tuple[LogCoverage, Liveness, Liveness]:
-    """Correct and freeze cells. Return the log's coverage and the groups and cells that may be released."""
+) -> tuple[LogCoverage, Liveness, Liveness, bool]:
+    """Correct and freeze cells. Return the log's coverage, the groups and cells that may be released, and whether
+    others are withheld only for being below a raised floor.
+    """
     values = compute_current_values(ledger)
-    is_edited = apply_corrections(ledger, values, pool, settings.min_cell_size)
+    label_kinds, is_affected = ledger.evaluations.values["label_kinds"], ledger.find_affected_evaluations()
+    is_edited = apply_corrections(
+        ledger, values._replace(row_counts=values.row_counts * is_affected), pool, settings.min_cell_size
+    )
+    is_edited |= (label_kinds & EDITED_BIT > 0) & ~is_affected
+    label_kinds[:] = label_kinds & ~np.uint32(EDITED_BIT) | is_edited * np.uint32(EDITED_BIT)
     count_absent_passes(ledger, values.row_counts)
     coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
@@ -387,7 +432,7 @@ def _freeze_evidence(
         predictor.compute_task_scores if predictor else None,
     )
     bases = CostBases(ledger, pool, values, cutter.select_waiting_evaluations())
-    is_cluster_released = _count_grouped_queries(ledger, groups) >= settings.min_centroid_size
+    is_cluster_released = count_grouped_queries(ledger, groups.is_live) >= settings.min_centroid_size
     old_cell_count = ledger.cells.count
     cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
     bases.convert_costs()
@@ -395,11 +440,13 @@ def _freeze_evidence(
     round_shared_costs(ledger, old_cell_count)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
+        ledger.require_all_records("sums below a raised floor have merged")
         mark_shared_queries(ledger)
         groups, cells = coverage.classify_groups(), coverage.classify_cells()
-    groups.is_live[ledger.groups.values["size"] < settings.min_centroid_size] = False
-    cells.is_live[ledger.cells.values["size"] < settings.min_cell_size] = False
-    return coverage, groups, cells
+    is_group_small = groups.is_live & (ledger.groups.values["size"] < settings.min_centroid_size)
+    is_cell_small = cells.is_live & (ledger.cells.values["size"] < settings.min_cell_size)
+    groups.is_live[is_group_small] = cells.is_live[is_cell_small] = False
+    return coverage, groups, cells, bool(is_group_small.any() or is_cell_small.any())
 
 
 def _merge_orphaned_clusters(
@@ -410,7 +457,7 @@ def _merge_orphaned_clusters(
     A group has four times the members of a cell, so a withdrawal retires far more groups than cells. Clusters of texts
     are small and far apart, so the nearest one need not be of the same topic. See journal/withdrawal-coverage.md.
     """
-    has_group = _count_grouped_queries(ledger, groups) > 0
+    has_group = count_grouped_queries(ledger, groups.is_live) > 0
     if has_group.all() or not has_group.any():
         return
     cells = ledger.cells.values[coverage.classify_cells().is_live]
@@ -422,16 +469,9 @@ def _merge_orphaned_clusters(
         ClusterSet(ledger, settings, None).merge_clusters(targets)
 
 
-def _count_grouped_queries(ledger: Ledger, liveness: Liveness) -> Array:
-    """Return the number of queries in each cluster's live groups."""
-    groups = ledger.groups.values
-    labels = ledger.cluster_indices.values[groups["cluster"]]
-    return np.bincount(labels, groups["size"] * liveness.is_live, ledger.cluster_masses.count)
-
-
 def _update_cluster_masses(ledger: Ledger, groups: Liveness) -> Array:
     """Count each cluster's live and waiting queries, so that retired evidence stops holding a center in place."""
-    masses = _count_grouped_queries(ledger, groups)
+    masses = count_grouped_queries(ledger, groups.is_live)
     masses = masses + np.bincount(ledger.get_query_clusters(ledger.waiting_queries.values), minlength=len(masses))
     ledger.cluster_masses.replace(np.maximum(masses, _EMPTY_CLUSTER_MASS))
     ledger.header.cluster_mass_at_fit = min(ledger.header.cluster_mass_at_fit, float(masses.sum()))

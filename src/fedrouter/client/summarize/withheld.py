@@ -1,5 +1,6 @@
 """Counts, by cause, the evaluations of the log that a release lacks."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -11,12 +12,15 @@ from fedrouter.numerics.arrays import Array
 WAITING_CAUSE = "waiting"
 
 
-def count_unsent_evaluations(ledger: Ledger, coverage: LogCoverage, models: Sequence[str]) -> dict[str, int]:
+def count_unsent_evaluations(
+    ledger: Ledger, coverage: LogCoverage, models: Sequence[str], is_selected: Array
+) -> Counter[str]:
     """Call this after `sum_live_evidence`. An evaluation counts toward its first cause; docs/client.md lists them."""
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # The spare last entries are for NO_INDEX.
     is_sent = np.append(is_in_last_release(cells), False)[evaluations["cell"]]
-    indices = np.flatnonzero(coverage.is_evaluation_present & ~is_sent)
+    if not len(indices := np.flatnonzero(is_selected & coverage.is_evaluation_present & ~is_sent)):
+        return Counter()
     member_cells, queries = evaluations["cell"][indices], ledger.queries.values[evaluations["query"][indices]]
 
     def select_members(is_cell_selected: Array) -> Array:
@@ -43,4 +47,4 @@ def count_unsent_evaluations(ledger: Ledger, coverage: LogCoverage, models: Sequ
         WAITING_CAUSE: member_cells == NO_INDEX,
     }
     counts = np.bincount(np.argmax(list(conditions.values()), axis=0), minlength=len(conditions))
-    return {cause: count for cause, count in zip(conditions, counts.tolist(), strict=True) if count}
+    return +Counter(dict(zip(conditions, counts.tolist(), strict=True)))

@@ -105,7 +105,9 @@ def preview_upload(
         if pending and not session.store.load_receipt(pending.sequence):
             set_default_embedder(source, session.status.embedder, connection.fetch_file)
             return _add_words(describe_upload(pending.content), pending.content, source, session.store)
-        summary, statistics = create_round_summary(session, session.store.load_ledger(), source, settings)
+        _, (summary, statistics) = session.store.run_pass(
+            lambda ledger: create_round_summary(session, ledger, source, settings)
+        )
         return _add_words(describe_upload(content := summary.to_bytes(), statistics), content, source, session.store)
 
 

@@ -8,7 +8,6 @@ import logging
 import os
 import sys
 from collections.abc import Callable, Iterator
-from contextlib import suppress
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -94,10 +93,11 @@ def _replay_upload(
     summarize_again: Callable[[Ledger, LogSource], Summary],
 ) -> bool:
     """Commit the pass if it gives the bytes of `upload`, and return whether it did."""
-    store, status, receipt, content = session.store, session.status, upload.receipt, b""
-    ledger = store.load_ledger()
-    with suppress(InvalidLogError):
-        content = summarize_again(ledger, source).to_bytes()
+    store, status, receipt = session.store, session.status, upload.receipt
+    try:
+        ledger, content = store.run_pass(lambda ledger: summarize_again(ledger, source).to_bytes())
+    except InvalidLogError:
+        return False
     if compute_digest(content) != receipt.upload_digest:
         return False
     fields = {"ledger_digest": status.ledger_digest} if ledger.header.sequence + 1 == status.ledger_sequence else {}
