@@ -26,6 +26,7 @@ from concurrent.futures import ProcessPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -86,8 +87,9 @@ def record_waiting_time(owner, name, cause):
     def call_function(*arguments, **options):
         start = time.perf_counter()
         try:
-            if name == "send_request" and arguments[1] == "PUT":
-                _waiting_seconds["sent_bytes"] += len(arguments[3])
+            if name == "send_request" and arguments[2].endswith("/upload"):
+                body = arguments[3]
+                _waiting_seconds["sent_bytes"] += len(body if isinstance(body, bytes) else msgspec.json.encode(body))
             return function(*arguments, **options)
         finally:
             _waiting_seconds[cause] += time.perf_counter() - start

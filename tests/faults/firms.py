@@ -224,7 +224,9 @@ class ClientFirm:
         with self.lock:
             if self._pending_matter is not None and not self._erase_pending_matter():
                 return
-            self.append_rows(random.choice([1, 3, 10, 30]))
+            # An unchanged log is uploaded by its digest.
+            if random.random() < 2 / 3:
+                self.append_rows(random.choice([1, 3, 10, 30]))
             start_time, query_count = time.monotonic(), len(self._rows["query_id"].unique())
             fields = {"query_count": query_count, "erased_matters": self._read_erased_matters()}
             self._writer.record_event(ClientRun(firm_id=self.name, **fields, start_time=start_time))

@@ -114,7 +114,7 @@ class Setup(Event):
 class Upload(Event):
     """One HTTP request. With neither `receipt` nor `refusal_code`, its outcome is unknown.
 
-    A partition held it for `delay_seconds` before `start_time`.
+    A partition held it for `delay_seconds` before `start_time`. If it `is_repeated`, it only named its bytes.
     """
 
     firm_id: str
@@ -123,6 +123,7 @@ class Upload(Event):
     receipt: Receipt | None = None
     refusal_code: str | None = None
     delay_seconds: float = 0.0
+    is_repeated: bool = False
 
     @property
     def send_time(self):

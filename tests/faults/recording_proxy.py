@@ -1,6 +1,7 @@
 """An HTTP proxy between one party and one coordinator, which records uploads and tables and can fail the link."""
 
 import contextlib
+import dataclasses
 import enum
 import re
 import threading
@@ -11,8 +12,10 @@ import msgspec
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import ADD_MODEL, RETIRE_MODEL, SET_CONTEXT_SIZE, SET_PRICE
-from fedrouter.formats.messages import PollReply
+from fedrouter.formats.messages import PollReply, RepeatedUpload
 from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import decode_table
 from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import decode_error_reply
@@ -100,9 +103,8 @@ class RecordingProxy(ThreadedServer):
             response = self._client.request(method, path, headers=headers, content=body)
         times = {"start_time": start_time, "end_time": time.monotonic()}
         if upload_match:
-            self._record_upload(
-                int(upload_match[1]), body, response, times | {"delay_seconds": start_time - receive_time}
-            )
+            record_upload = self._record_upload if method == "PUT" else self._record_repeated_upload
+            record_upload(int(upload_match[1]), body, response, times | {"delay_seconds": start_time - receive_time})
             with self._lock:
                 self.pending_upload_count -= 1
         elif response is not None and response.status_code == 200 and path == "/v1/tables/poll":
@@ -145,6 +147,20 @@ class RecordingProxy(ThreadedServer):
             outcome["refusal_code"] = None if isinstance(error, RetryLaterError) else error.code
         digest = self._writer.record_content(body)
         self._writer.record_event(Upload(firm_id=self.party_name, round_id=round_id, digest=digest, **outcome, **times))
+
+    def _record_repeated_upload(self, round_id, body, response, times):
+        """Record the bytes that the request stands for, from this proxy's own record of the earlier upload."""
+        if response is not None and b'"upload_missing"' in response.content:
+            return
+        request = msgspec.json.decode(body, type=RepeatedUpload)
+        fields = {"ledger_sequence": request.ledger_sequence, "latest_receipt": request.latest_receipt}
+        earlier = Summary.from_bytes(
+            (self._writer.directory / "contents" / request.latest_receipt.upload_digest).read_bytes()
+        )
+        content = dataclasses.replace(earlier, round_id=round_id, **fields).to_bytes()
+        if compute_digest(content) != request.upload_digest:
+            self._record_anomaly(f"{self.party_name} repeated an upload with other content in round_id={round_id}")
+        self._record_upload(round_id, content, response, times | {"is_repeated": True})
 
     def _record_anomaly(self, description):
         self._writer.record_event(Anomaly(description=description, end_time=time.monotonic()))

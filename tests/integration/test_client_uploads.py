@@ -19,7 +19,9 @@ import pytest
 from fedrouter.client import uploader
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.reset import reset_ledger, withhold_existing_queries
+from fedrouter.client.ledger import state as ledger_state
 from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.checkpoint import Checkpoint
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
@@ -32,8 +34,10 @@ from fedrouter.cluster.launcher import start_cluster
 from fedrouter.cluster.processes import kill_group
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, InvalidInputError, LedgerError, RetryLaterError, SignatureError
+from fedrouter.formats.admin_messages import DELETE_UPLOADS, RoundSelector
 from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import parse_model_pool
+from fedrouter.formats.messages import RepeatedUpload
 from fedrouter.formats.signatures import compute_digest, derive_public_key, generate_private_key
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
@@ -425,3 +429,50 @@ def test_kill_at_every_step_loses_nothing_and_leaks_nothing(firm, monkeypatch, o
     assert len(covered_queries[-1]) > 0.8 * len(rows)
     # The log only grew, so no kill may cost a query that an earlier upload held.
     assert all(earlier <= later for earlier, later in itertools.pairwise(covered_queries))
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_unchanged_log_is_uploaded_by_its_digest_while_the_coordinator_has_the_bytes(firm, monkeypatch, is_deleted):
+    first_round_id, sizes, send_request = firm.upload_rows(ROWS).round_id, [], httpx.Client.send
+    round_id = firm.start_round()
+    if is_deleted:
+        firm.admin.call(DELETE_UPLOADS, RoundSelector(first_round_id))
+
+    def record_size(client, request, **options):
+        sizes.extend([len(request.content)] * request.url.path.endswith("/upload"))
+        return send_request(client, request, **options)
+
+    monkeypatch.setattr(httpx.Client, "send", record_size)
+    receipt = firm.send_prepared(prepared := firm.prepare_rows(ROWS))
+    assert sizes[0] < 2000 and sizes[1:] == [len(prepared.content)] * is_deleted
+    assert (receipt.round_id, firm.list_counted_digests()) == (round_id, [compute_digest(firm.read_uploads()[-1])])
+    # The new upload has its own copy of the bytes.
+    firm.admin.call(DELETE_UPLOADS, RoundSelector(first_round_id))
+    sizes.clear()
+    assert firm.send_prepared(prepared) == receipt
+    firm.start_round()
+    assert firm.upload_rows(ROWS).was_sent and len(sizes) == 2 and max(sizes) < 2000
+
+
+def test_digest_of_other_content_is_not_acknowledged(firm):
+    receipt = firm.upload_rows(ROWS[:300]).receipt
+    firm.start_round()
+    prepared = firm.prepare_rows(ROWS)
+    assert prepared.repeated_receipt is None
+    with CoordinatorConnection(firm.credentials) as connection, pytest.raises(ConflictError) as error:
+        connection.send_request("POST", prepared.path, RepeatedUpload(prepared.sequence, receipt, prepared.digest))
+    assert (error.value.code, firm.list_counted_digests()) == ("upload_missing", [])
+
+
+def test_state_directory_keeps_recent_uploads_and_one_record_of_each_earlier_day(firm, monkeypatch):
+    monkeypatch.setattr(ledger_state, "RECENT_UPLOAD_COUNT", 3)
+    for index in range(16):
+        monkeypatch.setattr(ledger_state, "get_time_ms", lambda index=index: index * 6 * 3_600_000)
+        firm.start_round()
+        firm.upload_rows(ROWS[: 300 if index < 5 else 600])
+    header = LedgerStore(firm.directory).load_header()
+    assert [release.sequence for release in header.releases] == [4, 8, 11, 12, 13, 14, 15, 16]
+    assert len(firm.read_uploads()) == 5 and len(list(firm.directory.glob("uploads/*.receipt.json"))) == 8
+    assert Checkpoint(1, "dropped").is_in_ledger(header) and not Checkpoint(8, "other").is_in_ledger(header)
+    uploads = erase_rows(firm.directory, {"query_id": ROWS.query_id[400:410].tolist()}).uploads
+    assert [(upload.sequence, upload.dropped_count) for upload in uploads[:3]] == [(8, 3), (11, 2), (12, 0)]

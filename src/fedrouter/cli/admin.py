@@ -58,17 +58,18 @@ def change_settings(
     min_centroid_size: Annotated[int | None, typer.Option(help="Distinct queries per centroid, 20 or more.")] = None,
     min_cell_size: Annotated[int | None, typer.Option(help="Distinct queries per model sum, 5 or more.")] = None,
     retained_rounds: Annotated[int | None, typer.Option(help="Finished rounds whose uploads are kept.")] = None,
+    history_days: Annotated[int | None, typer.Option(help="Days for which rounds and tables are kept.")] = None,
     rubric_file: Annotated[Path | None, typer.Option(help="UTF-8 text that tells graders how to score.")] = None,
     tasks: Annotated[str | None, typer.Option(help="All task tags, comma-separated; empty for none.")] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Change the privacy floors, the upload retention, the grading rubric or the list of task tags."""
+    """Change the privacy floors, the retention, the grading rubric or the list of task tags."""
     try:
         rubric = None if rubric_file is None else rubric_file.read_text("utf-8-sig").strip()
     except UnicodeError as error:
         raise InvalidInputError(f"rubric_file={str(rubric_file)!r} is not UTF-8 text: {error}") from error
     task_list = None if tasks is None else parse_tasks(filter(str.strip, tasks.split(",")))
-    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric, task_list)
+    change = SettingsChange(min_centroid_size, min_cell_size, retained_rounds, rubric, task_list, history_days)
     _print_status(create_admin_client(context).call(CHANGE_SETTINGS, change), as_json)
 
 

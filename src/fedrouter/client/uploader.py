@@ -33,6 +33,7 @@ from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.messages import RepeatedUpload
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -45,12 +46,16 @@ _MAX_ATTEMPT_COUNT = 3
 
 @dataclass(frozen=True)
 class PreparedUpload:
-    """Bytes that the ledger has recorded. `statistics` is None if an earlier run prepared them."""
+    """Bytes that the ledger has recorded. `statistics` is None if an earlier run prepared them.
+
+    `repeated_receipt` is the summary's `latest_receipt`, if that upload had the same content.
+    """
 
     round_id: int
     sequence: int
     content: bytes = field(repr=False)
     statistics: ReleaseStatistics | None = None
+    repeated_receipt: Receipt | None = None
 
     @property
     def digest(self) -> str:
@@ -58,7 +63,7 @@ class PreparedUpload:
 
     @property
     def path(self) -> str:
-        """The target of the PUT request."""
+        """The target of the request."""
         return f"/v1/rounds/{self.round_id}/upload"
 
 
@@ -133,8 +138,15 @@ def prepare_upload(
 
 def send_upload(prepared: PreparedUpload, connection: CoordinatorConnection, state_directory: PathLike) -> Receipt:
     """Send with retries, and keep the verified receipt. Raises ConflictError with code `round_closed` if late."""
-    receipt = connection.fetch_json("PUT", prepared.path, Receipt, prepared.content)
-    store = LedgerStore(state_directory)
+    store, receipt = LedgerStore(state_directory), None
+    if prepared.repeated_receipt:
+        request = RepeatedUpload(prepared.sequence, prepared.repeated_receipt, prepared.digest)
+        try:
+            receipt = connection.fetch_json("POST", prepared.path, Receipt, request)
+        except ConflictError as error:
+            if error.code != "upload_missing":
+                raise
+    receipt = receipt or connection.fetch_json("PUT", prepared.path, Receipt, prepared.content)
     _verify_receipt(receipt, connection.credentials, store, prepared.round_id, prepared.digest)
     store.save_receipt(prepared.sequence, receipt)
     return receipt
@@ -232,6 +244,7 @@ def _prepare_upload(
                 "upload",
                 round_id=upload.round_id,
                 upload_digest=upload.digest,
+                content_digest=compute_content_digest(summary),
                 exclusion_digest=_compute_exclusion_digest(source, settings),
             )
             return ledger.header, upload
@@ -243,7 +256,9 @@ def _prepare_upload(
         if is_repeatable and isinstance(log, str | os.PathLike) and hasattr(source, "list_file_sizes"):
             save_file_sizes(Path(log), prepared.digest, source.list_file_sizes())
     session.advance_ledger(header)
-    return prepared
+    receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
+    digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}
+    return replace(prepared, repeated_receipt=receipt if receipt and receipt.upload_digest in digests else None)
 
 
 def _recover_receipt(session: LedgerSession, header: LedgerHeader) -> bool:

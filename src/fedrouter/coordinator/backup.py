@@ -116,6 +116,9 @@ def _copy_store(source: Store, target: Store) -> _Catalog:
     catalog = retry_while_unavailable(partial(source.run, _read_catalog))
     if not retry_while_unavailable(partial(target.run, _prepare_target, catalog)):
         return catalog
+    copy_rows(
+        schema.participants, schema.participants.c.round_id < (catalog.rounds[0]["round_id"] if catalog.rounds else 0)
+    )
     for row in catalog.rounds[:-1]:
         copy_rows(schema.participants, schema.participants.c.round_id == row["round_id"])
     for version in catalog.versions:

@@ -66,16 +66,16 @@ def add_files(connection: Connection, expected_revision: str, contents: dict[str
 
 @TOPIC.procedure("exclusive", _TRANSFER_TIMEOUT_SECONDS)
 def replace_manifest(
-    connection: Connection, expected_revision: str, revision: str, content: bytes, block_names: set[str], prefix: str
+    connection: Connection, expected_revision: str, revision: str, content: bytes, names: set[str]
 ) -> None:
-    """Compare and set the manifest, and delete the files under `prefix` but `block_names`."""
+    """Compare and set the manifest, and delete every file but `names`."""
     check_revision(connection, expected_revision)
     connection.execute(delete(_manifests).execution_options(is_erasure=True))
     connection.execute(insert(_manifests).values(revision=revision, content=content))
-    stored_names = set(connection.scalars(select(_files.c.name).where(_files.c.name.startswith(prefix))))
-    if not block_names <= stored_names:
+    stored_names = set(connection.scalars(select(_files.c.name)))
+    if not names <= stored_names:
         raise _create_conflict_error()
-    unused_names = sorted(stored_names - block_names)
+    unused_names = sorted(stored_names - names)
     for start in range(0, len(unused_names), _DELETION_BATCH_SIZE):
         statement = delete(_files).where(_files.c.name.in_(unused_names[start : start + _DELETION_BATCH_SIZE]))
         connection.execute(statement.execution_options(is_erasure=True))

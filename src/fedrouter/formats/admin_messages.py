@@ -179,6 +179,7 @@ class SettingsChange(Request, frozen=True):
     retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
     rubric: Annotated[str, msgspec.Meta(min_length=1, max_length=8000)] | None = None
     tasks: TaskList | None = None
+    history_days: Annotated[int, msgspec.Meta(ge=1, le=36_500)] | None = None
 
 
 class UrlChange(Request, frozen=True):
@@ -365,6 +366,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
     min_centroid_size: int
     min_cell_size: int
     retained_round_count: int
+    history_days: int
     schedule: Schedule | None
     firm_count: int
     latest_round: RoundOverview | None

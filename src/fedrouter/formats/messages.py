@@ -117,6 +117,18 @@ class LedgerAdvance(msgspec.Struct, frozen=True):
     latest_receipt: Receipt | None = None
 
 
+class RepeatedUpload(msgspec.Struct, frozen=True):
+    """Body of `POST /v1/rounds/{round_id}/upload`: the summary that `latest_receipt` acknowledges, for this round.
+
+    With the round's ID and these two fields, it must have `upload_digest`. Otherwise the request fails with code
+    `upload_missing`, and the firm sends the bytes.
+    """
+
+    ledger_sequence: NonNegativeInteger
+    latest_receipt: Receipt
+    upload_digest: Digest
+
+
 class Block(msgspec.Struct, frozen=True, order=True):
     """The latest `router block` or `router unblock` of one model on one node."""
 

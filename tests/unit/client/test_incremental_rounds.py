@@ -313,7 +313,8 @@ def test_ordinary_rounds_load_a_part_and_read_only_new_rows(create_history, seed
     history.append_rows(history.create_rows(50), "0.jsonl")
     history.append_rows(history.create_rows(50), "0.csv")
     history.pool.append(ModelSpec("new"))
-    history.check_round()
+    for _ in range(2):
+        history.check_round()
     history.pass_kinds.clear()
     for name in ("0.jsonl", "0.csv", "0.jsonl"):
         history.append_rows(history.create_rows(7), name)

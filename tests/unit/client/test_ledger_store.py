@@ -59,7 +59,8 @@ def test_small_append_keeps_most_blocks_and_leaves_no_unused_one(tmp_path):
     (tmp_path / "blocks" / "left-by-a-killed-run").touch()
     summarize(ROWS, tmp_path)
     assert len(set(first_blocks) & set(list_blocks(tmp_path))) > len(first_blocks) / 2
-    assert {path.stat().st_size for path in list_blocks(tmp_path)} == {16384}
+    manifest = (store := LedgerStore(tmp_path)).decode_manifest(store.read_intact_manifest())
+    assert {path.name for path in list_blocks(tmp_path)} == manifest.list_block_digests()
 
 
 @pytest.mark.parametrize("damage", ["flip", "truncate", "delete"])

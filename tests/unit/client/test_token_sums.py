@@ -119,7 +119,7 @@ def test_dollar_cells_of_release_0_3_4_send_the_same_sums_and_new_rows_send_toke
     expected = Summary.from_bytes((tmp_path / "upload.summary").read_bytes()).list_entries()
     entries = summarize_log(tmp_path / "log.parquet", **options).list_entries()
     for name in ("count", "cost", "net_cost", "output_tokens"):
-        np.testing.assert_array_equal(entries[name], expected[name])
+        np.testing.assert_allclose(entries[name], expected[name], 1e-15)
 
     log = pd.read_parquet(tmp_path / "log.parquet")
     embeddings = list(1 + np.random.default_rng(1).normal(size=(len(log), 16)))

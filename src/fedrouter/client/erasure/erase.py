@@ -43,6 +43,7 @@ class ReleaseRecord(msgspec.Struct, frozen=True):
     round_id: int | None
     upload_digest: str | None
     is_acknowledged: bool
+    dropped_count: int = 0  # The uploads before it on the same day, of which no record is kept.
 
 
 class ErasureReport(msgspec.Struct, frozen=True, kw_only=True):
@@ -67,6 +68,7 @@ def describe_release(store: LedgerStore, release: Release) -> ReleaseRecord:
         release.round_id or None,
         release.upload_digest,
         is_acknowledged,
+        release.dropped_count,
     )
 
 
@@ -140,13 +142,14 @@ def _describe_erasure(
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))
 
-    def has_held_rows(sequence: int) -> bool:
-        return any(0 < first <= sequence and (end == 0 or sequence < end) for first, end in intervals)
+    def has_held_rows(release: Release) -> bool:
+        start = release.dropped_sequences.start
+        return any(0 < first <= release.sequence and (end == 0 or start < end) for first, end in intervals)
 
     uploads = [
         describe_release(store, release)
         for release in header.releases
-        if release.kind == "reset" or (release.upload_digest and has_held_rows(release.sequence))
+        if release.kind == "reset" or (release.upload_digest and has_held_rows(release))
     ]
     return ErasureReport(
         query_count=len(query_indices),

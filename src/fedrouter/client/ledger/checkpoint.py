@@ -23,11 +23,18 @@ class Checkpoint(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
     def is_in_ledger(self, header: LedgerHeader) -> bool:
-        """A ledger may be ahead: a run was killed before it set the number, or the coordinator was restored."""
-        return self.sequence == 0 or any(
-            (release.sequence, release.ledger_digest) == (self.sequence, self.ledger_digest)
-            or (release.kind == "reset" and release.sequence > self.sequence)
-            for release in header.releases
+        """A ledger may be ahead: a run was killed before it set the number, or the coordinator was restored.
+
+        A ledger that has dropped the release was itself compared with the coordinator at many later uploads.
+        """
+        return (
+            self.sequence == 0
+            or header.is_dropped(self.sequence)
+            or any(
+                (release.sequence, release.ledger_digest) == (self.sequence, self.ledger_digest)
+                or (release.kind == "reset" and release.sequence > self.sequence)
+                for release in header.releases
+            )
         )
 
     def save(self, path: Path) -> None:

@@ -8,6 +8,7 @@ Invariants:
 An evaluation is a pair of a distinct query and a model. Rows that repeat the pair share one evaluation.
 """
 
+import bisect
 import secrets
 from collections import Counter
 from collections.abc import Callable, Iterable
@@ -35,6 +36,8 @@ WAITING = -2
 # Unit-length embeddings and their means are stored as int16 multiples of 1 / FIXED_POINT_SCALE.
 FIXED_POINT_SCALE = 32767
 SIGNATURE_WORD_COUNT = 4
+# These uploads and those of the last day are all kept. Of earlier ones, only the record of each day's last stays.
+RECENT_UPLOAD_COUNT, _DAY_MS = 100, 86_400_000
 
 # `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A query with
 # `withhold_reasons` joins no sum. Flags are as wide as alignment needs: NumPy indexes unaligned fields far slower.
@@ -140,6 +143,7 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     """One value of the sequence number. Only an upload has a `round_id`; a summary is one from `summarize_log`.
 
     `ledger_digest` is random, so two copies of a ledger differ from their first separate release on.
+    An old upload also stands for the `dropped_count` uploads before it on the same day.
     """
 
     kind: ReleaseKind
@@ -148,7 +152,13 @@ class Release(msgspec.Struct, frozen=True, kw_only=True):
     time_ms: int
     round_id: int = 0
     upload_digest: str | None = None
+    content_digest: str = ""
     exclusion_digest: str = ""
+    dropped_count: int = 0
+
+    @property
+    def dropped_sequences(self) -> range:
+        return range(self.sequence - self.dropped_count, self.sequence)
 
 
 class EarlierSpace(msgspec.Struct, frozen=True):
@@ -219,7 +229,29 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
         fields.setdefault("sequence", self.sequence + 1)
         fields.setdefault("ledger_digest", secrets.token_hex(32))
         self.releases.append(Release(kind=kind, time_ms=get_time_ms(), **fields))
+        kept_releases, recent_sequence = self.releases[:1], self.find_recent_sequence()
+        for release in self.releases[1:]:
+            previous = kept_releases[-1]
+            is_same_day = previous.time_ms // _DAY_MS == release.time_ms // _DAY_MS
+            if previous.kind == release.kind == "upload" and is_same_day and release.sequence < recent_sequence:
+                dropped_count = release.sequence - kept_releases.pop().dropped_sequences.start
+                release = msgspec.structs.replace(release, dropped_count=dropped_count)
+            kept_releases.append(release)
+        self.releases = kept_releases
         return self.releases[-1]
+
+    def find_recent_sequence(self) -> int:
+        """Return the sequence number from which on every upload is kept, with its bytes."""
+        min_time_ms = self.releases[-1].time_ms - _DAY_MS if self.releases else 0
+        latest = [release for release in self.releases if release.kind == "upload"][-RECENT_UPLOAD_COUNT:]
+        sequences = (release.sequence for release in self.releases if release.time_ms >= min_time_ms)
+        return min([*sequences, *(release.sequence for release in latest)], default=0) * (
+            len(latest) == RECENT_UPLOAD_COUNT
+        )
+
+    def is_dropped(self, sequence: int) -> bool:
+        index = bisect.bisect(self.releases, sequence, key=lambda release: release.sequence)
+        return index < len(self.releases) and sequence in self.releases[index].dropped_sequences
 
 
 class PartialLedgerError(Exception):

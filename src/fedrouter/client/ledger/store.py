@@ -1,11 +1,11 @@
-"""The state directory: the lock, the ledger, and the bytes and receipt of every upload.
+"""The state directory: the lock, the ledger, and the bytes and receipts of uploads.
 
     lock                              held with flock while a process uses the ledger
     ledger                            header, block digests and the short last blocks
     restrictions.json                 a second copy of the header's restrictions, for a reset of an unreadable ledger
     erasures.json                     the erasure log
     blocks/<digest>                   immutable blocks, so a round writes only those that changed
-    uploads/<sequence>.summary        the exact bytes of an upload
+    uploads/<sequence>.summary        the exact bytes of a recent upload
     uploads/<sequence>.receipt.json   its verified receipt
 
 Replacing `ledger` is the only commit point. Blocks are durable before it and are deleted only after it. With a shared
@@ -240,6 +240,11 @@ class LedgerStore:
         if path.read_bytes() != content if path.exists() else restrictions != _Restrictions():
             self.write_file(path, content)
         self._delete_block_files(self._list_block_files() - manifest.list_block_digests())
+        recent_sequence = manifest.header.find_recent_sequence()
+        for path in self._upload_directory.glob("[0-9]" * 8 + ".*"):
+            sequence = int(path.name[:8])
+            if sequence < recent_sequence and (path.suffix == ".summary" or manifest.header.is_dropped(sequence)):
+                path.unlink()
         for path in self.directory.glob(".ledger.*.tmp"):
             path.unlink()
 

@@ -59,12 +59,15 @@ class LedgerCopy:
     def save_manifest(self, content: bytes) -> None:
         """Send the blocks and receipts that the store lacks, then compare and set its manifest."""
         directory, (revision, stored_names) = self._store.directory, self._listing
-        block_names = self._list_block_names(content)
-        names = block_names | {f"uploads/{path.name}" for path in directory.glob("uploads/*.receipt.json")}
+        receipt_names = {f"uploads/{path.name}" for path in directory.glob("uploads/*.receipt.json")}
+        receipt_names |= {name for name in stored_names if not name.startswith(_BLOCK_PREFIX)}
+        header = self._store.decode_manifest(content).header
+        names = {name for name in receipt_names if not header.is_dropped(int(name.removeprefix("uploads/")[:8]))}
+        names |= self._list_block_names(content)
         for batch in _split_names(names - stored_names):
             self._firm_store.run(stored.add_files, revision, {name: (directory / name).read_bytes() for name in batch})
         new_revision = _get_revision(content)
-        self._firm_store.run(stored.replace_manifest, revision, new_revision, content, block_names, _BLOCK_PREFIX)
+        self._firm_store.run(stored.replace_manifest, revision, new_revision, content, names)
         self._listing = stored.LedgerListing(new_revision, names)
 
     def fetch_block(self, digest: str) -> bytes:
@@ -109,7 +112,9 @@ def _list_missing_kinds(header: LedgerHeader, other: LedgerHeader) -> set[str]:
     """Return the kinds of the releases that only `header` has. An upload that a backup has repeated is the same one."""
     digests = {digest for release in other.releases for digest in (release.ledger_digest, release.upload_digest)}
     return {
-        release.kind for release in header.releases if (release.upload_digest or release.ledger_digest) not in digests
+        release.kind
+        for release in header.releases
+        if (release.upload_digest or release.ledger_digest) not in digests and not other.is_dropped(release.sequence)
     }
 
 

@@ -38,6 +38,7 @@ from fedrouter.formats.messages import (
     PollReply,
     Progress,
     ProgressPoll,
+    RepeatedUpload,
     TablePoll,
 )
 from fedrouter.formats.proofs import Receipt
@@ -84,6 +85,7 @@ class MemberApi:
             Endpoint("POST", "/v1/progress", _ALL_ROLES, self.poll_progress, ProgressPoll, Progress),
             Endpoint("GET", "/v1/receipts", ("firm",), self.list_receipts, None, list[AcknowledgedUpload]),
             Endpoint("PUT", "/v1/rounds/{round_id}/upload", ("firm",), self.accept_upload, bytes, Receipt),
+            Endpoint("POST", "/v1/rounds/{round_id}/upload", ("firm",), self.repeat_upload, RepeatedUpload, Receipt),
             Endpoint(
                 "POST",
                 _POLL_PATH,
@@ -155,9 +157,21 @@ class MemberApi:
             content = await read_body(request, MAX_SUMMARY_SIZE, self._body_timeout_seconds)
             if PROTOCOL_HEADER_NAME not in request.headers and not has_current_version(content):
                 raise create_upgrade_error(1)
-            # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
-            upload = uploads.parse_upload(caller, round_id, content, self._public_key)
-            receipt = await self._committer.commit_upload(upload)
+            return await self._commit_upload(caller, round_id, content)
+
+    async def repeat_upload(self, request: Request, caller: Caller) -> Response:
+        """Upload the firm's previous summary again, without its bytes."""
+        round_id = get_path_integer(request, "round_id")
+        with self._upload_slots.hold_slot(caller):
+            body = decode_message(
+                await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), RepeatedUpload
+            )
+            content = await self._follower.call(lambda: uploads.repeat_upload(self._store, caller, round_id, body))
+            return await self._commit_upload(caller, round_id, content)
+
+    async def _commit_upload(self, caller: Caller, round_id: int, content: bytes) -> Response:
+        # Parsing takes about 1 ms. In a thread it would cost more in GIL handovers than it frees here.
+        receipt = await self._committer.commit_upload(uploads.parse_upload(caller, round_id, content, self._public_key))
         fields = {"round_id": round_id, "firm": caller.name, "upload_digest": receipt.upload_digest}
         logger.info("upload_acknowledged", extra=fields)
         return create_json_response(receipt)

@@ -23,7 +23,7 @@ from fedrouter.coordinator.store.builds import claim_build, record_build_failure
 from fedrouter.coordinator.store.embedders import publish_filtered_table
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
-from fedrouter.coordinator.store.retention import delete_expired_uploads
+from fedrouter.coordinator.store.retention import delete_expired_uploads, delete_old_rounds, find_history_start
 from fedrouter.coordinator.store.rounds import advance_round, record_remaining_time
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.embedder import is_text_space
@@ -137,7 +137,7 @@ class RoundScheduler:
 
 
 async def enforce_retention(follower: StoreFollower) -> None:
-    """Delete expired uploads when a round ends or the retention changes, in batches that let uploads interleave."""
+    """Delete what has expired when a round ends or the retention changes, in batches that let uploads interleave."""
     loop, applied_key, next_time = asyncio.get_running_loop(), None, 0.0
     while True:
         with suppress(RetryLaterError):
@@ -147,6 +147,9 @@ async def enforce_retention(follower: StoreFollower) -> None:
             if key == applied_key and loop.time() < next_time:
                 continue
             while await follower.run_procedure(delete_expired_uploads):
+                await asyncio.sleep(DELETION_PAUSE_SECONDS)
+            while await follower.run_procedure(find_history_start):
+                await follower.run_procedure(delete_old_rounds)
                 await asyncio.sleep(DELETION_PAUSE_SECONDS)
             await follower.run_procedure(delete_expired_nodes)
             applied_key, next_time = key, loop.time() + RETENTION_INTERVAL_SECONDS

@@ -176,7 +176,7 @@ def set_schedule(transaction: Transaction, request: ScheduleChange) -> Federatio
 
 @procedure("exclusive")
 def change_settings(transaction: Transaction, request: SettingsChange) -> FederationReport:
-    """Change the privacy floors, the upload retention, the grading rubric or the list of task tags."""
+    """Change the privacy floors, the retention, the grading rubric or the list of task tags."""
     if request.min_centroid_size or request.min_cell_size:
         check_rounds_finished(transaction)
     fields = {name: value for name, value in msgspec.structs.asdict(request).items() if value is not None}

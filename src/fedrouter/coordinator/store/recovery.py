@@ -80,9 +80,9 @@ def find_lost_receipts(transaction: Transaction, receipts: Collection[Receipt]) 
 
 
 def check_stored_digest(transaction: Transaction, proof: Proof, stored_digest: str | None) -> None:
-    """Raise LostProofError unless `proof` matches the store, predates the last recovery or has a superseded key."""
+    """Raise LostProofError unless the store has `proof`, or it predates the history, a recovery or the key."""
     digest = proof.upload_digest if isinstance(proof, Receipt) else proof.digest
-    is_new = _get_identifier(proof) > transaction.state.recovered_identifier
+    is_new = _get_identifier(proof) > max(transaction.state.recovered_identifier, transaction.state.history_start - 1)
     if digest != stored_digest and is_new and _has_trusted_signer(transaction, proof):
         raise LostProofError(proof)
 
@@ -128,6 +128,7 @@ def _is_statement_lost(transaction: Transaction, statement: TableProof | Change)
     column = (changes if isinstance(statement, Change) else routing_tables).c.version
     return (
         statement.version > transaction.state.recovered_identifier
+        and (isinstance(statement, Change) or statement.version >= transaction.state.history_start)
         and _has_trusted_signer(transaction, statement)
         and transaction.execute(select(column).where(column == statement.version).limit(1)).first() is None
     )
@@ -181,7 +182,8 @@ def _find_lost_changes(transaction: Transaction, offered_changes: Sequence[Chang
 
 @procedure("read")
 def can_adopt_table(transaction: Transaction, proof: TableProof) -> bool:
-    return find_table_record(transaction, proof.version) is None and _has_trusted_signer(transaction, proof)
+    is_unknown = proof.version >= transaction.state.history_start and not find_table_record(transaction, proof.version)
+    return is_unknown and _has_trusted_signer(transaction, proof)
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -12,7 +12,8 @@ from fedrouter.formats.federation import DEFAULT_RUBRIC, MIN_CELL_SIZE, MIN_CENT
 # A round's uploads depend on these, so one that returns late refuses the unfinished round.
 ROUND_FIELDS = ("embedding_space", "embedder", "min_centroid_size", "min_cell_size", "rubric")
 _BASELINE_FIELDS = (
-    *ROUND_FIELDS, "models", "retired_models", "retained_round_count", "schedule", "discarded_periods", "tasks"
+    *ROUND_FIELDS, "models", "retired_models", "retained_round_count", "history_days", "schedule", "discarded_periods",
+    "tasks",
 )  # fmt: skip
 
 
@@ -33,6 +34,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     min_centroid_size: int = MIN_CENTROID_SIZE
     min_cell_size: int = MIN_CELL_SIZE
     retained_round_count: int = 3
+    history_days: int = 35  # Above the default retention of audit logs, whose replay may download their tables.
     rubric: str = DEFAULT_RUBRIC
     tasks: tuple[str, ...] = ()
     schedule: Schedule | None = None
@@ -44,6 +46,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     identifier_floor: int = 0  # The highest identifier that this store or a lost one is known to have issued.
     identifier_floor_ms: int = 0  # When `identifier_floor` was set.
     recovered_identifier: int = 0  # Unknown proofs up to this one predate the last recovery, and raise no alarm.
+    history_start: int = 0  # Earlier rounds and tables are deleted, so their proofs raise no alarm either.
     removal_round_id: int = 0  # Tables of rounds up to this one may hold a removed firm's evidence.
     created_ms: int = 0
     started_ms: int = 0  # The latest start of a coordinator, which no restore of the store can follow unnoticed.

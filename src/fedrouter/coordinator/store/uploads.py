@@ -2,7 +2,7 @@
 
 from collections.abc import Sequence
 from contextlib import suppress
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 import msgspec
@@ -20,7 +20,7 @@ from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store
 from fedrouter.errors import AuthenticationError, AuthorizationError, ConflictError, FedRouterError, InvalidSummaryError
 from fedrouter.formats.admin_messages import Participant
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE, ModelSpec
-from fedrouter.formats.messages import AcknowledgedUpload, FederationStatus, LedgerAdvance, OpenRound
+from fedrouter.formats.messages import AcknowledgedUpload, FederationStatus, LedgerAdvance, OpenRound, RepeatedUpload
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -78,6 +78,23 @@ def parse_upload(caller: Caller, round_id: int, content: bytes, public_key: str)
     return Upload(caller, summary, compute_digest(content), content)
 
 
+def repeat_upload(store: Store, caller: Caller, round_id: int, request: RepeatedUpload) -> bytes:
+    """Return the bytes that `request` stands for. They are committed as a copy, which no deletion affects."""
+    receipt = request.latest_receipt
+    for stored_round_id in (receipt.round_id, round_id):
+        with suppress(KeyError, InvalidSummaryError):
+            summary = Summary.from_bytes(store.run(read_upload_contents, stored_round_id, [caller.name])[caller.name])
+            summary = replace(
+                summary, round_id=round_id, ledger_sequence=request.ledger_sequence, latest_receipt=receipt
+            )
+            if compute_digest(content := summary.to_bytes()) == request.upload_digest:
+                return content
+    raise ConflictError(
+        f"no stored upload of firm={caller.name!r} gives upload_digest={request.upload_digest}; send the bytes",
+        "upload_missing",
+    )
+
+
 def get_round_models(state: FederationState, row: RoundRow) -> tuple[ModelSpec, ...]:
     """Return the round's frozen pool with current price histories, which clients need to normalize new costs."""
     specs = state.get_known_models()
@@ -124,8 +141,8 @@ def list_receipts(transaction: Transaction, caller: Caller) -> list[Acknowledged
     _require_member(transaction.execute(_SELECT_MEMBER, {"digest": caller.token_digest}).first())
     entries, query = [], _SELECT_LATEST_UPLOAD.limit(_MAX_LISTED_RECEIPT_COUNT)
     for upload in reversed(transaction.execute(query, {"firm": caller.name}).all()):
-        row = find_round(transaction, upload.round_id)
-        assert row is not None
+        if (row := find_round(transaction, upload.round_id)) is None:
+            continue
         receipt, table = (
             _create_receipt(upload).sign(transaction.private_key),
             find_table_at(transaction, row.opened_ms),
