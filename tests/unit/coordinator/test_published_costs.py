@@ -385,7 +385,7 @@ def test_free_period_that_release_0_3_0_did_not_record_does_not_pass_for_a_disco
     with pytest.MonkeyPatch.context() as patch:
         if not is_client_upgraded:
             patch.setattr(
-                "fedrouter.client.summarize.release._find_free_cells", lambda ledger, _: ledger.cells.values["size"] < 0
+                "fedrouter.client.summarize.release._find_free_cells", lambda ledger, pool, totals: totals["count"] < 0
             )
         summary = summarize_rows(rows, models=models)
     arrays = build_table_data([summary], models, None, version=1).data.arrays
