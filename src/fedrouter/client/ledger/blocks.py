@@ -58,7 +58,9 @@ class StoredArrays:
         values = np.empty((count + count // 2, *template.shape[1:]), template.dtype)[:count]
         content = get_bytes(values)
         content[len(content) - len(tail) :] = tail
-        _map_threads(lambda index: self._read_block(digests[index], content[index * size :][:size]), range(len(digests)))
+        _map_threads(
+            lambda index: self._read_block(digests[index], content[index * size :][:size]), range(len(digests))
+        )
         return values
 
     def map_blocks(
@@ -82,7 +84,9 @@ class StoredArrays:
         self, name: str, template: Array, select: Callable[[int, Array], Array], indices: Array | None = None
     ) -> tuple[Array, Array]:
         """Return the indices and the entries at the positions that `select` returns in `map_blocks`."""
-        parts = self.map_blocks(name, template, lambda start, values: (start + (p := select(start, values)), values[p]), indices)
+        parts = self.map_blocks(
+            name, template, lambda start, values: (start + (p := select(start, values)), values[p]), indices
+        )
         found_indices, entries = zip((np.empty(0, np.intp), template[:0]), *parts, strict=True)
         return np.concatenate(found_indices), np.concatenate(entries)
 
@@ -118,7 +122,9 @@ class StoredArrays:
             return
         count, length = self.get_count(name), self.get_block_length(values)
         last_entries = self.read_entries(name, values, np.arange(count - count % length, count))
-        content = get_bytes(np.concatenate([last_entries, values]) if len(last_entries) else np.ascontiguousarray(values))
+        content = get_bytes(
+            np.concatenate([last_entries, values]) if len(last_entries) else np.ascontiguousarray(values)
+        )
         size = length * _get_entry_size(values)
         end = len(content) - len(content) % size * (len(content) % size <= _MAX_TAIL_SIZE)
         digests = _map_threads(lambda start: self._write_block(content[start : start + size]), range(0, end, size))

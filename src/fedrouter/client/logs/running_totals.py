@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from importlib import metadata
 from pathlib import Path
 from typing import Protocol
 
@@ -26,6 +27,8 @@ class _Header(msgspec.Struct):
     segments: list[SegmentRecord]
 
 
+# Another release may count differently.
+_RELEASE = metadata.version("fedrouter")
 _FORMAT = ContainerFormat("cache", b"FRTOTALS", 1, _Header, InvalidInputError)
 
 
@@ -41,7 +44,7 @@ def update_totals(
     Totals cannot subtract a segment. A second file has them without the segments that were new when one last left
     the log, because a writer that replaces its newest file does so in every round.
     """
-    context_digest = xxhash.xxh3_64_intdigest(msgspec.json.encode(context, order="deterministic"))
+    context_digest = xxhash.xxh3_64_intdigest(msgspec.json.encode((_RELEASE, context), order="deterministic"))
     stable_path, earlier_segments = path.with_name(f"{path.name}.stable"), set[int]()
 
     def add_and_save(selection: SegmentSelection, target: Path) -> None:
