@@ -204,7 +204,9 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
         for record in range(first, min(last, first + _MAX_RUN_LENGTH * COLUMN_COUNT), COLUMN_COUNT):
             end, boundary, cue = record + COLUMN_COUNT, sentences[record + BOUNDARY], sentences[record + SCORE]
             size = sentences[end + START] - sentences[first + START]
-            is_dominated = record > first and total + sentences[record + MAX_GAIN] + _MAX_RUN_BONUS < best_score
+            size_cost = max(size - _LARGE_SIZE, 0) // 4  # Each longer run has at least this.
+            max_score = total + sentences[record + MAX_GAIN] + _MAX_RUN_BONUS - size_cost
+            is_dominated = record > first and max_score < best_score
             if size > MAX_QUESTION_SIZE or is_dominated:
                 break
             line_has_cue &= boundary < LINE
@@ -217,7 +219,7 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
                 total += max(cue - 4 * sentences[record + LINE_COST], 0) * cue_weight * factor >> 8
                 line_has_cue = True
             max_cue = max(max_cue, cue)
-            score = max_cue + min(size, _TYPICAL_SIZE) // 10 - max(size - _LARGE_SIZE, 0) // 4
+            score = max_cue + min(size, _TYPICAL_SIZE) // 10 - size_cost
             score -= _CUT_COSTS[sentences[end + BOUNDARY]]
             if end == last:
                 score += end_score
@@ -225,6 +227,8 @@ def _select_run(sentences: Array, last: int, text_size: int) -> tuple[int, int]:
                 total -= _JOIN_COSTS[boundary] if record > first else 0
                 total -= sentences[record + LINE_COST] if record == first or boundary >= LINE else 0
                 novel_count += sentences[record + NOVEL_COUNT]
+                if score + total + _NOVELTY_SCORE < best_score:  # Spares the division.
+                    continue
                 word_count = sentences[end + FIRST_WORD] - sentences[first + FIRST_WORD]
                 score += int(_NOVELTY_SCORE * novel_count / (word_count + 4))
             if score + total + (first < best_first) > best_score:  # A tie goes to the earliest run.

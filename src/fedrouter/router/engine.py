@@ -289,7 +289,9 @@ class DecisionEngine:
             self.get_embedder()
         elif query.embedding is not None and not callable(query.options):
             self.check_vector_options(query.options)
-        self._embeddings[row] = 0 if query.embedding is None else table.convert_embeddings(query.embedding, 1)
+        if (embedding := query.embedding) is not None and query.text is None:
+            embedding = table.convert_embeddings(embedding, axis_count=1)
+        self._embeddings[row] = 0 if embedding is None else embedding
         options = query.options(table) if callable(query.options) else query.options
         parameters, context = self.pack_options(table, options)
         offset = row * len(parameters)

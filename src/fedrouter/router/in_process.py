@@ -247,13 +247,6 @@ class Router:
         """`decide_queries` for all queries of this iteration of the event loop. A text needs an inline embedder."""
         return self._collector.add_query(query, self.decide_queries)
 
-    def route_with_table_options(
-        self, embedding: ArrayLike | None, get_options: Callable[[RoutingTable], RouteOptions],
-        text_records: Sequence[TextRecord] = (),
-    ) -> Decision:  # fmt: skip
-        """`decide_queries` for one Query. `text_records` has one entry if `embedding` is that of a text."""
-        return self._decide_query(Query(get_options, None, embedding, next(iter(text_records), None)))
-
     def flush_decision(self, decision: Decision) -> Decision:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
         return self._latest_engine.flush_decision(decision)

@@ -31,6 +31,7 @@ from fedrouter.router.audit.segments import HEADER_SIZE, delete_old_segments, li
 from fedrouter.router.client.nodes import DEFAULT_TIMEOUT_SECONDS
 from fedrouter.router.erasure.log import append_erasures
 from fedrouter.router.options import DecisionReason, RouteOptions, annotate_options
+from fedrouter.router.queries import Query
 from fedrouter.router.serving.batches import BatchRouter
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.state import block_list
@@ -126,7 +127,7 @@ def test_old_blend_is_deleted_unless_the_audit_log_or_late_feedback_needs_it(pub
 def test_decision_without_embedding_replays_and_is_explained_with_its_reasons(open_router, replay, directory):
     router, reasons = open_router(), DecisionReason.HELD_FOR_CACHE | DecisionReason.BUDGET
     options = annotate_options(RouteOptions(input_tokens=900, explore=False), reasons)
-    decision = router.flush_decision(router.route_with_table_options(None, lambda table: options))
+    decision = router.flush_decision(router.decide_queries([Query(options)])[0])
     explanation = explain_decision(decision.decision_id, find_record(directory, decision.decision_id), router.table)
     assert explanation.reasons == ["exploration_refused", "held_for_cache", "budget"]
     assert (explanation.has_embedding, explanation.input_tokens) == (False, 900)
@@ -498,9 +499,9 @@ def test_decisions_that_wait_during_a_stall_are_refused_and_not_recorded_after_a
 ):
     (router := open_router()).route(create_embeddings(1)[0])
     with stall_disk(log_files, "flush_file"):
-        decisions = [router.route_with_table_options(None, lambda table: RouteOptions())]
+        decisions = router.decide_queries([Query(RouteOptions())])
         wait_until(lambda: replay().replayed_count == 2)
-        decisions += [router.route_with_table_options(None, lambda table: RouteOptions(client="Acme")) for _ in "ab"]
+        decisions += [router.decide_queries([Query(RouteOptions(client="Acme"))])[0] for _ in "ab"]
         with pytest.raises(RetryLaterError, match="audit log"):
             router.flush_decision(decisions[1])
         append_erasures(directory, [create_erasure_entry({"client": ["Acme"]})])
@@ -514,7 +515,7 @@ def test_decision_is_refused_if_its_router_closes_during_a_stall(open_router, di
     monkeypatch.setattr(record_log, "_CLOSE_TIMEOUT_SECONDS", 0.1)
     router = open_router()
     with stall_disk(log_files, "write_content"):
-        decision = router.route_with_table_options(None, lambda table: RouteOptions())
+        (decision,) = router.decide_queries([Query(RouteOptions())])
         router.close()
         with pytest.raises(RetryLaterError, match="audit log"):
             router.flush_decision(decision)
