@@ -43,7 +43,10 @@ A review by a second model accepted that, and tightened the upper limit. It had 
 That rule still refused a request whose *dearest* model did not fit, although a cheaper one did: with answers of 0.01 and 0.30, a budget of 0.80 stopped at 0.60. A refusal now states the
 largest amount that would fit, and the request is admitted again for the models below it, which reaches 0.80. A tool exchange and a stated `max_quality_loss` keep their models, and are refused instead.
 
-What remains is a call that is itself too large. With 3% left and a cheapest reservation of 5%, the answer may cost 1% or 5%, and only the provider knows which. Lowering the request's output limit to what
+That did not help the closed-loop campaign, whose requests have no output limit: 8,192 tokens of its cheapest model are 10% to 30% of a budget, although an answer costs under 0.5%. So the store also records each scope's longest
+answer, and the cheapest model is admitted if that length fits. Only the cheapest, because a longer answer then exceeds the budget least.
+
+What remains is a call that is itself too large. With 3% left, an answer that may cost 1% or 5% breaks one bound, and only the provider knows which it is. Lowering the request's output limit to what
 remains would meet both bounds, but it would cut an answer that the caller then pays for.
 
 ## Admission comes before the decision

@@ -59,7 +59,7 @@ def insert_new_rows(connection: Connection, table: Table, rows: Sequence[Sequenc
     return keys
 
 
-def select_rows(connection: Connection, statement: Select[Any]) -> Sequence[Sequence[Any]]:
+def select_rows(connection: Connection, statement: Select[*tuple[Any, ...]]) -> Sequence[Sequence[Any]]:
     """In SQLite, a number keeps only 15 digits."""
     if connection.dialect.name == "postgresql":
         return connection.execute(statement).all()

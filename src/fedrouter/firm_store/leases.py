@@ -36,6 +36,7 @@ class ScopeState(NamedTuple):
     other_held: float = 0.0
     other_open_count: int = 0
     other_waiting_count: int = 0
+    max_output_tokens: int = 0
 
 
 class Signal(NamedTuple):
@@ -100,6 +101,7 @@ def _read_states(connection: Connection, writer_id: str, keys: Collection[Accoun
         spend.c.month, spend.c.scope, sum_where(~is_other, spend.c.cost), func.max(spend.c.highest_cost),
         sum_where(is_other, spend.c.cost + compute_rest(spend.c.cost)),
         *(sum_where(is_other & IS_LIVE, value) for value in (held, spend.c.open_count, spend.c.waiting_count)),
+        func.max(spend.c.max_output_tokens),
     )  # fmt: skip
     months, scopes = map(set, zip(*keys, strict=True))
     is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)

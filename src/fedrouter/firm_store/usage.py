@@ -92,6 +92,7 @@ spend = Table(
     *(Column(name, Text, primary_key=True) for name in ("month", "scope", "writer_id")),
     Column("call_count", BigInteger, server_default="0"),
     *(Column(name, Double, server_default="0") for name in ("cost", "highest_cost")),
+    Column("max_output_tokens", BigInteger, server_default="0"),
     Column("peak_time", BigInteger, server_default="0", index=True),  # When `highest_cost` last rose.
     *(Column(name, Double, server_default="0") for name in ("cap", "known_cost")),
     *(Column(name, BigInteger, server_default="0") for name in ("open_count", "waiting_count")),
@@ -115,12 +116,12 @@ documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primar
 _NOW = cast(extract("epoch", func.now()), BigInteger)
 IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (writers.c.heartbeat_time >= _NOW - SILENCE_SECONDS)
 _ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
-_SPEND_NAMES = spend.c.keys()[:7]
+_SPEND_NAMES = spend.c.keys()[:8]
 _ADD_SPEND = bulk.format_upsert(
     spend,
     [
         *bulk.format_additions(spend, ("call_count", "cost")),
-        bulk.format_maximum(spend, "highest_cost"),
+        *(bulk.format_maximum(spend, name) for name in ("highest_cost", "max_output_tokens")),
         "peak_time = CASE WHEN excluded.highest_cost > usage_spend.highest_cost THEN excluded.peak_time "
         "ELSE usage_spend.peak_time END",
     ],
@@ -248,19 +249,20 @@ def _create_totals_insert(additions: Sequence[UsageTotal], shard: int) -> bulk.I
 def _create_spend_insert(
     writer_id: str, additions: Iterable[UsageTotal], new_records: Iterable[UsageRecord]
 ) -> bulk.Insert:
-    sums_by_caller: dict[tuple[str, str, str, str], list[Any]] = collections.defaultdict(lambda: [0, 0.0, 0.0])
+    sums_by_caller: dict[tuple[str, str, str, str], list[Any]] = collections.defaultdict(lambda: [0, 0.0, 0.0, 0])
     for total in filter(is_month, additions):
         sums = sums_by_caller[total.period, total.user, total.team, total.key]
         sums[0] += total.call_count if total.cost or total.outcome == "answer" else 0
         sums[1] += total.cost
     for record in new_records:
         if sums := sums_by_caller.get((get_month(record.time), record.user, record.team, record.key), []):
-            sums[2] = max(sums[2], record.cost)
+            sums[2:] = max(sums[2], record.cost), max(sums[3], record.output_tokens)
     sums_by_scope: dict[tuple[str, str], list[Any]] = {}
     for (month, *caller), sums in sums_by_caller.items():
         for scope in Caller(*caller).list_scopes():
             if (old_sums := sums_by_scope.setdefault((month, scope), sums)) is not sums:
-                sums_by_scope[month, scope] = [old_sums[0] + sums[0], old_sums[1] + sums[1], max(old_sums[2], sums[2])]
+                maxima = map(max, old_sums[2:], sums[2:])
+                sums_by_scope[month, scope] = [old_sums[0] + sums[0], old_sums[1] + sums[1], *maxima]
     now = int(time.time())
     rows = [(*key, writer_id, *sums_by_scope[key], now) for key in sorted(sums_by_scope)]
     return bulk.Insert(spend, rows, _ADD_SPEND, _SPEND_NAMES)

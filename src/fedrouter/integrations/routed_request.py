@@ -2,6 +2,7 @@
 
 import functools
 import itertools
+import math
 import time
 from collections.abc import Mapping
 from typing import Any
@@ -113,7 +114,7 @@ class RoutedRequest(ModelChoice):
         owner, self._may_add_model, self._attempt = self._owner, may_add_model, None
         if self._needs_lookup:
             await self.find_previous_turn()
-        budget_error, may_be_stale = None, True
+        budget_error, likely_amount, may_be_stale = None, math.inf, True
         while True:
             pool, embedder = owner.get_inputs(may_be_stale)
             try:
@@ -137,10 +138,12 @@ class RoutedRequest(ModelChoice):
             try:
                 if owner.usage.has_budget:
                     amount = self._compute_highest_reservation()
-                    self._reservation = await owner.usage.reserve_budget(self.caller, amount)
+                    self._reservation = await owner.usage.reserve_budget(self.caller, amount, likely_amount)
                 await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
-                self._restrict_to_budget(budget_error := error)
+                if likely_amount < math.inf:
+                    raise
+                likely_amount = self._restrict_to_budget(budget_error := error)
                 continue
             except BaseException as error:
                 self._cancel_attempt()
@@ -275,8 +278,11 @@ class RoutedRequest(ModelChoice):
         self._owner.usage.append_record(replace(record, **self.caller._asdict()))
         await self._owner.usage.wait_until_logged()
 
-    def _restrict_to_budget(self, error: BudgetExhaustedError) -> None:
-        """Allow only the models whose call fits the rest of the budget, or raise `error`."""
+    def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:
+        """Allow only the models whose reservation fits the rest of the budget, and return infinity.
+
+        Without any, allow the cheapest and return its cost for the month's longest answer, or raise `error`.
+        """
         owner, models, turn = self._owner, self._capable_models, self.previous_turn
         if turn and turn.model in models and (self.profile.is_tool_result or self.profile.has_provider_state()):
             models = (turn.model,)
@@ -286,10 +292,17 @@ class RoutedRequest(ModelChoice):
             beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
             models = tuple(name for name in models if name not in beyond_names)
         models = tuple(name for name in models if name in owner.tariffs or name in owner.usage.highest_costs)
-        models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
-        if len(models) in (0, len(self._capable_models)):
+        fitting_models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
+        if 0 < len(fitting_models) < len(self._capable_models):
+            self._options = replace(self._options, allowed_models=fitting_models)
+            return math.inf
+        output_tokens = min(error.max_output_tokens, self.profile.max_output_tokens or error.max_output_tokens)
+        profile = replace(self.profile, max_output_tokens=output_tokens)
+        costs = {name: self._pool.compute_max_cost(name, profile) for name in models if name in owner.tariffs}
+        if min(costs.values(), default=math.inf) >= error.max_amount:
             raise error
-        self._options = replace(self._options, allowed_models=models)
+        self._options = replace(self._options, allowed_models=(model := min(costs, key=costs.__getitem__),))
+        return costs[model]
 
     def _compute_highest_reservation(self) -> float:
         """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""

@@ -44,9 +44,10 @@ def test_stated_prices_steer_from_the_first_request_reload_and_replay(services, 
     assert (report["replayed_count"], report["mismatch_count"]) == (len(decisions), 0)
 
 
-def test_rest_of_a_budget_goes_to_the_models_that_it_covers(services, start_gateway, upstream):
+@pytest.mark.parametrize("max_tokens", [2, None])
+def test_rest_of_a_budget_goes_to_the_models_that_it_covers(services, start_gateway, upstream, max_tokens):
     def send_chat(messages=({"role": "user", "content": "Draft a lease"},), **routing):
-        body = {"model": "auto", "messages": list(messages), "max_tokens": 2, "fedrouter": routing}
+        body = {"model": "auto", "messages": list(messages), "max_tokens": max_tokens, "fedrouter": routing}
         return gateway.http.post("/v1/chat/completions", json=body)
 
     # An answer has 2 tokens, and costs 0.01 or 0.3 USD.

@@ -52,7 +52,8 @@ class _Account(msgspec.Struct, eq=False, gc=False):
 class Reservation(msgspec.Struct, eq=False, gc=False):
     """`amount` is what one call can cost at most. `scope` is the one that has caused the `verdict`.
 
-    After a refusal, a call with an amount below `max_amount` may still be admitted.
+    `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
+    `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
     """
 
     accounts: dict[AccountKey, _Account]
@@ -60,7 +61,9 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     verdict: Verdict = Verdict.WAITING
     scope: str = ""
     is_held: bool = False
+    likely_amount: float = math.inf
     max_amount: float = 0.0
+    max_output_tokens: int = 0
 
 
 class Renewal(NamedTuple):
@@ -171,7 +174,7 @@ class Leases:
             if not reservation.accounts.keys() <= states.keys():
                 continue
             verdicts = {
-                key: _decide_admission(account, states[key], reservation.amount)
+                key: _decide_admission(account, states[key], reservation)
                 for key, account in reservation.accounts.items()
             }
             key = max(verdicts, key=verdicts.__getitem__)
@@ -182,6 +185,7 @@ class Leases:
             del self._waiting[reservation]
             if verdicts[key] is Verdict.SPENT:
                 reservation.verdict = Verdict.SPENT
+                reservation.max_output_tokens = max(states[key].max_output_tokens for key in verdicts)
                 reservation.max_amount = min(
                     _compute_max_amount(account, states[key])
                     for key, account in reservation.accounts.items()
@@ -238,16 +242,18 @@ def _compute_max_amount(account: _Account, state: ScopeState) -> float:
     return rest + _TOLERANCE_SHARE * account.limit if rest > 0 else 0.0
 
 
-def _decide_admission(account: _Account, state: ScopeState, amount: float) -> Verdict:
+def _decide_admission(account: _Account, state: ScopeState, reservation: Reservation) -> Verdict:
     """A call that no lease can cover runs alone, so at most one call of the whole firm ends above the budget."""
-    room = _compute_room(account, state)
+    room, amount = _compute_room(account, state), reservation.amount
     if account.reserved + amount < room:
         return Verdict.GRANTED
     if room + state.other_held <= 0:
         return Verdict.SPENT
     if account.open_count or state.other_open_count:
         return Verdict.WAITING
-    needed_room = max(min(amount, account.highest_cost) - _TOLERANCE_SHARE * account.limit, 0.0)
+    needed_room = max(
+        min(amount, account.highest_cost, reservation.likely_amount) - _TOLERANCE_SHARE * account.limit, 0.0
+    )
     if needed_room < room:
         return Verdict.GRANTED
     return Verdict.WAITING if needed_room < room + state.other_held else Verdict.SPENT

@@ -42,11 +42,11 @@ _logger = logging.getLogger(__name__)
 
 
 class BudgetExhaustedError(FedRouterError):
-    """A monthly budget that is a ceiling has too little left for the call. One below `max_amount` USD may fit."""
+    """A monthly budget that is a ceiling has too little left for the call. See Reservation for the attributes."""
 
     code = "budget_spent"
     http_status = 402
-    max_amount = 0.0
+    max_amount, max_output_tokens = 0.0, 0
 
 
 class UsageRecorder:
@@ -92,7 +92,9 @@ class UsageRecorder:
         if self._active_writer is None:
             await asyncio.to_thread(self.start_syncing)
 
-    async def reserve_budget(self, caller: Caller, amount: float) -> Reservation | None:
+    async def reserve_budget(
+        self, caller: Caller, amount: float, likely_amount: float = math.inf
+    ) -> Reservation | None:
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
         This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
@@ -102,6 +104,7 @@ class UsageRecorder:
         writer, start_time = self.start_syncing(), time.monotonic()
         with writer.mutex:
             reservation = writer.leases.create_reservation(get_month(time.time()), caller.list_scopes(), amount)
+            reservation.likely_amount = likely_amount
             verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
         attempt_index = 0
         try:
@@ -226,7 +229,8 @@ class UsageRecorder:
         scope = reservation.scope
         budget = f"monthly_budget={writer.leases.limits.get(scope)}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
         if reservation.verdict is Verdict.SPENT:
-            (error := BudgetExhaustedError(f"{budget} is spent")).max_amount = reservation.max_amount
+            error = BudgetExhaustedError(f"{budget} is spent")
+            error.max_amount, error.max_output_tokens = reservation.max_amount, reservation.max_output_tokens
             raise error
         if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:
             is_offline = not (writer.can_renew() and writer.may_lease)
