@@ -175,6 +175,8 @@ class ClientConnection(asyncio.Protocol):
             self.replies.popleft().finish(None)
         if self._transport is not None:  # Otherwise `open_transport` reports the cause.
             self.close()
+        # The old one refers to this connection, which only a full garbage collection would then free.
+        self._parser = httptools.HttpResponseParser(None)
 
     # The parser's callbacks. Input that no request asked for raises IndexError, which closes the connection.
 

@@ -50,8 +50,9 @@ _TABLE_TIMEOUT_SECONDS = 5.0
 _HTTP_LIMITS = HttpLimits(request_timeout_seconds=120, max_template_count=8192)
 # Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
-# With the default of 700, thousands of waiting requests cause collections that take a sixth of the core.
-_GC_THRESHOLD = 100_000
+# A collection stops all streams, for about 1 ms per 1,000 objects. So the young generations stay small, and a full
+# collection, which requests leave no work for, is rare.
+_GC_THRESHOLDS = 2000, 1, 500
 
 _logger = logging.getLogger(__name__)
 
@@ -114,8 +115,7 @@ class GatewayServer:
         keywords: dict[str, Any] = self._node_keywords | {"timeout_seconds": 0, "counters": counters}
         keywords["prices"] = list_stated_prices(self._reloader.active.settings.upstreams)
         with Router(self._credentials_path, self._data_directory, feedback_secret=self._token, **keywords) as router:
-            gc.freeze()
-            gc.set_threshold(_GC_THRESHOLD)
+            gc.set_threshold(*_GC_THRESHOLDS)
             uvloop.run(self._serve_requests(router, listener, heartbeat))
 
     async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
@@ -144,6 +144,7 @@ class GatewayServer:
         followers = asyncio.gather(access.follow_store(), self._reloader.follow_changes(apply_config))
         api = GatewayApi(text_router, completions, self._metrics, access)
         state = ServerState(api, _HTTP_LIMITS, encode_openai_error_reply)
+        gc.freeze()
         await serve_http(state, listener, self._tls_context, STOP_TIMEOUT_SECONDS, completions.interrupt_streams)
         followers.cancel()
         with contextlib.suppress(asyncio.CancelledError):  # Otherwise asyncio logs an error at each shutdown.
