@@ -2,14 +2,17 @@
 
 import asyncio
 import contextlib
+import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from random import Random
 
 import openai
 import psutil
 import pytest
 
+from fedrouter.integrations.gateway.pacing import MIN_STREAM_COUNT
 from tests.support.cluster import wait_until
 from tests.support.gateway import create_completion
 from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_events
@@ -82,3 +85,37 @@ def test_pauses_of_the_worker_are_no_timeout_of_its_provider(start_gateway, upst
         gate.set()
         assert [call.result().model for call in calls] == [model] * 4
         assert len(upstream.requests) == 5
+
+
+def test_many_streams_keep_their_events_whole_and_in_order(gateway, upstream, services):
+    """The writes cut the events anywhere, and some events are no increments."""
+
+    def list_events(name):
+        events = [encode_chunk("mock", f"{name} {index} é") for index in range(60)]
+        events[20::10] = [b": comment\n\n", b"data: {}\n\n", encode_chunk("mock", ""), b"data: x\ndata: y\n\n"]
+        return [*events, encode_chunk("mock", "end", "stop"), b"data: [DONE]\n\n"]
+
+    async def reply_in_parts(request, fields):
+        first_event, *events = list_events(name := fields["messages"][0]["content"])
+        content, random = b"".join(events), Random(name)
+        ends = sorted(
+            {*random.sample(list(itertools.accumulate(map(len, events))), 40), *random.sample(range(5000), 9)}
+        )
+        parts = [content[start:end] for start, end in itertools.pairwise([0, *ends, None]) if content[start:end]]
+        steps = itertools.chain.from_iterable((part, 0.02) for part in parts)
+        return await reply_with_events(first_event, gate, *steps)(request, fields)
+
+    def fetch_stream(name):
+        fields = {"model": "auto", "stream": True, "messages": [{"role": "user", "content": name}]}
+        return gateway.http.post("/v1/chat/completions", json=fields).content
+
+    gate, names = threading.Event(), [f"stream {index}" for index in range(MIN_STREAM_COUNT + 16)]
+    upstream.handlers[services.models[0]] = reply_in_parts
+    with ThreadPoolExecutor(len(names)) as executor:
+        contents = executor.map(fetch_stream, names)
+        try:
+            wait_until(lambda: len(upstream.requests) == len(names))
+        finally:
+            gate.set()
+        for name, content in zip(names, contents, strict=True):
+            assert content.partition(b"\n\n")[2] == b"".join(list_events(name)[1:])

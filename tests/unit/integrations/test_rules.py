@@ -1,6 +1,7 @@
 """The rules without any process or clock."""
 
 import json
+from unittest import mock
 
 import pytest
 from hypothesis import given
@@ -9,7 +10,7 @@ from hypothesis import strategies as st
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.rules.answers import Answer, EventKind
-from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, RESPONSES_API
+from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.rules.conversations import PreviousTurn, compute_cache_saving, should_hold_model
@@ -217,3 +218,28 @@ def test_only_a_final_score_in_range_is_a_grade(text, expected_grade):
 @pytest.mark.parametrize(("firm_mean", "expected_grades"), [(0.25, [0, 0.25, 0.5]), (0.75, [0.5, 0.75, 1])])
 def test_rescaled_grades_have_the_firms_mean(firm_mean, expected_grades):
     assert [rescale_grade(grade, 0.5, firm_mean) for grade in (0, 0.5, 1)] == expected_grades
+
+
+@pytest.mark.parametrize(
+    ("api", "event"),
+    [
+        (CHAT_API, {"choices": [{"delta": {"content": "one", "reasoning": None}, "finish_reason": None}]}),
+        (CHAT_API, {"choices": [{"delta": {"content": "", "reasoning_content": "why"}}], "usage": None}),
+        (CHAT_API, {"choices": [{"delta": {"tool_calls": [{"index": 0, "function": {"arguments": '{"a'}}]}}]}),
+        (MESSAGES_API, {"type": "content_block_delta", "index": 0, "delta": {"type": "text_delta", "text": "one"}}),
+        (MESSAGES_API, {"type": "content_block_delta", "delta": {"type": "input_json_delta", "partial_json": "{"}}),
+        (MESSAGES_API, {"type": "content_block_delta", "delta": {"type": "thinking_delta", "thinking": "why"}}),
+        (RESPONSES_API, {"type": "response.output_text.delta", "delta": "one", "sequence_number": 4}),
+        (RESPONSES_API, {"type": "response.function_call_arguments.delta", "delta": "{", "sequence_number": 4}),
+    ],
+)
+def test_increment_reads_as_any_other_event_would(api, event):
+    data, answer, other_answer = json.dumps(event).encode(), Answer(api), Answer(api)
+    assert answer.read_increment(data)
+    with mock.patch.object(Answer, "read_increment", return_value=False):
+        assert other_answer.read_event(data) is EventKind.CONTENT
+    first, second = (
+        ("".join(entry.text_parts), entry.get_output_size(), entry.has_tool_call, entry.sequence_number)
+        for entry in (answer, other_answer)
+    )
+    assert first == second and first[1] and not other_answer.identifiers

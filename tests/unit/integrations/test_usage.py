@@ -417,3 +417,21 @@ def test_compaction_and_cache_writes_are_priced():
     assert answer.read_reply({"content": [{}], "usage": counts | {"iterations": iterations}})
     expected_cost = 5100 + 400 * 1.25 + 600 * 2 + 210 * 4
     assert compute_usage(answer, Tariff(Prices(1e6, 0, 4e6)), 0, 0)[:5] == (6100, 0, 210, expected_cost, False)
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_batch_takes_one_round_trip_unless_it_repeats_a_record_or_follows_an_erasure(firm_store, store_url):
+    def count_transactions(records):
+        with mock.patch.object(database, "begin_transaction", wraps=database.begin_transaction) as begin_transaction:
+            firm_store.run(usage.add_live_batch, usage.Batch("writer", records, []), "node", 1, True)
+        return begin_transaction.call_count
+
+    database, late_record = firm_store._database, replace(RECORDS[1], decision_id="d-9")
+    count_transactions([])
+    assert [count_transactions(RECORDS[1:2]), count_transactions(RECORDS[1:3])] == [0, 1]
+    firm_store.run(erasures.add_erasures, [create_erasure_entry({"client": ["ACME"]})])
+    assert [count_transactions([late_record]), count_transactions([replace(late_record, decision_id="d-10")])] == [1, 0]
+    report = create_report(None, "2027-02", store_url=store_url)
+    assert {row.client: row.cost for row in report.clients} == {"Acme": 0.25, "=<b>Beta": 3, "": 0.5}
+    assert firm_store.run(usage.get_spend, "2027-02") == {"firm": 3.75}

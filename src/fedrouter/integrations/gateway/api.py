@@ -17,6 +17,7 @@ from fedrouter.integrations.gateway.requests import HeadFields, read_head_fields
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.text_router import TextRouter
+from fedrouter.numerics.compilation import is_compiling
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.serving.api import MAX_FEEDBACK_BODY_SIZE, create_blend_endpoint, create_erasure_endpoint
 from fedrouter.router.serving.probes import ProbeEndpoints
@@ -115,6 +116,7 @@ class GatewayApi:
             "sync_state": self._router.node.get_sync_state(),
             "failing_models": list(self._router.get_failing_models()),
             "is_embedder_failing": self._router.is_embedder_failing(),
+            "is_compiling": is_compiling(),
             "is_config_current": self._metrics.is_config_current(),
         }
 

@@ -140,6 +140,11 @@ class CallLog:
                 except RetryLaterError:
                     self._write_volatile_file([self._queue.pop()])
 
+    def submit_open_entries(self) -> None:
+        """Submit the entries if any is one that the store never gets."""
+        if any(isinstance(item, list) or item.is_open for item in self._buffer):
+            self.submit_entries()
+
     async def wait_until_written(self) -> None:
         """Afterwards, the entries so far survive a power loss, or only this process if the disk has failed."""
         self.submit_entries()

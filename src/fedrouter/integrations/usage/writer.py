@@ -142,7 +142,8 @@ class Writer:
 
     async def _flush_entries(self, _: object) -> None:
         if self._store.is_shared and not self.is_offline:
-            # After a prompt commit the log does not need the entries, and writes them with its next ones.
+            self._log.submit_open_entries()
+            # After a prompt commit the log does not need the others, and writes them with its next ones.
             timer = asyncio.get_running_loop().call_later(_MAX_LOG_DELAY_SECONDS, self.start_logging)
             if await self.wait_for_commit(self.start_commit()):
                 return timer.cancel()
