@@ -14,7 +14,8 @@ from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.integrations.report.page import render_page
 
 _MAX_CLIENT_COUNT = 500
-_NICE_INCREMENT = 10
+# The worker gets two thirds of a core that they share. With less for the page, a browser could time out.
+_NICE_INCREMENT = 3
 
 
 class PageRequest(msgspec.Struct):
