@@ -33,6 +33,8 @@ LOAD_STREAM, LOAD_TEXT_COUNT = 50, 20_000
 FINAL_LOAD_SECONDS = 10
 DIMENSION = CLUSTER_COUNT = 256
 BYTES_PER_TOKEN = 4
+# As in the client's systemd unit.
+CLIENT_NICENESS = 10
 
 
 def compile_kernels(directory):
@@ -136,6 +138,7 @@ def run_firm(plan, firm_index, directory, output_directory, port):
         SampledProcess(output.with_suffix(".client.log"), "client", "run", *client_arguments) as client,
         SampledProcess(output.with_suffix(".node.log"), "router", "serve", *node_arguments, f"--port={port}") as node,
     ):
+        client.process.nice(CLIENT_NICENESS)
         requests, score = asyncio.run(follow_rounds(plan, firm, node, client, f"http://127.0.0.1:{port}"))
         record = {"uploads": client.list_events("upload_acknowledged"), "blends": list_blends(client)}
         record["tables"] = node.list_events("table activated")

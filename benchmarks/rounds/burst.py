@@ -36,8 +36,9 @@ def join_round(directory, member):
         sequence, round_id = status.ledger_sequence, status.open_round.round_id
         advance = LedgerAdvance(sequence, sequence + 1, "0" * 64, status.latest_receipt)
         connection.send_request("POST", "/v1/ledger", advance)
-        summary = dataclasses.replace(summary, firm_id=credentials.name)
-        workload.send_upload(connection, round_id, workload.encode_upload(summary, round_id, status.latest_receipt))
+        fields = {"firm_id": credentials.name, "round_id": round_id, "latest_receipt": status.latest_receipt}
+        content = dataclasses.replace(summary, **fields, ledger_sequence=sequence + 1).to_bytes()
+        workload.send_upload(connection, round_id, content)
 
 
 def join_rounds(directory, members):

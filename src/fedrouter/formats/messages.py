@@ -67,6 +67,7 @@ class FederationStatus(msgspec.Struct, frozen=True, kw_only=True):
     min_cell_size: int = MIN_CELL_SIZE
     open_round: OpenRound | None = None
     table_version: int | None = None
+    table_digest: str | None = None
     ledger_sequence: int = 0
     ledger_digest: str = ""
     is_ledger_restored: bool = False

@@ -282,12 +282,23 @@ class CoordinatorConnection:
         is_poll = isinstance(body, TablePoll)
         timeout = httpx.Timeout(timeout_seconds, connect=timeout_seconds if is_poll else CONNECT_TIMEOUT_SECONDS)
 
+        def extend_handshake_timeout(event_name: str, arguments: dict[str, object]) -> None:
+            # A busy server still computes an abandoned handshake, so quick retries would keep it overloaded.
+            if event_name.endswith(".start_tls.started"):
+                arguments["timeout"] = timeout_seconds
+
         def send_attempt(url: str, on_data: Callable[[], None]) -> _Outcome:
             try:
                 with (
                     self._use_client(url) as client,
                     client.stream(
-                        method, url + path, content=content, headers=headers, params=parameters, timeout=timeout
+                        method,
+                        url + path,
+                        content=content,
+                        headers=headers,
+                        params=parameters,
+                        timeout=timeout,
+                        extensions={"trace": extend_handshake_timeout},
                     ) as response,
                 ):
                     assert isinstance(response.stream, httpx.SyncByteStream)

@@ -19,13 +19,15 @@ from fedrouter.errors import (
     SignatureError,
 )
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.formats.files import PathLike
+from fedrouter.formats.files import PathLike, write_file_atomically
 from fedrouter.formats.messages import FederationStatus, LedgerAdvance
 from fedrouter.formats.proofs import Receipt
+from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest
 from fedrouter.formats.table import TableData
 from fedrouter.http.transport import CoordinatorConnection
 
 _MAX_DOWNLOAD_COUNT = 3
+_TABLE_FILE_NAME = "latest.table"
 
 
 def fetch_status(connection: CoordinatorConnection) -> FederationStatus:
@@ -40,19 +42,33 @@ def fetch_table(connection: CoordinatorConnection, status: FederationStatus, sta
     if status.table_version is None:
         return None
     try:
-        table = download_table(connection, status.table_version, state_directory)
+        table = download_table(connection, status.table_version, state_directory, status.table_digest)
     except NotFoundError as error:
         # The store was restored after it had reported `status`.
         raise RetryLaterError(f"the coordinator no longer has table version={status.table_version}") from error
     return table if table.header.embedding_space == status.embedding_space else None
 
 
-def download_table(connection: CoordinatorConnection, version: int, state_directory: Path | None) -> TableData:
-    """Return a verified table. A download that fails verification may be damaged in transit, and is repeated."""
+def download_table(
+    connection: CoordinatorConnection, version: int, state_directory: Path | None, digest: str | None = None
+) -> TableData:
+    """Return a verified table. A download that fails verification may be damaged in transit, and is repeated.
+
+    With `digest`, a copy in `state_directory` serves later calls, because a blend and the next upload share a table.
+    """
+    key = TrustedKey(connection.credentials, state_directory)
+    path = state_directory / _TABLE_FILE_NAME if digest and state_directory else None
+    with suppress(OSError, InvalidTableError, SignatureError):
+        if path and compute_digest((content := path.read_bytes())[:-SIGNATURE_SIZE]) == digest:
+            return key.accept_table(content)
 
     def download_once() -> TableData:
         content = connection.send_request("GET", f"/v1/tables/{version}").content
-        return TrustedKey(connection.credentials, state_directory).accept_table(content)
+        table = key.accept_table(content)
+        if path:
+            with suppress(OSError):
+                write_file_atomically(path, content)
+        return table
 
     for _ in range(_MAX_DOWNLOAD_COUNT - 1):
         with suppress(InvalidTableError, SignatureError):

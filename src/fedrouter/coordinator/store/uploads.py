@@ -114,6 +114,7 @@ def get_federation_status(transaction: Transaction, caller: Caller) -> Federatio
         min_cell_size=state.min_cell_size,
         open_round=open_round,
         table_version=None if table is None else table.version,
+        table_digest=None if table is None else table.digest,
         embedder=state.embedder,
         rubric=state.rubric,
         tasks=state.tasks,
