@@ -4,6 +4,9 @@ An error in a preference affects every query of its model. So the lead over anot
 the posterior covariance `C` and the lead's gradient `g` by the preferences.
 """
 
+import math
+from typing import Any
+
 import numpy as np
 
 from fedrouter.numerics.arrays import Floats
@@ -12,7 +15,8 @@ from fedrouter.policy.table.blend.posterior import Posterior
 from fedrouter.policy.table.blend.traffic import Traffic
 from fedrouter.policy.table.reference import apply_cost_link
 
-# The margins maximize the utility less this multiple of the probability of a negative lead.
+# The margins maximize the utility less this multiple of the probability of a negative lead. Feedback ends a loss, and a
+# margin delays that, so the multiple is lower while grades are scarce.
 _LOSS_PENALTY = 5.0
 # An own router can choose a model from the first row count on. At the second, it knows half of how that model's quality
 # depends on the query.
@@ -34,24 +38,32 @@ def compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Floats
     precisions = np.maximum(posterior.sum_by_model(posterior.precisions), 1e-12)
     errors = np.sqrt(sum_pairwise(own_gradients * own_gradients / precisions))
     own_utilities, margins = own_utilities - _MIN_NOISE_LOSS - _NOISE_LOSS_SHARE * errors, np.zeros(len(bonuses))
-    iterates = []
+    iterates, loss_penalty = (
+        [],
+        _LOSS_PENALTY / math.sqrt(1 + _discount_ample_grades(period_row_count, period_row_count)),
+    )
     for step in range(_STEP_COUNT):
         utilities, gradients = traffic.evaluate_choices(traffic.bounds - traffic.slopes * margins)
         differences = (gradients - own_gradients).reshape(-1, len(margins))
         risks = multiply_matrices(differences, posterior.covariance)
         variances = np.maximum(sum_pairwise(risks * differences), 0) + 1e-10
         leads = np.maximum(utilities - own_utilities, 1e-6).ravel()
-        densities = 0.4 * _LOSS_PENALTY / apply_cost_link((leads * leads / variances / 2).astype(np.float32))
+        densities = 0.4 * loss_penalty / apply_cost_link((leads * leads / variances / 2).astype(np.float32))
         shares = sum_pairwise(gradients.T) / max(float(sum_pairwise(gradients.ravel())), 1e-12)
-        offsets = bonuses / (1 + np.square(period_row_count * shares / _AMPLE_GRADE_COUNT))
+        offsets = _discount_ample_grades(bonuses, period_row_count * shares)
         # The normal tail, from its density.
         penalty = sum_pairwise(densities / (leads / np.sqrt(variances) + 0.8))
         iterates.append((float(sum_pairwise(utilities + sum_pairwise(gradients * offsets)) - penalty), margins))
         weights = densities / np.sqrt(variances)
-        aversions = weights * leads / variances / (len(utilities) + sum_pairwise(weights))
-        targets = sum_pairwise((risks.T - sum_pairwise(risks * own_shares.reshape(risks.shape))) * aversions) - offsets
+        aversions = weights * leads / variances
+        targets = sum_pairwise((risks.T - sum_pairwise(risks * own_shares.reshape(risks.shape))) * aversions)
+        targets = (targets - len(utilities) * offsets) / (len(utilities) + sum_pairwise(weights))
         margins = margins + (np.maximum(targets, 0) - margins) / (step / 2 + _INITIAL_DAMPING)
     return max(iterates, key=lambda entry: entry[0])[1]
+
+
+def _discount_ample_grades(values: Any, grade_counts: Any) -> Any:
+    return values / (1 + np.square(grade_counts / _AMPLE_GRADE_COUNT))
 
 
 def _estimate_own_utilities(posterior: Posterior, traffic: Traffic) -> Floats:
