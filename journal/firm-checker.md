@@ -44,6 +44,7 @@ other traffic. `tests/faults/firm/` was written apart from the product, from the
 | After that fix, still 20.52 of 18.10 | A key without an earlier call had no dearest call for the lease to cover |
 | Follow-ups left their model after a new table | The table [ignored the gateway's prices](stated-prices.md) |
 | 4 turns left their model as a killed gateway's calls moved to the other, with the store up | One failed or slow lookup counted as an unknown conversation |
+| 4 turns left their model while a starved mock opened the circuits of all models but a blocked one | The last resort, all models, had no hold before it |
 | After a restore of the store, 52 requests of spent keys waited 60 s for 503 instead of getting 402 | The restored spend was below the workers' own |
 
 ## Planted bugs

@@ -197,7 +197,7 @@ class ModelChoice:
             widest = Preference(models, (), widest.reasons | DecisionReason.FALLBACK)
         elif not (self._probe_times_by_scope or self.previous_turn):
             return [widest]
-        preferred, working, preferences = widest, widest, []
+        preferred = working = widest
         for scope in self._probe_times_by_scope:
             if skipped := tuple(name for name in preferred.models if self._is_skipped(scope, name, now)):
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
@@ -205,20 +205,26 @@ class ModelChoice:
                 preferred = Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
                 working = preferred if scope is PROVIDER_SCOPE else working
         preferred, working = (entry if entry.models else widest for entry in (preferred, working))
+        preferences = self._list_holds(working, preferred)
+        if preferred is not widest:
+            # A block can exclude every model with a closed circuit. The conversation's then comes first again.
+            preferences += [self._apply_loss_limit(preferred), *self._list_holds(widest, widest)]
+        return [*preferences, self._apply_loss_limit(widest)]
+
+    def _list_holds(self, working: Preference, preferred: Preference) -> list[Preference]:
+        """Return the conversation's model, if it is held."""
         if (turn := self.previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
             # The model has answered this exchange, so its refusals of other requests do not apply.
             if turn.model in working.models and len(working.models) > 1:
-                preferences.append(working.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE))
+                return [working.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)]
         elif (
             turn
             and turn.model in preferred.models
             and len(preferred.models) > 1
             and self._is_cache_worth_more(turn, preferred.models)
         ):
-            preferences.append(preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE))
-        if preferred is not widest:
-            preferences.append(self._apply_loss_limit(preferred))
-        return [*preferences, self._apply_loss_limit(widest)]
+            return [preferred.hold_model(turn.model, DecisionReason.HELD_FOR_CACHE)]
+        return []
 
     def _apply_loss_limit(self, preference: Preference) -> Preference:
         """Count the loss from the best eligible model, also if that has failed, as `Decision.fallback_models` does.

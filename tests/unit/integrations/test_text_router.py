@@ -219,6 +219,18 @@ def test_model_that_the_node_excludes_ends_no_hold_for_the_cache(open_text_route
     assert (attempt.decision.model, attempt.decision.reasons) == (decision.fallback_models[0], ("held_for_cache",))
 
 
+@pytest.mark.parametrize("model", "ab")
+def test_tool_exchange_keeps_its_model_if_only_a_blocked_one_has_a_closed_circuit(open_text_router, model):
+    text_router, call_id = open_text_router(1e-3, allowed_models=["a", "b"]), "call_abcdefgh"
+    start_turn(text_router, MESSAGES, [call_id], allowed_models=(model,))
+    for name in "ab":
+        text_router.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic() + 600, retry_after_seconds=8)
+    call = {"id": call_id, "type": "function", "function": {"name": "search", "arguments": "{}"}}
+    messages = [*MESSAGES, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": call_id}]
+    decision = start_turn(text_router, messages)[1].decision
+    assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
+
+
 def test_cached_tokens_do_not_count_twice_toward_a_hold(open_text_router):
     text_router, outcomes = open_text_router(1), {0: [], 10**6: []}
     for cached_tokens, held_flags in outcomes.items():
