@@ -1,0 +1,97 @@
+"""A stored firm opens: firm store version 1 on SQLite and PostgreSQL, audit log version 5 and blend version 4.
+
+After a deliberate change to one of these unreleased formats, run `python -m tests.support.firm_fixtures`.
+"""
+
+import importlib
+import json
+import lzma
+import pkgutil
+import tarfile
+from io import FileIO
+from types import SimpleNamespace
+
+import pytest
+from sqlalchemy import inspect
+
+from fedrouter import firm_store as firm_store_package
+from fedrouter.firm_store import controls, files, grades
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import load_erasures
+from fedrouter.firm_store.topic import Topic
+from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import parse_labels
+from fedrouter.policy.table.blend import load_blend
+from fedrouter.router.audit.segments import list_segments, read_header
+from tests.support.cluster import run_command
+from tests.support.firm_fixtures import CLIENTS, FIXTURE_DIRECTORY, REQUEST_COUNT
+from tests.support.firm_store import run_statement
+
+KEPT_COUNT = (len(CLIENTS) - 1) * REQUEST_COUNT
+
+
+@pytest.fixture
+def firm(store_url, tmp_path):
+    facts = json.loads((FIXTURE_DIRECTORY / "facts.json").read_text())["shared" if store_url else "lone"]
+    credentials = Credentials(
+        role="node", name="node", token="t", coordinator_urls=("http://127.0.0.1:9",), public_key=facts["public_key"]
+    )
+    credentials.save(tmp_path / "node.json")
+    if store_url:
+        run_statement(store_url, lzma.decompress((FIXTURE_DIRECTORY / "store.sql.xz").read_bytes()))
+    else:
+        with tarfile.open(FIXTURE_DIRECTORY / "data.tar.xz") as archive:
+            archive.extractall(tmp_path / "data", filter="data")
+    option = f"--store-url={store_url}" if store_url else f"--data-directory={tmp_path / 'data'}"
+    with FirmStore(store_url, tmp_path / "data") as store:
+        yield SimpleNamespace(
+            **facts, store=store, run=lambda *arguments: json.loads(run_command(*arguments, option, "--json").stdout)
+        )
+
+
+def test_decisions_replay_and_usage_and_keys_are_listed(firm, tmp_path):
+    report = firm.run("audit", "replay", f"--credentials={tmp_path / 'node.json'}")
+    assert (report["is_verified"], report["replayed_count"]) == (True, KEPT_COUNT)
+    report = firm.run("gateway", "report", f"--month={firm.month}")
+    counts = {row["client"]: row["request_count"] for row in report["clients"] if row["request_count"]}
+    assert (counts, report["total"]["cost"]) == (dict.fromkeys((*CLIENTS[:-1], ""), REQUEST_COUNT), firm.cost)
+    (key,) = firm.run("gateway", "key", "list")
+    assert (key["user"], key["team"], key["monthly_budget"]) == ("ann", "tax", 5)
+
+
+def test_stored_tables_have_the_columns_that_this_release_uses(firm):
+    def list_columns(connection):
+        names = inspect(connection).get_table_names()
+        return {name: {column["name"] for column in inspect(connection).get_columns(name)} for name in names}
+
+    stored_columns = firm.store.run(Topic("core").procedure("read")(list_columns))
+    modules = pkgutil.iter_modules(firm_store_package.__path__, "fedrouter.firm_store.")
+    values = [value for entry in modules for value in vars(importlib.import_module(entry.name)).values()]
+    tables = [table for topic in values if isinstance(topic, Topic) for table in topic.metadata.tables.values()]
+    expected_columns = {table.name: set(table.columns.keys()) for table in tables if table.name in stored_columns}
+    assert len(expected_columns) > 5 and expected_columns == {name: stored_columns[name] for name in expected_columns}
+
+
+@pytest.mark.parametrize("store_url", [pytest.param("postgres", marks=pytest.mark.replicated)], indirect=True)
+def test_shared_store_has_the_table_blocks_erasures_grades_and_ledger(firm, tmp_path):
+    store = firm.store
+    assert store.run(files.get_latest_version) == firm.table_version
+    assert {model: block.is_blocked for model, block in store.run(controls.adopt_node_blocks, {}).items()} == {
+        "b": True
+    }
+    erased_set = ErasedSet(store.run(load_erasures))
+    assert [erased_set.has_labels(parse_labels(client, None)) for client in CLIENTS] == [False, False, True]
+    assert sum(len(store.run(grades.read_chunk, chunk)) for chunk in store.run(grades.list_chunks)) == KEPT_COUNT
+    entries = firm.run("client", "history", f"--state-directory={tmp_path / 'state'}")
+    assert [entry["kind"] for entry in entries].count("upload") == 2
+
+
+@pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
+def test_replayed_decisions_have_audit_version_5_and_a_blend_of_version_4(firm, tmp_path):
+    blend = load_blend(path := tmp_path / "data/firm.blend")
+    assert (blend.format_version, blend.to_bytes()) == (4, path.read_bytes())
+    assert blend.label_sets.size and set(blend.details.output_tokens) == {300}
+    with FileIO(list_segments(path.parent)[0].get_path(path.parent)) as file:
+        _, blend_digest, format_version = read_header(file).get_table_key()
+    assert blend_digest and format_version == 5
