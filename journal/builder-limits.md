@@ -1,5 +1,7 @@
 # Wrong answers that no builder can avoid
 
+[The screening model](screening-model.md) has since fixed most of the rows that are not inherent.
+
 Each row has two histories whose uploads are equal, or have one distribution, and that need different tables. The builder
 sees only sums, and no party knows the missing fact when it uploads: a faulty firm would state it falsely too. The last
 column names a passing test of the side that the builder takes.

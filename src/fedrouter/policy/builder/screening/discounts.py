@@ -7,7 +7,7 @@ negotiates or does not, and one that does has a discount on each model with that
 from typing import NamedTuple
 
 import numpy as np
-from scipy.special import expit, logsumexp, softmax
+from scipy.special import logsumexp, softmax
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.builder.settings import FALSE_POSITIVE_RATE
@@ -17,7 +17,8 @@ MIN_DISCOUNT = 0.35
 # A firm that saves more on each of its models has another unit, as has one that pays far more.
 _MAX_COMMON_DISCOUNT = 3.0
 # A firm's effect is integrated over this grid, whose step is also the least standard deviation.
-_GRID, _STEP = np.linspace(-1.2, 1.2, 33, retstep=True)
+_STEP = 0.075
+_GRID = _STEP * np.arange(-16, 17)
 _FIRM_FREEDOM, _ITERATION_COUNT = 5, 8
 
 
@@ -45,32 +46,37 @@ def _maximize(
     present_firms, starts, rows = np.unique(firms, return_index=True, return_inverse=True)
     firm_variance, rates, bounds = 0.2**2, np.full(len(levels), rate), (levels - max_step, levels + max_step)
     for _ in range(_ITERATION_COUNT):
-        deviations, variances = savings[cells] - levels[models], (variance + 1 / precisions[cells])[:, None]
+        deviations = savings[cells] - levels[models]
         lowest, highest = (bound.reduceat(deviations, starts) for bound in (np.minimum, np.maximum))
         grids = np.where(lowest > _MAX_COMMON_DISCOUNT, lowest, np.minimum(highest, 0))[:, None] + _GRID
-        residuals = deviations[:, None] - grids[rows]
-        # The axes are the kind of firm, the source and the grid.
-        priors = np.stack([np.full(len(models), FALSE_POSITIVE_RATE), rates[models]])[:, :, None]
-        noise = (1 - priors) * (np.exp(-(residuals**2) / (2 * variances)) / np.sqrt(2 * np.pi * variances))
+        residuals = (deviations[:, None] - grids[rows]).astype(np.float32)
+        variances = (variance + 1 / precisions[cells]).astype(np.float32)[:, None]
+        # The axes are the kind of firm, the source and the grid. Clipping avoids slow subnormal numbers.
+        priors = np.stack([np.full(len(models), FALSE_POSITIVE_RATE), rates[models]], dtype=np.float32)[:, :, None]
+        noise = (1 - priors) * (
+            np.exp(np.maximum(-(residuals**2) / variances / 2, -20)) / np.sqrt(2 * np.pi * variances)
+        )
         # Most discounts are near the median one, and any other size is possible.
-        size = np.median(np.append(deviations[deviations > MIN_DISCOUNT], 0.6))
-        discounts = priors * ((0.1 + np.exp(-4 * (residuals - size) ** 2)) * expit((residuals - MIN_DISCOUNT) / _STEP))
+        size, clipped = (
+            float(np.median(np.append(deviations[deviations > MIN_DISCOUNT], 0.6))),
+            residuals.clip(-1, None),
+        )
+        densities = 0.1 + np.exp(np.maximum(-4 * (clipped - size) ** 2, -20))
+        discounts = priors * (densities / (1 + np.exp((MIN_DISCOUNT - clipped) / _STEP)))
         totals = noise + discounts + FALSE_POSITIVE_RATE
         log_priors = -(_FIRM_FREEDOM + 1) / 2 * np.log1p(grids**2 / (_FIRM_FREEDOM * firm_variance))
         log_weights = np.add.reduceat(np.log(totals), starts, axis=1) + log_priors - np.log(firm_variance) / 2
         posteriors = softmax(log_weights, axis=(0, 2))
-        others = posteriors[:, rows] / totals
+        others = (posteriors + 1e-15).astype(np.float32)[:, rows] / totals
         shares = (others * noise).sum(axis=0)
-        weights, steps = (
-            np.bincount(models, (shares * x / variances).sum(axis=1), len(levels)) for x in (1, residuals)
-        )
+        moments = np.stack([shares.sum(axis=1), (shares * residuals).sum(axis=1)]) / variances.T
+        weights, steps = (np.bincount(models, values, len(levels)) for values in moments)
         counts = np.stack([(others * discounts).sum(axis=(0, 2)), posteriors[1].sum(axis=1)[rows]])
         discount_counts, negotiator_counts = (np.bincount(models, values, len(levels)) for values in counts)
         rates = np.minimum((discount_counts + 0.05) / (negotiator_counts + 1), 0.95)
         gains = variance / variances
-        variance = max(
-            (shares * ((gains * residuals) ** 2 + variance * (1 - gains))).sum() / (shares.sum() + 1), _STEP**2
-        )
+        square_sum = (shares * ((gains * residuals) ** 2 + variance * (1 - gains))).sum()
+        variance = max(float(square_sum / (shares.sum() + 1)), _STEP**2)
         effects = (posteriors * grids).sum(axis=(0, 2))
         # The typical firm has no effect. One with another unit does not count.
         shift = np.median(np.append(effects[np.abs(effects) < _GRID[-1]], 0))
