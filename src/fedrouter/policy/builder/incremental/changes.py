@@ -143,9 +143,13 @@ class _ModelHistory:
             compare = partial(self._comparison.compare_periods, self._model, shifts=self.shifts)
             first = int(known_periods.max()) + 1
             later = [period for period in candidates if period > first]
-            tests = [compare(0, period) for period in candidates]
-            tests += [compare(first, period, tolerance_factor=_ROUTED_TOLERANCE_FACTOR) for period in later]
-            period, steps, is_significant = self._select_change(candidates + later, tests)
+            tests = [compare(first, period, tolerance_factor=_ROUTED_TOLERANCE_FACTOR) for period in later]
+            strict = self._select_change(later, tests)
+            period, steps, is_significant = self._select_change(candidates, [compare(0, entry) for entry in candidates])
+            # A doubtful gain in quality from the stricter comparison is mostly noise.
+            is_larger = self._comparison.metric is COST and np.abs(strict[1]).sum() > np.abs(steps).sum()
+            if not is_significant and (strict[2] or is_larger):
+                period, steps, is_significant = strict
             if not is_significant:
                 self.shifts[:period] -= steps
                 return
