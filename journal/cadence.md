@@ -62,3 +62,23 @@ With the oldest permitted libraries, `test_new_topic_is_learned_and_is_no_change
 of 10.6. The first guess was the lower threshold, but that also exceeds the old one. The model had no earlier rows in two new topics. A topic with few earlier rows
 borrows its level from the others, which assumes that the table has the shape of the earlier results. For a new topic the table held a guess of 0.34, against a true
 0.8, and that error counted as evidence. New topics now borrow nothing. The largest factor in that run fell to 4.4, and the other tests of learning are unchanged.
+
+## Daily rounds with 1% of the answers graded
+
+With 400 firms and about 7,000 grades per round, a loss of 0.4 logits in the most used model was never reported: the log Bayes factor stayed at 3.1 after
+five rounds (seed 2). That is 0.08 over all queries, but 0.04 on the easy ones that the model gets. The tolerance for the effect of routing, 0.01 over all topics,
+capped the standard score whatever the rows. That error arises between the first logs and routed rows. Routed periods differed from each other by under 0.007.
+
+| Comparison | Tolerance | Log Bayes factor after 1, 2 and 3 rounds | Highest of 13 other models |
+|---|---|---|---|
+| With all earlier periods | 1 | 0.1, 1.1, 1.3 | 3.2 |
+| With the routed ones | 1 | 0.8, 2.5, 3.1 | 3.2 |
+| With the routed ones (added) | 0.4 | 4.3, 11.5, 15.2 | 5.7 |
+| With the routed ones | 0.2 | 7.8, 22.4, 30.9 | 6.5 |
+
+On seed 302, the loss is now reported after two rounds, and regret falls from 8.4 to 5.8 instead of 7.9, against 5.4 before the loss. Traffic makes 52% of the ideal move
+instead of 7%, and 57% a round later. A firm has under three such grades a day, so its cells of 5 mix both sides of the change; we did not test whether that explains the rest.
+With 24 firms and rounds of three weeks (seed 311), the move went from 51% to 132%, and in `confounded` from 60% to 97%.
+
+At first the new comparison also applied doubtful gains. One unchanged `confounded` year then had 3.5% more regret, so now it must reach the threshold. The figures above are from before that.
+Applying the tolerance to spans with a recorded change made its size 0.06 too large.

@@ -64,3 +64,8 @@ The check of an implausible price moved from the command line into the store's t
 ## Holds in the fault campaigns
 
 The campaigns could reject a hold, but their random scores were never held. My first attempt scaled one round's scores, and held nothing in 23 rounds: a restore refused that round, and the check looks only at the latest period, which those uploads did not name. The raw firms now send a tenth of their scores, in the current period, until a round is held, and every other hold is approved. Three campaigns had 8 holds, approved 5 and found no violation.
+
+## A whole year
+
+Over 16 rounds of all 19 events on seeds 304 and 305, none of 570 ordinary rounds was held, which bounds the rate to 0.5% at 95% confidence if rounds are independent.
+All 12 damaged tables that doubled the regret were held, and the worst published one had 1.62 times the true one's. No threshold changed.

@@ -1,0 +1,59 @@
+# Screening by likelihoods
+
+Code: `policy/builder/screening/`. Earlier attempts: [bug-false-uploads.md](bug-false-uploads.md), [builder-limits.md](builder-limits.md).
+
+## The problem
+
+Screening had grown one rule per reported case, and 13 tests were expected to fail. Each patch had moved an error. We looked for
+the statement that each group of rules approximated.
+
+| Part | Was | Is |
+|---|---|---|
+| A model's quality | A loss per contradicting source, against the other models' line | The same, but a level with at most two contradicting sources comes first, because that is the stated fault model |
+| A model's price | Alternating medians, with rules for the variance, units and firms with discounts | One mixture of noise, discounts and faults, fitted by expectation maximization |
+| An inverted scale | Two regressions, limits on their slopes, and a case for three firms | The likelihood ratio of reversed to uploaded scores, against the firm count over the false-positive rate |
+| A fault that starts later | One test for units and one for inversions, on first and latest periods | One scan over every source and period, for both metrics |
+| Costs of a sequential table | A comparison with the table, doubtful steps and a common step | The level of the round's own fit, where it differs beyond noise |
+
+The first row trades one error for another. Three false firms of five now outvote two true ones, which an earlier trial put at up to
+265% of regret. That needs three firms, while the old rule lost an outstanding model to two.
+
+## Three causes were elsewhere
+
+- **A merged region.** We had blamed the estimator's single score per region. The cause was the metric: its first, rough clustering
+  put two topics into one cluster, and their difference then counted as variation within a region and was shortened. 13 of 20
+  constructed worlds had 28 or 29 regions for 30 topics. Rows far from their rough cluster now have no weight in the metric.
+- **A low price with scores that suit it.** The prior of a price took the quality of a source with 16 samples as exact. It now has
+  that error too. With the whole error, one benchmark case of two sources at ten times the cost chose their price, so only the part above 0.1 counts.
+- **Failing specialists** were excluded by a rule against false successes, which now applies only to successes.
+
+## The cost model
+
+40 firms tried 4 of 10 models each. Three in five pay half for five models, except in the last three columns. Cells are the mean absolute
+error of the ten prices over seeds 0 to 11, on which the designs were chosen. The first number of a heading is the deviation of a source's log cost, and the second that of a firm's.
+
+| Design | 0.1, 0 | 0.15, 0 | 0.1, 0.3 | 0.1, 0.5; no discounts | 0.3, 0; none | 0.45, 0; none |
+|---|---|---|---|---|---|---|
+| The earlier rules | 2.9% | 10.7% | 17.6% | 6.7% | 6.1% | 10.4% |
+| Hard verdicts, on firms and models in turn | 2.9% | 4.8% | | | 7.4% | 30.6% |
+| The same, with the variance of the tightest models | 3.1% | 5.1% | 12.9% | 9.6% | 6.7% | 10.9% |
+| A mixture with flat discounts and one start | 19.4% | 19.4% | 20.3% | 6.7% | 5.9% | 9.6% |
+| Discounts near their median, and two starts (chosen) | 2.8% | 5.4% | 14.1% | 6.8% | 6.0% | 10.4% |
+
+Hard verdicts overpriced federations without discounts. The first mixture found the other maximum, much noise and no discount, every time.
+A fixed typical discount then failed in the benchmark: if most firms paid a tenth for ten models, their price fitted better as the true one, with
+surcharges for all others, and regret rose by 286%. The size is now fitted, and a price can move only a factor of 2 from its high start.
+A fit takes 0.11 CPU seconds with 400 firms and 14 models each, once or twice per iteration of the regression.
+
+The mixture cannot choose between two sources that overstate and four with a discount. The losses per source and the list price still do that.
+
+## What we meant to delete, and kept
+
+| Rule | Why it stays |
+|---|---|
+| Removing the discount that a model's sources have elsewhere | Without a list price it is the safe side. The alternatives are half the price, or the pool's highest. With one, it only bounds the correction |
+| Restating dollars for a backdated price | Only the next round's clients know the rows' times. Refusing would also refuse the 92% of generated histories that it gets right |
+| Restarting the dispersions | Without it, invented cells displace the true sources again |
+| The sequential table | It is a third of the incremental code, and holds erased scores, but a fit to routed rows alone has up to three times its regret |
+
+So these changes left the package as long as it was.
