@@ -115,3 +115,29 @@ above the control, with 5 to 100 firms.
 The default scenario on the unused seed 302 gave 16.7% to 20.1% of names decoded blindly, against 18.0% in the control, and 6.5% to 9.4% of places and facts, against
 8.1%. The best of seven decoders beat a decoy at most 54.4% of the time at any matter size. By kind, in matters of 200 or more, names in other scripts reached
 56.8% ± 2.5%, the highest of 49 such figures.
+
+## Deciding 55%
+
+With 24 firms the standard error was 3 points, and the best of seven decoders reached 56% on words that no vector holds. About 200 firms bring it to 1.1. The report now gives each cell's greatest one-sided 95% limit over all decoders.
+If that is below the target, so is the best decoder's rate, so choosing the best needs no correction. It also counts each decoder inverted, which [found a leak](firm-word-list.md#parties-that-are-named-after-common-words).
+
+An eighth decoder is for an operator with many firms. It subtracts each word's usual score in other firms, and combines the seven by a discriminant that is fitted to three quarters of the firms and applied to the rest.
+It gained only for parties named after common words, at 1,000 queries: 53.5% against 53.0%. That moves the limit from 54.8% to 55.1%, so this one cell is undecided. It was written by the model that last changed the word list, so it is no independent attack.
+
+`docs/privacy.md` has the results on seed 301. `feedback-only`, with 160 firms and the seven decoders, gave at most 52.5% (limit 54.7%) just before that leak's fix, and was not repeated.
+
+## On a running cluster
+
+`python -m benchmarks.privacy.cluster` runs ten firms of 3,000 texts through a round, 2,000 chats through two gateways with a firm store, their grades, and a second round. One matter of 300 queries is in the first firm's log,
+and one only in its chats. A fifth of their texts name it in lower case. These are the highest blind scores; a word counts as decoded from 7.
+
+| Texts | Vectors | Gallagher | Subpoena | gondola | Campbell | Falcon | walrus |
+|---|---|---|---|---|---|---|---|
+| Generated | The matters' unfiltered means | 49.4 | 36.8 | 63.9 | 39.9 | 37.7 | 52.4 |
+| | The firm's uploads | 1.2 | 8.5 | 4.8 | 1.9 | 2.0 | 2.0 |
+| | Another firm's | 1.2 | 10.0 | 3.4 | 2.0 | 2.0 | 2.5 |
+| RouterBench | The matters' unfiltered means | 29.0 | 50.6 | 38.6 | 33.6 | 40.9 | 35.7 |
+| | The firm's uploads | 1.5 | 2.1 | 3.2 | 2.4 | 2.1 | 1.8 |
+| | Another firm's | 1.5 | 3.1 | 3.2 | 2.2 | 1.9 | 1.3 |
+
+Every generated log uses "subpoena" as a word. The second uploads held 990 and 1,081 more queries than the first.

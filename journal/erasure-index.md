@@ -44,6 +44,7 @@ About 5 s are the command's start and its two waits for the nodes.
 ## Two costs that the first benchmark hid
 
 It had no unlabeled record, and only full chunks. A quiet node stores one record per chunk, so small chunks are now joined before they are decoded.
+With `--decisions 400000 --chunk-rows 25 --unlabeled 0.3`, a matter takes 10.7 to 13.8 s in place of 22.2 to 24.5, and one decision 9.2 s in place of 29.8.
 
 Each unlabeled record was also compared with every erased query. Two signatures within 8 bits agree in one of 9 parts, so the erased queries are now sorted by each part of 3 bytes.
 On generated legal text, with equal matches, a record takes 2.6 µs in place of 3.2 beside 1,000 erased queries, and 4.6 µs in place of 170 beside 100,000. The ledger's index of text digests had been built again for every 4,096 records.
