@@ -61,6 +61,24 @@ def add_tasks(data, tasks=("draft", "review"), feature_count=3, seed=0):
     return TableData(msgspec.structs.replace(data.header, tasks=tuple(tasks)), TableArrays(**arrays))
 
 
+def add_atoms(data, atom_count=40, seed=0):
+    """Return `data` with atoms that change its decisions. The last two are equal, and so tie."""
+    rng, arrays = np.random.default_rng(seed), data.arrays
+    vectors = rng.integers(-127, 128, (atom_count, data.header.embedding_space.dimension))
+    vectors[-1] = vectors[-2]
+    return data.replace_arrays(
+        {
+            "atom_vectors": vectors,
+            "atom_means": np.append(rng.normal(0, 10, atom_count - 2), [0, 0]),
+            "atom_overlaps": np.where(np.eye(atom_count), 127, rng.integers(-30, 60, (atom_count, atom_count))),
+            "atom_ramps": np.column_stack([rng.uniform(0, 2000, atom_count), np.full(atom_count, 1e-3)]),
+            "atom_scores": rng.normal(0, 0.5, (atom_count, 2, len(data.header.models))),
+            "atom_offsets": np.pad(rng.normal(0, 0.3, arrays.costs[:-1].shape), ((0, 1), (0, 0))),
+            "slope_dampings": np.full(max(len(arrays.task_vectors) + len(arrays.feature_vectors) - 1, 0), 0.7),
+        }
+    )
+
+
 def add_input_costs(data, seed=0):
     """Return `data` with the optional arrays that decisions use."""
     rng, shape = np.random.default_rng(seed), data.arrays.costs.shape

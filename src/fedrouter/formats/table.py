@@ -30,6 +30,7 @@ MEAN_ERROR_FORMAT_VERSION = 4
 MAX_TABLE_SIZE = 256 << 20
 MAX_REGION_COUNT = 16384
 MAX_CURVATURE_COUNT = 4
+MAX_ATOM_COUNT = 512
 # No decision overflows float32 on a table whose values are within this bound.
 MAX_MAGNITUDE = 1e9
 # A quality margin at or above this value marks a model without evidence.
@@ -99,7 +100,7 @@ def _define_array(dtype: type[np.generic], axes: str, *, is_optional: bool = Fal
 
 @dataclass(frozen=True, eq=False, repr=False)
 class TableArrays:
-    """Numeric content, for K regions, M models, F features, G slope groups, R curvatures, T tasks and dimension D.
+    """The numbers of K regions, M models, F features, G slope groups, R curvatures, T tasks, A atoms and dimension D.
 
     Row K of the [K + 1, ...] arrays holds the cooperative-wide estimates, used for a query far from every region.
     Costs are in USD at the prices at registration. `fedrouter.policy.table.reference` defines how a decision follows.
@@ -154,6 +155,17 @@ class TableArrays:
     task_vectors: NDArray[np.int8] = _define_array(np.int8, "J D", is_optional=True)
     task_means: NDArray[np.float32] = _define_array(np.float32, "J", is_optional=True)
     task_slopes: NDArray[np.float32] = _define_array(np.float32, "J 2 M", is_optional=True)
+    # Matching pursuit finds the atoms of a familiar query. Each adds its quality scores, one row of them for untagged
+    # queries and one for tagged ones, times its presence. A ramp is the product at which the presence starts, and
+    # its slope. The atoms replace a share of the other terms: `atom_offsets` add to `quality_scores`, and
+    # the quality slopes lose the `slope_dampings` of the first S of the task features and features.
+    atom_vectors: NDArray[np.int8] = _define_array(np.int8, "A D", is_optional=True)
+    atom_means: NDArray[np.float32] = _define_array(np.float32, "A", is_optional=True)
+    atom_overlaps: NDArray[np.int8] = _define_array(np.int8, "A A", is_optional=True)
+    atom_ramps: NDArray[np.float32] = _define_array(np.float32, "A 2", is_optional=True)
+    atom_scores: NDArray[np.float32] = _define_array(np.float32, "A 2 M", is_optional=True)
+    atom_offsets: NDArray[np.float32] = _define_array(np.float32, "K+1 M", is_optional=True)
+    slope_dampings: NDArray[np.float32] = _define_array(np.float32, "S", is_optional=True)
 
     def __post_init__(self) -> None:
         stored_arrays = _get_stored_arrays(self)
@@ -163,6 +175,18 @@ class TableArrays:
 
     def get_mapping(self) -> dict[str, NDArray[Any]]:
         return {name: getattr(self, name) for name in ARRAY_SPECS}
+
+    def remove_query_terms(self) -> "TableArrays":
+        """Return the arrays without the tasks and the atoms, which do not apply to a mean of queries."""
+        prefixes = "task_", "atom_", "slope_dampings"
+        return TableArrays(
+            **{name: array for name, array in self.get_mapping().items() if not name.startswith(prefixes)}
+        )
+
+    def compute_slope_factors(self) -> NDArray[np.float32]:
+        """Return the share [J + F] of each quality slope that applies to a single query."""
+        count = len(self.task_vectors) + len(self.feature_vectors)
+        return np.asarray(1 - np.pad(self.slope_dampings, (0, count))[:count])
 
     def compute_typical_costs(self) -> NDArray[np.float32]:
         """Return the whole cost [K + 1, M] of a query of typical length, at the prices at registration."""
@@ -202,6 +226,11 @@ class TableData:
         if private_key is None:
             return body + bytes(SIGNATURE_SIZE)
         return body + TableProof(self.header.version, compute_digest(body)).sign(private_key).signature[:SIGNATURE_SIZE]
+
+    def replace_arrays(self, contents: Mapping[str, NDArray[Any]]) -> "TableData":
+        """Return the table with these arrays, converted to their stored types."""
+        arrays = {name: np.ascontiguousarray(values, ARRAY_SPECS[name].dtype) for name, values in contents.items()}
+        return TableData(self.header, TableArrays(**self.arrays.get_mapping() | arrays))
 
     def compute_current_costs(self) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
         """Return `costs` and `input_token_costs` at the latest prices."""
@@ -259,6 +288,8 @@ def _validate_table(header: TableHeader, arrays: TableArrays) -> None:
     group_count, curvature_count, _ = shapes["quality_curvatures"]
     if curvature_count > MAX_CURVATURE_COUNT:
         raise InvalidTableError(f"curvature_count={curvature_count}, expected <= {MAX_CURVATURE_COUNT}")
+    if len(arrays.atom_vectors) > MAX_ATOM_COUNT or np.any((arrays.slope_dampings < 0) | (arrays.slope_dampings > 1)):
+        raise InvalidTableError(f"expected at most {MAX_ATOM_COUNT} atoms, and slope_dampings of 0 to 1")
     _FORMAT.check_arrays(stored_arrays, {name: (ARRAY_SPECS[name].dtype, shapes[name]) for name in stored_arrays})
     if arrays.cached_shares.max() > 1:
         raise InvalidTableError(f"cached_shares has value={arrays.cached_shares.max():g}, expected <= 1")

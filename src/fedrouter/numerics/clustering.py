@@ -85,6 +85,12 @@ def compute_cluster_means(points: NDArray[np.float32], labels: NDArray[np.intp],
     return Clustering(create_membership_matrix(new_labels, int(is_used.sum()), shares) @ points, new_labels)
 
 
+def center_clusters(values: NDArray[Any], labels: NDArray[np.intp], weights: NDArray[Any]) -> NDArray[Any]:
+    """Return `values` [n, F] less the weighted mean of each row's cluster."""
+    means, new_labels = compute_cluster_means(values, labels, weights)
+    return np.asarray(values - means[new_labels])
+
+
 def fit_clusters(
     points: NDArray[np.float32],
     cluster_count: int,

@@ -74,7 +74,7 @@ def test_version_2_fixture_gives_the_recorded_decision_bit_for_bit():
 
 def test_version_3_fixture_gives_the_recorded_decisions_bit_for_bit():
     table, query = load_table(FIXTURE_PATH.with_name("table-v3.table")), [1, -2, 3, 4, 0, 1, -1, 2]
-    later_names = "prior_", "cached_shares", "has_token_costs", "task_"
+    later_names = "prior_", "cached_shares", "has_token_costs", "task_", "atom_", "slope_dampings"
     names = [name for name, spec in ARRAY_SPECS.items() if spec.is_optional and not name.startswith(later_names)]
     assert all(getattr(table.data.arrays, name).any() for name in names)
     decision = table.route(query, input_tokens=30_000)

@@ -19,7 +19,7 @@ from fedrouter.policy.table import routing_table as table_module
 from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings, fail_writing
-from tests.support.samples import add_input_costs, change_table, create_table_data
+from tests.support.samples import add_atoms, add_input_costs, add_tasks, change_table, create_table_data
 
 
 @pytest.fixture(params=["search", "product", "both"])
@@ -78,6 +78,29 @@ def test_decisions_equal_the_reference_at_every_batch_size(batch_path, shape, li
         table.route(embeddings[rows[0]], 7, allowed_models=allowed_models, **limits).region
         == estimates.regions[rows[0]]
     )
+
+
+@pytest.mark.parametrize(
+    ("model_count", "dimension", "feature_count", "atom_count"), [(14, 256, 12, 373), (1, 3, 0, 2), (40, 64, 5, 512)]
+)
+@pytest.mark.parametrize("is_extreme", [False, True])
+def test_matching_pursuit_equals_the_reference(
+    batch_path, model_count, dimension, feature_count, atom_count, is_extreme
+):
+    """With extreme means and overlaps, each step doubles the values, which must not overflow."""
+    plain_data = add_tasks(create_difficult_table(model_count, dimension, feature_count))
+    data, embeddings = add_atoms(plain_data, atom_count), create_embeddings(300, dimension)
+    if is_extreme:
+        data = change_table(data, atom_means=-1e9, atom_overlaps=-128)
+    parameters = table_module.create_parameters(7, 0, np.inf, 1, 1, 2**model_count - 1, False).repeat(300)
+    parameters["task"], parameters["ignores_embedding"][::7] = np.arange(300) % 3, 1
+    table, (_, expected_decisions, estimates) = RoutingTable(data), decide_rows(data, embeddings, parameters)
+    for size in (1, 300):
+        rows = [slice(start, start + size) for start in range(0, 300, size)]
+        decisions = np.concatenate([table.decide(embeddings[part], parameters[part])[1] for part in rows])
+        assert decisions.tobytes() == expected_decisions.tobytes()
+    is_unchanged = decisions == RoutingTable(plain_data).decide(embeddings, parameters)[1]
+    assert not is_unchanged[~estimates.is_unfamiliar].any() and is_unchanged[estimates.is_unfamiliar].all()
 
 
 def test_lengths_give_the_reference_costs_and_exclude_small_contexts(batch_path):

@@ -2,8 +2,8 @@
 
 `evidence` stacks the summaries, and `regions` clusters their centroids. `model` fits quality and cost to convergence,
 while `screening` excludes the sources that contradict the others. `bound` computes the margins, and `assembly` the
-table's arrays. `incremental` adds what depends on the previous table: changed models and exploration. `tasks`
-fits the effects of task tags to what the finished table leaves unexplained.
+table's arrays. `incremental` adds what depends on the previous table: changed models and exploration. `tasks` and
+`atoms` add the terms that apply to single queries but not to their means.
 """
 
 from collections.abc import Iterable, Mapping
@@ -25,6 +25,7 @@ from fedrouter.formats.table import TableData, TableHeader
 from fedrouter.formats.tasks import parse_tasks
 from fedrouter.numerics.cores import count_usable_cores
 from fedrouter.policy.builder.assembly import assemble_arrays
+from fedrouter.policy.builder.atoms import add_atom_arrays
 from fedrouter.policy.builder.evidence import Evidence, stack_summaries
 from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.incremental.periods import list_common_periods
@@ -98,6 +99,7 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
+        previous = previous and TableData(previous.header, previous.arrays.remove_query_terms())
         header = TableHeader(
             version=version,
             models=tuple(pool),
@@ -113,6 +115,7 @@ def build_table_data(
             previous = _fit_table(evidence, None, header, settings, executor).data
         result = _fit_table(evidence, previous, header, settings, executor)
         table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
+        table = add_atom_arrays(table, evidence, result.flagged_firms, settings)
     return BuildResult(round_table(table), result.flagged_firms)
 
 

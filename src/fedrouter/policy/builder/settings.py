@@ -67,6 +67,9 @@ class PolicySettings:
     # The rank at which the table stores the slopes and the linear term together.
     max_table_feature_count: int = 32
 
+    # The number of directions, among the atoms of matching pursuit, along which their scores vary.
+    atom_rank: int = 48
+
     # Regression. It ends when an iteration changes the scores by less than `tolerance` standard deviations.
     tolerance: float = 0.05
     max_iteration_count: int = 30

@@ -5,7 +5,6 @@ what the embedding shows of the task. So a tag counts by how far it differs from
 """
 
 from collections.abc import Collection
-from dataclasses import replace
 from typing import Any
 
 import numpy as np
@@ -13,7 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.period_sums import TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.clustering import compute_cluster_means, create_membership_matrix
+from fedrouter.numerics.clustering import center_clusters, create_membership_matrix
 from fedrouter.policy.builder.bound import compute_excess_shares, compute_pair_limit
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver
@@ -66,19 +65,13 @@ def add_task_arrays(
     min_norm = MIN_FEATURE_EFFECT * np.sqrt(len(directions) * slopes.shape[1])
     kept = slice(min(int(np.count_nonzero(norms > min_norm)), _MAX_FEATURE_COUNT))
     vectors, scales = quantize_features(directions.T[kept])
-    arrays: dict[str, Any] = {
+    arrays = {
+        "task_vectors": vectors,
         "task_scores": effects - np.tensordot(mean_shares, effects, 1),
         "task_means": vectors @ center,
         "task_slopes": (slopes[kept] * norms[kept, None] / scales).reshape(len(vectors), *effects.shape[1:]),
     }
-    arrays = {name: np.ascontiguousarray(values, np.float32) for name, values in arrays.items()}
-    return TableData(table.header, replace(table.arrays, task_vectors=np.ascontiguousarray(vectors), **arrays))
-
-
-def _center_groups(values: Floats, groups: NDArray[np.intp], weights: Floats) -> Floats:
-    """Subtract from `values` [n, F] the weighted mean of each row's group."""
-    labels = np.unique(groups, return_inverse=True)[1]
-    return np.asarray(values - compute_cluster_means(values.astype(np.float32), labels, weights).centers[labels])
+    return table.replace_arrays(arrays)
 
 
 def _fit_task_shares(
@@ -91,7 +84,7 @@ def _fit_task_shares(
     """
     sums = np.bincount(centroids * task_count + tasks, counts, len(points) * task_count).reshape(-1, task_count)
     weights = sums.sum(axis=1)
-    centered = _center_groups(points, firms, weights)
+    centered = center_clusters(points, firms, weights)
     gram = (centered.T * weights.astype(np.float32)) @ centered + _PREDICTION_PENALTY * np.eye(points.shape[1])
     return weights @ points / weights.sum(), sums.sum(axis=0) / weights.sum(), np.linalg.solve(gram, centered.T @ sums)
 
@@ -138,7 +131,7 @@ class _TaskRegression:
             rows = np.flatnonzero((cells["model"] == model) & (precisions > 0))
             sources, weights = np.unique(firms[rows], return_inverse=True)[1], precisions[rows]
             groups = 2 * sources + has_flag(cells[rows], SumFlag.ROUTED)
-            values = _center_groups(np.column_stack([residuals[rows], surprises[rows]]), groups, weights)
+            values = center_clusters(np.column_stack([residuals[rows], surprises[rows]]), groups, weights)
             responses, covariates = np.clip(values[:, 0], -_MAX_RESIDUAL, _MAX_RESIDUAL), values[:, 1:]
             weights = weights * max(len(rows) - len(np.unique(groups)), 1) / (weights @ responses**2 + 1e-3)
             keys = sources * (task_count + 1) + cells["task"][rows]

@@ -11,13 +11,20 @@ from typing import Any
 import numpy as np
 
 from fedrouter.formats.federation import MAX_MODEL_COUNT
-from fedrouter.formats.table import NO_EVIDENCE_MARGIN
+from fedrouter.formats.table import MAX_ATOM_COUNT, NO_EVIDENCE_MARGIN
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel
 from fedrouter.policy.decision import NO_QUALITY_LOSS_LIMIT
 from fedrouter.policy.decision import UNKNOWN_CACHED_TOKENS as UNKNOWN_CACHED_TOKENS
 from fedrouter.policy.table.packing import SLOPES_PER_PASS, PackedTable
-from fedrouter.policy.table.reference import MAX_CURVATURE_POSITION, MAX_LINK_SCORE
+from fedrouter.policy.table.reference import (
+    ATOM_STEP_COUNT,
+    ATOM_VALUE_SCALE,
+    MAX_ATOM_VALUE,
+    MAX_CURVATURE_POSITION,
+    MAX_LINK_SCORE,
+    OVERLAP_SHIFT,
+)
 
 STATUS_OK = 0
 STATUS_NOT_FINITE = 1
@@ -69,10 +76,12 @@ def bind_model_choice(table: PackedTable, model_count: int) -> Callable[[Array, 
     scratch = allocate_arrays(
         (np.float32, (_CHUNK_ROW_COUNT, table.scores.shape[1])),
         (np.float64, (table.model_values.shape[1],)),
+        (np.int32, table.atom_means.shape),
     )
     arrays = table.feature_means, table.slope_groups, table.scores, table.slopes, table.costs_and_margins
     later_arrays = table.typical_prompts, table.model_values, table.task_scores
-    return functools.partial(load_model_choice(), *arrays, *later_arrays, model_count, *scratch)
+    atom_arrays = table.atom_means, table.atom_overlaps, table.atom_ramps, table.atom_scores
+    return functools.partial(load_model_choice(), *arrays, *later_arrays, *atom_arrays, model_count, *scratch)
 
 
 @compile_inline
@@ -101,13 +110,38 @@ def _square_position(position: Any) -> Any:
 @compile_inline
 def _compute_scores(features: Array, means: Array, slopes: Array, model_count: int, scores: Array) -> None:
     for step in range(len(slopes)):
-        if SLOPES_PER_PASS * step < len(features):
+        if SLOPES_PER_PASS * step < len(means):
             x, mean = features[SLOPES_PER_PASS * step :], means[SLOPES_PER_PASS * step :]
             weights = x[0] - mean[0], x[1] - mean[1], x[2] - mean[2], x[3] - mean[3]
         else:
             y = scores[2 * model_count :]
             weights = _square_position(y[0]), _square_position(y[1]), _square_position(y[2]), _square_position(y[3])
         _add_terms(weights, slopes[step], scores)
+
+
+@compile_inline
+def _add_atom_scores(
+    features: Array, means: Array, overlaps: Array, ramps: Array, atom_scores: Array, variant: int, values: Array,
+    scores: Array,
+) -> None:  # fmt: skip
+    """A key holds a value and the complement of its index, so that one vectorized maximum finds the best atom."""
+    best_key, limit = np.int32(-(2**31)), np.float32(MAX_ATOM_VALUE)
+    for atom in range(len(values)):
+        value = (features[atom] - means[atom]) * np.float32(ATOM_VALUE_SCALE)
+        values[atom] = np.int32(min(max(value, -limit), limit))
+        best_key = max(best_key, np.int32(np.int32(values[atom] * MAX_ATOM_COUNT) - np.int32(atom)))
+    for _ in range(ATOM_STEP_COUNT):
+        if best_key <= 0:
+            return
+        best_atom = np.uint64(-best_key % MAX_ATOM_COUNT)
+        best_value, best_key = values[best_atom], np.int32(-(2**31))
+        presence = (np.float32(best_value) - ramps[best_atom, 0]) * ramps[best_atom, 1]
+        presence = min(max(presence, np.float32(0)), np.float32(1))
+        for column in range(atom_scores.shape[2]):
+            scores[column] += presence * atom_scores[best_atom, variant, column]
+        for atom in range(len(values)):
+            values[atom] -= np.int32(np.int32(best_value * np.int32(overlaps[best_atom, atom])) >> OVERLAP_SHIFT)
+            best_key = max(best_key, np.int32(np.int32(values[atom] * MAX_ATOM_COUNT) - np.int32(atom)))
 
 
 @compile_inline
@@ -237,13 +271,15 @@ def _choose_model(
 
 @define_kernel(
     *((np.float32, 2), (np.int32, 1), (np.float32, 2), (np.float32, 4), (np.float32, 3)),
-    *((np.float32, 2), (np.float32, 2), (np.float32, 2), int, (np.float32, 2), (np.float64, 1)),
+    *((np.float32, 2), (np.float32, 2), (np.float32, 2), (np.float32, 1), (np.int8, 2), (np.float32, 2)),
+    *((np.float32, 3), int, (np.float32, 2), (np.float64, 1), (np.int32, 1)),
     *((np.float32, 2), (PARAMETER_DTYPE, 1), int, (DECISION_DTYPE, 1), (np.float32, 2)),
 )
 def load_model_choice(
     feature_means: Array, slope_groups: Array, scores: Array, slopes: Array, costs_and_margins: Array,
-    typical_prompts: Array, model_values: Array, task_scores: Array, model_count: int, factors: Array,
-    bounds: Array, features: Array, parameters: Array, row_count: int, decisions: Array,
+    typical_prompts: Array, model_values: Array, task_scores: Array, atom_means: Array, atom_overlaps: Array,
+    atom_ramps: Array, atom_scores: Array, model_count: int, factors: Array, bounds: Array, atom_values: Array,
+    features: Array, parameters: Array, row_count: int, decisions: Array,
     outcomes: Array,
 ) -> None:  # fmt: skip
     """Complete the first `row_count` decisions. A single row of `parameters` applies to all of them.
@@ -258,7 +294,7 @@ def load_model_choice(
             row = np.uint64(start + index)
             if parameters[np.uint64(min(start + index, len(parameters) - 1))].ignores_embedding:
                 decisions[row].status, decisions[row].flags, decisions[row].region = STATUS_OK, FLAG_UNFAMILIAR, 0
-                for column in range(features.shape[1]):
+                for column in range(feature_means.shape[1]):
                     features[row, column] = feature_means[-1, column]
         # A prefetch of the regions' rows: in this short loop their cache misses overlap. The sum is overwritten below.
         for index in range(chunk_size):
@@ -272,11 +308,17 @@ def load_model_choice(
             for column in range(factors.shape[1]):
                 factors[index, column] = scores[region, column]
             group, task = slope_groups[region], parameters[np.uint64(min(start + index, len(parameters) - 1))].task
-            if 0 < task <= len(task_scores):
+            is_tagged = 0 < task <= len(task_scores)
+            if is_tagged:
                 group += len(slopes) >> 1
                 for column in range(factors.shape[1]):
                     factors[index, column] += task_scores[np.uint64(task - 1), column]
             _compute_scores(features[row], feature_means[region], slopes[np.uint64(group)], model_count, factors[index])
+            if len(atom_means) and not decisions[row].flags:
+                _add_atom_scores(
+                    features[row, feature_means.shape[1] :], atom_means, atom_overlaps, atom_ramps, atom_scores,
+                    1 if is_tagged else 0, atom_values, factors[index],
+                )  # fmt: skip
         for index in range(chunk_size):
             for column in range(factors.shape[1]):
                 factors[index, column] = _apply_cost_link(factors[index, column])

@@ -49,6 +49,15 @@ class PackedTable(NamedTuple):
     # share of its cost that a cached token saves.
     model_values: NDArray[np.float32]  # [5, M']
     task_scores: NDArray[np.float32]  # [task_count, S]
+    # The A' atoms are the last features. A padding atom keeps the lowest value.
+    atom_means: NDArray[np.float32]  # [A']
+    atom_overlaps: NDArray[np.int8]  # [A, A']
+    atom_ramps: NDArray[np.float32]  # [A, 2]
+    atom_scores: NDArray[np.float32]  # [A, 2, M']; negated.
+
+    @property
+    def feature_count(self) -> int:
+        return int(self.feature_means.shape[1]) + len(self.atom_means)
 
     @property
     def term_count(self) -> int:
@@ -77,7 +86,8 @@ def _pack_regions(table: TableData) -> tuple[Array, ...]:
     component_norm = np.sqrt(np.linalg.eigvalsh(components @ components.T)[-1]) * (1 + 1e-6)
     coordinates = _compute_region_coordinates(regions, components / component_norm, term_count)
     region_indices = np.arange(round_up(len(regions), _INT16_ALIGNMENT)) % len(regions)
-    feature_vectors = np.vstack([arrays.task_vectors, arrays.feature_vectors])
+    feature_vectors = _pad_axis(np.vstack([arrays.task_vectors, arrays.feature_vectors]), SLOPES_PER_PASS, axis=0)
+    feature_vectors = np.vstack([feature_vectors, _pad_axis(arrays.atom_vectors, _INT16_ALIGNMENT, axis=0)])
     directions = _pad_axis(components, term_count, axis=0), _pad_axis(feature_vectors, TERMS_PER_PASS, axis=0)
     return (
         _pad_axis(np.concatenate(directions), _INT16_ALIGNMENT).astype(np.int16),
@@ -93,11 +103,13 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     header, arrays, model_count = table.header, table.arrays, len(table.header.models)
     padded_model_count = round_up(model_count, _MODEL_ALIGNMENT)
     width = round_up(model_count + max(model_count + MAX_CURVATURE_COUNT, padded_model_count), _MODEL_ALIGNMENT)
-    linear_slopes = np.concatenate([-arrays.quality_slopes, arrays.cost_slopes, arrays.curvature_directions], axis=2)
+    task_factors, factors = np.split(arrays.compute_slope_factors()[:, None], [len(arrays.task_vectors)])
+    linear_slopes = np.dstack([-arrays.quality_slopes * factors, arrays.cost_slopes, arrays.curvature_directions])
     task_scores, task_slopes = (
         _pad_axis(np.hstack([-values[:, 0], values[:, 1]]), width)
         for values in (arrays.task_scores, arrays.task_slopes)
     )
+    task_slopes[:, :model_count] *= task_factors
     linear_slopes = np.pad(linear_slopes, ((0, 0), (len(task_slopes), 0), (0, 0)))
     slopes = [_pad_axis(values, SLOPES_PER_PASS, axis=1) for values in (linear_slopes, -arrays.quality_curvatures)]
     padded_slopes, groups = np.concatenate([_pad_axis(values, width) for values in slopes], axis=1), arrays.slope_groups
@@ -120,12 +132,16 @@ def _pack_estimates(table: TableData) -> tuple[Array, ...]:
     return (
         _pad_axis(np.hstack([task_means, arrays.feature_means]), SLOPES_PER_PASS),
         groups,
-        _pad_axis(-arrays.quality_scores, width),
+        _pad_axis(-(arrays.quality_scores + arrays.atom_offsets), width),
         padded_slopes.reshape(len(padded_slopes), padded_slopes.shape[1] // SLOPES_PER_PASS, SLOPES_PER_PASS, width),
         _pad_axis(np.stack(region_values, axis=1), padded_model_count),
         np.stack([arrays.typical_input_tokens, arrays.cached_shares], axis=1),
         _pad_axis(np.stack(model_values), padded_model_count),
         task_scores,
+        np.pad(arrays.atom_means, (0, -len(arrays.atom_means) % _INT16_ALIGNMENT), constant_values=np.inf),
+        _pad_axis(arrays.atom_overlaps, _INT16_ALIGNMENT),
+        arrays.atom_ramps,
+        _pad_axis(-arrays.atom_scores, padded_model_count),
     )
 
 

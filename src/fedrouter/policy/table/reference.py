@@ -4,13 +4,20 @@ It uses exact integer products, and floating-point operations that IEEE 754 roun
 a fixed order, so the result is the same on every CPU and at every batch size.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
+from functools import partial
 from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, MEAN_ERROR_FORMAT_VERSION, NO_EVIDENCE_MARGIN, TableData
+from fedrouter.formats.table import (
+    EXTENDED_FORMAT_VERSION,
+    MEAN_ERROR_FORMAT_VERSION,
+    NO_EVIDENCE_MARGIN,
+    TableArrays,
+    TableData,
+)
 from fedrouter.formats.tasks import NO_TASK
 from fedrouter.numerics.arrays import Array, Floats, get_exact_product_dtype
 from fedrouter.numerics.linear_systems import center_covariance, sum_in_order
@@ -21,6 +28,8 @@ from fedrouter.policy.table.pricing import get_cache_savings
 MAX_LINK_SCORE = 32.0
 # In standard deviations. A quadratic term is constant beyond it, which bounds its effect on an unusual query.
 MAX_CURVATURE_POSITION = 2.5
+# Matching pursuit runs on integers: scaled products with the atoms, and overlaps with this many fraction bits.
+ATOM_STEP_COUNT, ATOM_VALUE_SCALE, MAX_ATOM_VALUE, OVERLAP_SHIFT = 6, 16, 2**15 - 1, 7
 # The standard deviation of the scores of a region's subjects, if the region spans all queries. It falls to 0 where
 # the region has this share of the variance of all embeddings, or the median region's share if that is less.
 # See journal/bug-min-quality.md.
@@ -86,65 +95,82 @@ def compute_estimates(
     inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries), dtype=np.float64)
     region_scores = queries @ arrays.region_vectors.T.astype(dtype)
     regions = region_scores.argmax(axis=1)
-    features = (queries @ arrays.feature_vectors.T.astype(dtype)) * inverse_norms[:, None]
-    features = np.where(np.reshape(is_unfamiliar, (-1, 1)), arrays.feature_means[-1], features.astype(np.float32))
     best_scores = region_scores[np.arange(len(regions)), regions]
+    is_ignored, select = np.reshape(is_unfamiliar, (-1, 1)), partial(_select_models, models)
     is_unfamiliar = is_unfamiliar | (best_scores * inverse_norms < arrays.min_region_scores[regions])
-    tags = None
-    if len(arrays.task_scores) and np.any(task_numbers):
-        task_features = (queries @ arrays.task_vectors.T.astype(dtype)) * inverse_norms[:, None]
-        tags = np.broadcast_to(task_numbers, len(regions)), task_features.astype(np.float32)
-    return _evaluate_regions(table, regions, is_unfamiliar, features, input_tokens, cached_tokens, models, tags)
+    features, task_features, atom_features = (
+        ((queries @ vectors.T.astype(dtype)) * inverse_norms[:, None]).astype(np.float32)
+        for vectors in (arrays.feature_vectors, arrays.task_vectors, arrays.atom_vectors)
+    )
+    rows, numbers = (
+        np.where(is_unfamiliar, len(arrays.region_vectors), regions),
+        np.broadcast_to(task_numbers, len(regions)),
+    )
+    offsets, groups = np.where(is_ignored, 0, features - arrays.feature_means[rows]), arrays.slope_groups[rows]
+    is_tagged = (numbers != NO_TASK) & (numbers <= len(arrays.task_scores))
+    task_factors, factors = np.split(arrays.compute_slope_factors(), [len(arrays.task_vectors)])
+
+    quality_scores = select(arrays.quality_scores, rows) + select(arrays.atom_offsets, rows)
+    cost_scores = np.zeros_like(quality_scores)
+    if is_tagged.any():
+        for metric, scores in enumerate((quality_scores, cost_scores)):
+            scores += select(arrays.task_scores, np.where(is_tagged, numbers, 1) - 1, metric) * is_tagged[:, None]
+        for index, offset in enumerate((task_features - arrays.task_means).T * (is_tagged & ~is_unfamiliar)):
+            quality_scores += offset[:, None] * (select(arrays.task_slopes, index, 0) * task_factors[index])
+            cost_scores += offset[:, None] * select(arrays.task_slopes, index, 1)
+    positions = np.zeros((len(rows), arrays.curvature_directions.shape[2]), np.float32)
+    for index, offset in enumerate(offsets.T):
+        quality_scores += offset[:, None] * (select(arrays.quality_slopes, groups, index) * factors[index])
+        cost_scores += offset[:, None] * select(arrays.cost_slopes, groups, index)
+        positions += offset[:, None] * arrays.curvature_directions[groups, index]
+    for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
+        quality_scores += (position * position - 1)[:, None] * select(arrays.quality_curvatures, groups, index)
+    for atoms, presences in _pursue_atoms(arrays, atom_features):
+        quality_scores += (presences * ~is_unfamiliar)[:, None] * select(arrays.atom_scores, atoms, 1 * is_tagged)
+    return _apply_links(table, regions, is_unfamiliar, quality_scores, cost_scores, input_tokens, cached_tokens, models)
+
+
+def _pursue_atoms(arrays: TableArrays, features: NDArray[np.float32]) -> Iterator[tuple[Array, Array]]:
+    """Yield the atom [n] that each step of matching pursuit finds, and its presence from 0 to 1."""
+    values = np.clip((features - arrays.atom_means) * ATOM_VALUE_SCALE, -MAX_ATOM_VALUE, MAX_ATOM_VALUE).astype(
+        np.int32
+    )
+    for _ in range(ATOM_STEP_COUNT if values.shape[1] else 0):
+        atoms = values.argmax(axis=1)
+        best_values = np.maximum(values[np.arange(len(atoms)), atoms], 0)
+        starts, slopes = arrays.atom_ramps[atoms].T
+        yield atoms, np.clip((best_values.astype(np.float32) - starts) * slopes, 0, 1) * (best_values > 0)
+        values -= best_values[:, None] * arrays.atom_overlaps[atoms] >> OVERLAP_SHIFT
 
 
 def compute_center_estimates(table: TableData, centers: NDArray[np.float32]) -> Estimates:
     """Return the estimates at means of unit queries, such as centroids. Unlike queries, they are not rescaled.
 
-    The quadratic terms have a mean of 0 over a region's queries, so they are left out.
+    The curvatures, tasks and atoms have a mean of about 0 over such queries, so they are left out.
     """
-    regions = (centers @ table.arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
-    features = centers @ table.arrays.feature_vectors.T.astype(np.float32)
-    is_unfamiliar = np.zeros(len(centers), bool)
-    return _evaluate_regions(table, regions, is_unfamiliar, features, 0, UNKNOWN_CACHED_TOKENS, has_curvatures=False)
-
-
-def _evaluate_regions(
-    table: TableData,
-    regions: NDArray[np.int64],
-    is_unfamiliar: NDArray[np.bool_],
-    features: NDArray[np.float32],
-    input_tokens: ArrayLike,
-    cached_tokens: ArrayLike,
-    models: NDArray[np.intp] | None = None,
-    tags: tuple[Array, Array] | None = None,
-    has_curvatures: bool = True,
-) -> Estimates:
-    """`tags` are the queries' task numbers and task features."""
-
-    def select(values: Array, *indices: Any) -> Array:
-        return np.asarray(values[indices] if models is None else values[(*indices, models)][:, None])
-
     arrays = table.arrays
-    rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
-    offsets = features - arrays.feature_means[rows]
-    groups = arrays.slope_groups[rows]
-    quality_scores = select(arrays.quality_scores, rows)
+    regions = (centers @ arrays.region_vectors.T.astype(np.float32)).argmax(axis=1)
+    offsets = centers @ arrays.feature_vectors.T.astype(np.float32) - arrays.feature_means[regions]
+    quality_scores, groups = arrays.quality_scores[regions], arrays.slope_groups[regions]
     cost_scores = np.zeros_like(quality_scores)
-    if tags:
-        is_tagged = (tags[0] != NO_TASK) & (tags[0] <= len(arrays.task_scores))
-        for metric, scores in enumerate((quality_scores, cost_scores)):
-            scores += select(arrays.task_scores, np.where(is_tagged, tags[0], 1) - 1, metric) * is_tagged[:, None]
-        for index, offset in enumerate((tags[1] - arrays.task_means).T * (is_tagged & ~is_unfamiliar)):
-            quality_scores += offset[:, None] * select(arrays.task_slopes, index, 0)
-            cost_scores += offset[:, None] * select(arrays.task_slopes, index, 1)
-    positions = np.zeros((len(rows), arrays.curvature_directions.shape[2]), np.float32)
-    for feature_index in range(offsets.shape[1]):
-        quality_scores += offsets[:, feature_index, None] * select(arrays.quality_slopes, groups, feature_index)
-        cost_scores += offsets[:, feature_index, None] * select(arrays.cost_slopes, groups, feature_index)
-        positions += offsets[:, feature_index, None] * arrays.curvature_directions[groups, feature_index]
-    if has_curvatures:
-        for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
-            quality_scores += (position * position - 1)[:, None] * select(arrays.quality_curvatures, groups, index)
+    for group in np.unique(groups):
+        rows = groups == group
+        quality_scores[rows] += offsets[rows] @ arrays.quality_slopes[group]
+        cost_scores[rows] = offsets[rows] @ arrays.cost_slopes[group]
+    return _apply_links(table, regions, np.zeros(len(centers), bool), quality_scores, cost_scores)
+
+
+def _select_models(models: NDArray[np.intp] | None, values: Array, *indices: Any) -> Array:
+    return np.asarray(values[indices] if models is None else values[(*indices, models)][:, None])
+
+
+def _apply_links(
+    table: TableData, regions: NDArray[np.int64], is_unfamiliar: NDArray[np.bool_], quality_scores: Array,
+    cost_scores: Array, input_tokens: ArrayLike = 0, cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS,
+    models: NDArray[np.intp] | None = None,
+) -> Estimates:  # fmt: skip
+    arrays, select = table.arrays, partial(_select_models, models)
+    rows = np.where(is_unfamiliar, len(arrays.region_vectors), regions)
     costs, token_costs = table.compute_current_costs()
     factors, lengths = apply_cost_link(cost_scores), np.asarray(input_tokens, np.float32).reshape(-1, 1)
     typical_lengths = arrays.typical_input_tokens[rows, None] * np.where(select(arrays.has_assumed_split), factors, 1)

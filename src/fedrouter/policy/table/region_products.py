@@ -27,7 +27,7 @@ def bind_region_products(table: PackedTable, dimension: int) -> Callable[[Array,
     """Return a replacement for the result of `bind_region_search`."""
     from fedrouter.numerics.matrix_product import create_matrix_product
 
-    feature_vectors = table.directions[table.term_count :][: table.feature_means.shape[1]]
+    feature_vectors = table.directions[table.term_count :][: table.feature_count]
     matrix = np.concatenate([table.region_vectors, feature_vectors])[:, :dimension].astype(np.int8)
     multiply, select_regions = create_matrix_product(matrix), load_region_selection()
 

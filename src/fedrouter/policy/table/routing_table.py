@@ -286,7 +286,7 @@ class RoutingTable:
         return DecisionBuffers(
             np.empty((row_count, self.embedding_space.dimension), np.uint8),
             np.empty(row_count, np.float64),
-            np.empty((row_count, self._pack_table().feature_means.shape[1]), np.float32),
+            np.empty((row_count, self._pack_table().feature_count), np.float32),
             np.empty(row_count, kernels.DECISION_DTYPE),
         )
 

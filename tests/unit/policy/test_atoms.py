@@ -1,0 +1,87 @@
+"""Matching pursuit on sums of phrase vectors. The generator shares no code with the simulator."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+from scipy.special import expit
+
+from fedrouter import build_table
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
+from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.table import TableData
+from fedrouter.policy.table.routing_table import RoutingTable
+from tests.support.client_logs import create_rows
+
+MODELS, DIMENSION, FIRM_COUNT = ("a", "b", "c", "d"), 96, 80
+# A query has one synonym of its subject, one of its task, and four of many phrases that say nothing about its quality.
+LEVEL_COUNT, SYNONYM_COUNT, FILLER_COUNT = 8, 8, 400
+_RNG = np.random.default_rng(0)
+_PHRASES, _FILLERS = (
+    _RNG.normal(size=(2, LEVEL_COUNT, SYNONYM_COUNT, DIMENSION)),
+    _RNG.normal(size=(FILLER_COUNT, DIMENSION)),
+)
+_AFFINITIES = _RNG.normal(0, 0.6, (2, LEVEL_COUNT, SYNONYM_COUNT, len(MODELS)))
+
+
+def sample_queries(firm, count, has_synonyms=True, stream=0):
+    """Return embeddings and true qualities. Without `has_synonyms`, each phrase has an effect of its own."""
+    shares, rng = (
+        np.random.default_rng(firm).dirichlet(np.ones(LEVEL_COUNT), 2),
+        np.random.default_rng([firm, stream + 1]),
+    )
+    levels = np.array([rng.choice(LEVEL_COUNT, count, p=entry) for entry in shares]).T
+    synonyms = rng.integers(SYNONYM_COUNT, size=(count, 2))
+    embeddings = _PHRASES[(0, 1), levels, synonyms].sum(axis=1) + _FILLERS[
+        rng.integers(FILLER_COUNT, size=(count, 4))
+    ].sum(axis=1)
+    quality = expit(_AFFINITIES[(0, 1), levels, synonyms * (not has_synonyms)].sum(axis=1))
+    return (embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True)).astype(np.float32), quality
+
+
+@cache
+def get_table(has_synonyms):
+    summaries, space = [], EmbeddingSpace(dimension=DIMENSION)
+    for firm in range(FIRM_COUNT):
+        (embeddings, quality), rng = sample_queries(firm, 2000, has_synonyms), np.random.default_rng([firm, 0, 1])
+        rows = create_rows(2000, firm, [0], MODELS, DIMENSION)
+        means = quality[np.arange(2000), np.searchsorted(MODELS, rows.model)]
+        rows = rows.replace_columns(embedding=embeddings, quality=1.0 * (rng.random(2000) < means), cost=0.001)
+        summaries.append(
+            summarize_with_ledger(Ledger(), rows, firm_id=f"firm-{firm}", models=MODELS, embedding_space=space)
+        )
+    return build_table(summaries, MODELS)
+
+
+def measure_regrets(has_synonyms):
+    """Return the regret with the table's atoms, and without them."""
+    data, parts = (
+        get_table(has_synonyms).data,
+        (sample_queries(firm, 300, has_synonyms, 1) for firm in range(FIRM_COUNT)),
+    )
+    embeddings, quality = map(np.concatenate, zip(*parts, strict=True))
+    tables = map(RoutingTable, (data, TableData(data.header, data.arrays.remove_query_terms())))
+    choices = (np.searchsorted(MODELS, table.route_batch(embeddings).models) for table in tables)
+    return [(quality.max(axis=1) - quality[np.arange(len(quality)), models]).mean() for models in choices]
+
+
+def test_atoms_remove_the_noise_of_unrelated_phrases():
+    regret, linear_regret = measure_regrets(True)
+    assert regret < 0.7 * linear_regret
+
+
+def test_atoms_cost_nothing_if_phrases_of_the_same_firms_have_unrelated_effects():
+    regret, linear_regret = measure_regrets(False)
+    assert regret <= linear_regret
+
+
+def test_expected_quality_is_unbiased_and_exaggerates_no_difference():
+    embeddings, quality = map(
+        np.concatenate, zip(*(sample_queries(firm, 20, stream=1) for firm in range(80)), strict=True)
+    )
+    estimates = np.array(
+        [[entry.quality for entry in get_table(True).estimate_models(row).values()] for row in embeddings]
+    )
+    assert estimates.mean(axis=0) == pytest.approx(quality.mean(axis=0), abs=0.025)
+    assert np.polyfit(estimates.ravel(), quality.ravel(), 1)[0] > 1
