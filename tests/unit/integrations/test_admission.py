@@ -46,7 +46,7 @@ def test_overload_is_refused_while_the_worker_stays_busy_and_its_queue_short(clo
     delays, refusal_times = [], []
     asyncio.run(run_iterations())
     assert bool(refusal_times) == has_refusals
-    assert len(delays) >= 500 * int(16 * min(load, 1)) and max(delays[-5000:]) < 0.1
+    assert len(delays) >= 500 * int(16 * min(load, 1)) and max(delays[-5000:]) < 0.1 and max(delays) < 0.6
 
 
 def test_burst_waits_and_a_caller_that_leaves_gives_up_its_turn(clock):

@@ -11,9 +11,10 @@ import msgspec
 _MAX_START_COUNT = 16
 # Each such part of a body counts as another request.
 _SIZE_PER_START = 64 << 10
-# A burst may queue for this long. From then on the queue is kept short, until no request has been refused for a second.
-_MAX_QUEUE_SECONDS, _OVERLOAD_SECONDS = 0.5, 1.0
-_MAX_OVERLOAD_QUEUE_COUNT = 2 * _MAX_START_COUNT
+# A burst may make a request wait for the first time. From a refusal on the second applies, until a second has none.
+_MAX_BURST_WAIT_SECONDS, _MAX_OVERLOAD_WAIT_SECONDS, _OVERLOAD_SECONDS = 0.5, 0.05, 1.0
+# The queue's rate is known once it has existed for this long. A shorter pause of the worker refuses nothing.
+_MIN_QUEUE_SECONDS = 0.25
 
 
 class Ticket(msgspec.Struct, eq=False):
@@ -30,6 +31,8 @@ class Admission:
         self.set_limits(max_request_count, max_size)
         self._request_count = self._size = self._start_count = self._queued_count = 0
         self._queue: deque[Ticket] = deque()
+        # Since the queue was last empty. The count includes the starts that were under way then.
+        self._queue_start_time, self._dequeued_count = 0.0, 0
         self._overload_end_time = -math.inf
         self._loop = asyncio.get_running_loop()
 
@@ -38,13 +41,12 @@ class Admission:
 
     def find_refusal(self, size: int) -> str | None:
         """Return why a request with a body of `size` bytes must be refused. Raising it would double its cost."""
-        if self._queue:
+        if self._queued_count > _MAX_START_COUNT:
             now = time.monotonic()
-            if (
-                self._queued_count >= _MAX_OVERLOAD_QUEUE_COUNT
-                if now < self._overload_end_time
-                else now > self._queue[0].arrival_time + _MAX_QUEUE_SECONDS
-            ):
+            queue_seconds, max_wait_seconds = now - self._queue_start_time, _MAX_OVERLOAD_WAIT_SECONDS
+            if now >= self._overload_end_time:
+                max_wait_seconds = _MAX_BURST_WAIT_SECONDS if queue_seconds >= _MIN_QUEUE_SECONDS else math.inf
+            if self._queued_count * queue_seconds > self._dequeued_count * max_wait_seconds:
                 self._overload_end_time = now + _OVERLOAD_SECONDS
                 return "requests arrive faster than the worker can serve them"
         if self._request_count >= self._max_request_count:
@@ -58,6 +60,8 @@ class Admission:
         ticket = Ticket(size, 1 + size // _SIZE_PER_START, time.monotonic())
         self._request_count, self._size = self._request_count + 1, self._size + size
         if self._queue or self._start_count >= _MAX_START_COUNT:
+            if not self._queue:
+                self._queue_start_time, self._dequeued_count = ticket.arrival_time, _MAX_START_COUNT
             ticket.turn = self._loop.create_future()
             self._queue.append(ticket)
             self._queued_count += ticket.start_count
@@ -86,6 +90,7 @@ class Admission:
         while self._queue and self._start_count < _MAX_START_COUNT:
             ticket = self._queue.popleft()
             self._queued_count -= ticket.start_count
+            self._dequeued_count += ticket.start_count
             if ticket.turn is not None and not ticket.turn.done():  # Otherwise its caller has left.
                 ticket.turn.set_result(None)
                 self._count_start(ticket)
