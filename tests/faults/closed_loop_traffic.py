@@ -26,8 +26,8 @@ GATEWAY_NAME, PLUGIN_NAME = "firm-gateway", "firm-plugin"
 JUDGE_MODEL, JUDGE_SCORE = "judge", 0.75
 # In USD per million input and output tokens. An answer then costs about as much as in the raw firms' uploads.
 LIST_PRICES = {"a": (1.0, 4.0), "b": (9.0, 36.0), "c": (60.0, 240.0), "e": (2.5, 10.0), "f": (3.5, 14.0)}
-# The firm's own prices of CACHED_MODEL make its prompt cache outweigh any difference in quality.
-CACHED_MODEL, OWN_PRICES = "f", {"f": (30.0, 5.0), JUDGE_MODEL: (1.0, 1.0)}
+# At the firm's own prices, CACHED_MODEL is cheaper than "a" only with its prompt cache.
+CACHED_MODEL, OWN_PRICES = "f", {"f": (2.6, 11.0), JUDGE_MODEL: (1.0, 1.0)}
 SPENT_COST_WEIGHT = 1e12
 # At HIGH_COST_WEIGHT, the cheapest model wins under any table.
 COST_WEIGHTS, HIGH_COST_WEIGHT = (10.0, 50.0), 1e5
@@ -169,7 +169,8 @@ class Caller:
             turns = [{"role": "user", "content": _LONG_PROMPT}, {"role": "assistant", "content": "Understood."}]
             first = self._send_request(node, path, options | {"allowed_models": [CACHED_MODEL]}, turns)
             if first.is_complete:
-                self._send_request(node, path, options, turns, first)
+                # At this weight, the cache outweighs any difference in quality.
+                self._send_request(node, path, options | {"cost_weight": HIGH_COST_WEIGHT}, turns, first)
         elif choice < 0.07:
             self._send_request(node, path, options | {"allowed_models": [INTERRUPTED_MODEL]}, [], is_interrupted=True)
         else:
