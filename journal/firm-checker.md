@@ -70,11 +70,13 @@ Five bugs were planted together in a copy of the product, at 30 requests a secon
 
 ## Runs
 
-All ran on one 32-core virtual machine whose load average was 60 to 200.
+All ran on one 32-core virtual machine, whose load average was 60 to 200 unless stated.
 
 | Run | Completed calls | Result |
 |---|---|---|
 | Full load on the replicated store: 285 requests a second during the faults, up to 1,682 open streams, prompts up to 400 KB. A gateway lost its disk during a coordinator outage, and then the primary did | 34,337, with 7,508 grades | No call's cost and no grade was lost, and no budget exceeded. 33 audit records were lost, all within 5 s. The run failed for 3 follow-ups that left their model: a new table put its cost 2.3 to 6.7 above another's, more than the cache saved. The pool then got list prices, which hid the fault. They are now the option `--list-prices`, and [stated-prices.md](stated-prices.md) has the cause |
+| The same load and faults without list prices, five times, at load averages of 20 to 150. The first, second and fourth had 10, 1 and 4 turns that left their model, each time for another cause in the table above | 26,515 to 47,972 | The third and, after the last fix, the fifth had no violation, with up to 2,528 open streams. In the third, 75 follow-ups lost their prompt cache in the failover, and no tool exchange its model |
+| 14 random faults at 30 requests a second, 5 of them without the coordinator | 9,252 | No violation |
 | 22 random faults at 30 requests a second, before the disk probe existed | | Budgets, bills, grades, blocks, keys and erasures held. The machine's disk stalled for up to 19 s, which caused 1,470 refusals and moved one tool exchange. One upload crashed because the source tree was changed under it |
 | 8 faults on the replicated store, with a firm budget that ran out | | No violation |
 | A store from a backup, and then an empty one | | Versions, blocks, keys, erasures, audit records and the ledger survived. A repeat after the last fixes timed out at a load average of 200 |
