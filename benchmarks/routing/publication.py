@@ -23,11 +23,14 @@ def print_switch_times(nodes, first_version):
     for version in sorted(
         {entry.table_version for _, segments in segment_lists for entry in segments} - {first_version}
     ):
-        delays = [
-            find_start_time_ms(directory, [entry for entry in segments if entry.table_version >= version]) - version
+        times = [
+            find_start_time_ms(directory, [entry for entry in segments if entry.table_version >= version])
             for directory, segments in segment_lists
         ]
-        print(f"first switch after {min(delays)} ms, last {max(delays) - min(delays)} ms later")
+        if all(times):
+            print(f"first switch after {min(times) - version} ms, last {max(times) - min(times)} ms later")
+        else:
+            print(f"{times.count(0)} nodes had not switched at the end")
 
 
 def main():
