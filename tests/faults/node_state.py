@@ -12,10 +12,11 @@ from fedrouter.policy.table.blend import apply_blend, load_blend
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.policy.table.routing_table import load_table as load_table_file
 from fedrouter.router.audit.reader import find_erased_records, get_queries, read_records
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments, read_header
-from fedrouter.router.state.table_loader import ErasedBlendError
+from fedrouter.router.state.table_loader import ErasedBlendError, get_blended_table_path
 from tests.faults.decision_checks import decode_tables
 from tests.faults.history import (
     AUDIT_DTYPE,
@@ -46,7 +47,14 @@ def record_node_state(node_name, data_directories, history, writer):
             return RoutingTable(tables[version][0])
         if (path := directory / "blends" / f"{blend_digest}.blend").exists() and not path.stat().st_size:
             raise ErasedBlendError(f"{path} is empty")
-        return RoutingTable(apply_blend(tables[version][0], load_blend(path)))
+        if path.exists():
+            return RoutingTable(apply_blend(tables[version][0], load_blend(path)))
+        # The node has replaced an old blend by the tables that it gave, so this one must exist.
+        table = load_table_file(get_blended_table_path(directory, (version, blend_digest, audit_format_version)))
+        has_regions = np.array_equal(table.data.arrays.region_vectors, tables[version][0].arrays.region_vectors)
+        if (table.version, table.blend_digest, has_regions) != (version, blend_digest, True):
+            raise NotFoundError(f"the stored table is not version={version} with blend_digest={blend_digest}")
+        return table
 
     for index, directory in enumerate(data_directories):
         report = replay_log(directory, partial(load_table, directory))

@@ -222,8 +222,8 @@ class Router:
         """`route` for an event loop, which keeps running during the flush. Concurrent calls share the work."""
         # Another task could change the caller's buffer before the group is decided.
         embedding = embedding.copy() if isinstance(embedding, np.ndarray | list) else embedding
-        decision = await self.decide_async(_create_vector_query(embedding, create_options(cost_weight, keywords)))
-        return await self._latest_engine.flush_decision_async(decision)
+        query = _create_vector_query(embedding, create_options(cost_weight, keywords))
+        return await self._collector.add_query(query, self)
 
     def decide_queries(self, queries: Sequence[Query]) -> list[Outcome]:
         """Decide all with one table. Call `flush_decision` before acting on a result.
@@ -243,16 +243,9 @@ class Router:
         except FedRouterError as error:
             return [error] * len(queries)
 
-    def decide_async(self, query: Query) -> "asyncio.Future[Decision]":
-        """`decide_queries` for all queries of this iteration of the event loop. A text needs an inline embedder."""
-        return self._collector.add_query(query, self.decide_queries)
-
     def flush_decision(self, decision: Decision) -> Decision:
         """Wait until the audit record is durable. Concurrent calls share a flush."""
         return self._latest_engine.flush_decision(decision)
-
-    async def flush_decision_async(self, decision: Decision) -> Decision:
-        return await self._latest_engine.flush_decision_async(decision)
 
     async def flush_decisions_async(self, decisions: Sequence[Decision]) -> None:
         """`decisions` are in the order in which they were made. They fail together."""
@@ -267,9 +260,11 @@ class Router:
     ) -> Decision:
         """`route_text` for an event loop. An embedder that is no lookup table runs in a thread."""
         query = Query(create_options(cost_weight, keywords), check_text(text))
-        is_inline = (embedder := self.embedder) is None or embedder.is_inline
-        decision = await (self.decide_async(query) if is_inline else asyncio.to_thread(self._decide_query, query))
-        return await self._latest_engine.flush_decision_async(decision)
+        # A group's first call checks the table in force, and the others follow within the same iteration.
+        embedder = self._latest_engine.embedder if self._collector.has_group() else self.embedder
+        if embedder is None or embedder.is_inline:
+            return await self._collector.add_query(query, self)
+        return await self._latest_engine.flush_decision_async(await asyncio.to_thread(self._decide_query, query))
 
     def route_batch(
         self, embeddings: ArrayLike, cost_weight: float | None = None, *, input_tokens: ArrayLike | None = None,

@@ -1,9 +1,9 @@
 """Single queries of an in-process caller, which are decided in groups. See journal/routing-profile.md."""
 
 import asyncio
-import contextvars
 import functools
 from collections.abc import Callable, Sequence
+from typing import Protocol
 
 import msgspec
 import numpy as np
@@ -33,6 +33,15 @@ class Query(msgspec.Struct):
     estimated_tokens: int = 0
 
 
+class Decider(Protocol):
+    def decide_queries(self, queries: Sequence[Query]) -> list[Outcome]: ...
+
+    async def flush_decisions_async(self, decisions: Sequence[Decision]) -> None: ...
+
+
+_Group = list[tuple[Query, "asyncio.Future[Decision]"]]
+
+
 def embed_queries(embedder: Embedder, queries: Sequence[Query]) -> None:
     embeddings = np.empty((len(queries), embedder.embedding_space.dimension), np.float32)
     token_counts, records = embed_and_record(embedder, [query.text or "" for query in queries], embeddings)
@@ -47,31 +56,46 @@ def get_decision(outcome: Outcome) -> Decision:
 
 
 class QueryCollector:
-    """Collects the queries of one iteration of each event loop, for one call of `decide_queries`."""
+    """Decides the queries of one iteration of each event loop together, and completes their futures after one flush."""
 
     def __init__(self) -> None:
-        self._groups_by_loop: dict[asyncio.AbstractEventLoop, list[tuple[Query, asyncio.Future[Decision]]]] = {}
+        self._groups_by_loop: dict[asyncio.AbstractEventLoop, _Group] = {}
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    def add_query(
-        self, query: Query, decide_queries: Callable[[list[Query]], list[Outcome]]
-    ) -> "asyncio.Future[Decision]":
+    def has_group(self) -> bool:
+        return asyncio.get_running_loop() in self._groups_by_loop
+
+    def add_query(self, query: Query, decider: Decider) -> "asyncio.Future[Decision]":
         loop = asyncio.get_running_loop()
         if (group := self._groups_by_loop.get(loop)) is None:
             group = self._groups_by_loop[loop] = []
-            loop.call_soon(functools.partial(self._decide_group, loop, decide_queries), context=contextvars.Context())
+            self._tasks.add(task := loop.create_task(self._answer_group(loop, group, decider)))
+            task.add_done_callback(functools.partial(self._end_group, group))
         group.append((query, future := loop.create_future()))
         return future
 
-    def _decide_group(
-        self, loop: asyncio.AbstractEventLoop, decide_queries: Callable[[list[Query]], list[Outcome]]
-    ) -> None:
-        group = [entry for entry in self._groups_by_loop.pop(loop) if not entry[1].cancelled()]
-        try:
-            outcomes: Sequence[Decision | Exception] = decide_queries([query for query, _ in group])
-        except Exception as error:  # Otherwise the callers would wait forever.
-            outcomes = [error] * len(group)
+    async def _answer_group(self, loop: asyncio.AbstractEventLoop, group: _Group, decider: Decider) -> None:
+        del self._groups_by_loop[loop]
+        group[:] = [entry for entry in group if not entry[1].cancelled()]
+        outcomes = decider.decide_queries([query for query, _ in group])
         for (_, future), outcome in zip(group, outcomes, strict=True):
-            if isinstance(outcome, Exception):
+            if isinstance(outcome, FedRouterError):
                 future.set_exception(outcome)
-            else:
+        if decisions := [outcome for outcome in outcomes if isinstance(outcome, Decision)]:
+            await decider.flush_decisions_async(decisions)
+        for (_, future), outcome in zip(group, outcomes, strict=True):
+            if isinstance(outcome, Decision) and not future.cancelled():
                 future.set_result(outcome)
+        group.clear()
+
+    def _end_group(self, group: _Group, task: "asyncio.Task[None]") -> None:
+        """The callers that still wait share the task's exception or cancellation."""
+        self._tasks.discard(task)
+        if self._groups_by_loop.get(task.get_loop()) is group:
+            del self._groups_by_loop[task.get_loop()]
+        error = None if task.cancelled() else task.exception()
+        for future in (future for _, future in group if not future.done()):
+            if error is None:
+                future.cancel()
+            else:
+                future.set_exception(error)

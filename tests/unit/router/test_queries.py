@@ -73,12 +73,13 @@ def test_concurrent_calls_may_share_a_buffer_and_be_cancelled(publisher, open_ro
     assert "-0." in decisions[0].decision_id
 
 
-def test_unexpected_exception_reaches_the_callers(publisher, open_router):
+@pytest.mark.parametrize("name", ["decide_queries", "flush_decisions_async"])
+def test_exception_of_a_group_reaches_all_of_its_callers(publisher, open_router, monkeypatch, name):
     publisher.publish_table(5)
     router = open_router()
+    monkeypatch.setattr(router, name, lambda values: [][0])
 
-    async def decide_query():
-        await router.decide_async(Query(lambda table: [][0]))
+    async def route_rows():
+        return await asyncio.gather(*map(router.route_async, create_embeddings(3)), return_exceptions=True)
 
-    with pytest.raises(IndexError):
-        asyncio.run(decide_query())
+    assert list(map(type, asyncio.run(route_rows()))) == [IndexError] * 3
