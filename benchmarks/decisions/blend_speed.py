@@ -15,18 +15,15 @@ import numpy as np
 from scipy.special import expit, logit
 
 import fedrouter
+from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.results import format_table
+from benchmarks.routing.batch_tables import replace_regions
 from fedrouter.client.evaluation.blend_sample import BLEND_ROW_COUNT
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
 from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
-from fedrouter.simulation.workers import create_worker_pool
 from fedrouter.simulation.world import World, create_world
 
-
-def summarize_firm(world: World, firm_index: int) -> fedrouter.Summary:
-    return fedrouter.summarize_log(
-        world.get_log(firm_index), firm_id=world.firm_ids[firm_index], models=world.model_specs, state_directory=None
-    )
+_FIRM_COUNT, _REGION_COUNT = 60, 1024
 
 
 def create_full_blend(world: World, table: fedrouter.RoutingTable, tried_count: int) -> Blend:
@@ -67,14 +64,14 @@ def main() -> None:
     parser.add_argument("--models", type=int, default=14)
     parser.add_argument("--tried", type=int, nargs="+", default=[11])
     parser.add_argument("--cache", type=Path, required=True, help="directory for the table")
-    parser.add_argument("--workers", type=int)
     options = parser.parse_args()
-    world, path = create_world("heterogeneous", 1, 400, 0.01, model_count=options.models), f"{options.models}.table"
-    if not (options.cache / path).exists():
-        with create_worker_pool(options.workers) as executor:
-            summaries = list(executor.map(partial(summarize_firm, world), range(world.firm_count)))
-        fedrouter.build_table(summaries, world.model_specs).save(options.cache / path)
-    table, rows = fedrouter.load_table(options.cache / path), []
+    world = create_world("heterogeneous", 1, _FIRM_COUNT, 0.01, model_count=options.models)
+    if not (path := options.cache / f"{options.models}.table").exists():
+        summaries = [summarize_firm(world, index) for index in range(world.firm_count)]
+        data = fedrouter.build_table(summaries, world.model_specs).data
+        embeddings = np.concatenate([world.sample_queries(index, 100).embeddings for index in range(_FIRM_COUNT)])
+        fedrouter.RoutingTable(replace_regions(data, embeddings, _REGION_COUNT)).save(path)
+    table, rows = fedrouter.load_table(path), []
     for tried_count in options.tried:
         blend = create_full_blend(world, table, tried_count)
         seconds = measure_seconds(partial(table.apply_blend, blend))

@@ -10,7 +10,7 @@ import fedrouter
 from fedrouter import CalibrationPlanner, ModelSpec, RoutingTable
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
-from fedrouter.numerics.linear_systems import multiply_matrices
+from fedrouter.numerics.linear_systems import invert_blockwise, multiply_matrices, sum_pairwise
 from tests.support.samples import change_table, create_table_data
 
 EMBEDDINGS = np.random.default_rng(0).normal(size=(400, 16))
@@ -83,6 +83,16 @@ def test_matrix_product_is_the_same_in_any_order_of_summation():
     left, right, order = rng.normal(size=(9, 5000)), rng.normal(size=(5000, 7)), rng.permutation(5000)
     assert np.array_equal(multiply_matrices(left, right), multiply_matrices(left[:, order], right[order]))
     np.testing.assert_allclose(multiply_matrices(left, right), left @ right, atol=1e-3)
+
+
+@pytest.mark.parametrize("size", [41, 333])
+def test_blockwise_inverse_and_pairwise_sum_are_accurate(size):
+    rng = np.random.default_rng(size)
+    factors, scales = rng.normal(size=(size, 9)), 10 ** rng.uniform(-2, 2, size)
+    matrix = (factors @ factors.T + 0.01 * np.eye(size)) * np.outer(scales, scales)
+    errors = (invert_blockwise(matrix) - np.linalg.inv(matrix)) * np.outer(scales, scales)
+    assert np.abs(errors).max() < 1e-3
+    np.testing.assert_allclose(sum_pairwise(matrix), matrix.sum(axis=1), rtol=1e-9)
 
 
 @pytest.mark.parametrize("seed", range(12))

@@ -98,7 +98,7 @@ class CalibrationPlanner:
             raise InvalidInputError(f"expected one model and one quality in 0 to 1 for each of {len(queries)} rows")
         parts = [self._grades]
         for rows in np.array_split(np.flatnonzero(columns >= 0), len(columns) // _CHUNK_ROW_COUNT + 1):
-            predicted = compute_estimates(self._table.data, queries[rows]).quality[np.arange(len(rows)), columns[rows]]
+            predicted = compute_estimates(self._table.data, queries[rows], models=columns[rows]).quality[:, 0]
             parts.append(Grades(columns[rows], predicted.astype(float), scores[rows], np.full(len(rows), is_routed)))
         self._grades = Grades(*map(np.concatenate, zip(*parts, strict=True)))
 

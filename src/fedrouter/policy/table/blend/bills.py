@@ -73,12 +73,14 @@ def _find_last_change(ratios: Floats) -> int:
         squares = steps * steps * (sizes * (count - sizes) / count)
         # Successive differences measure the noise whether or not there is a step.
         noise_variance, best = _compute_mean(np.diff(values) * np.diff(values)) / 2, int(squares.argmax())
+        if squares[best] <= _MIN_STANDARD_SCORE**2 * noise_variance:
+            break
         # One or two rows with a fee are no new price.
         median_step = np.median(values[sizes[best] :]) - np.median(values[: sizes[best]])
         is_step = abs(median_step) > max(_MIN_STEP * means[best], abs(steps[best]) / 2)
         distances = (values[sizes[best] :] - means[best]) * np.sign(steps[best])
         is_step &= np.count_nonzero(distances > abs(steps[best]) / 2) >= _MIN_ROW_COUNT
-        if not is_step or squares[best] <= _MIN_STANDARD_SCORE**2 * noise_variance:
+        if not is_step:
             break
         start += int(sizes[best])
     return start

@@ -27,8 +27,10 @@ _UNKNOWN_LEVEL_VARIANCE = 2.0**2
 _SHRINKAGE = 0.25
 # Of the Student t priors on preferences and leniency, under which enough rows show that a firm is unlike the others.
 _DEGREES_OF_FREEDOM = 4
-# Beyond these log-odds plus this many prior deviations, a grader's bias toward a model is as likely as a preference.
-_PLAUSIBLE_PREFERENCE, _PLAUSIBLE_DEVIATIONS = 0.35, 3
+# The builder's `compute_critical_score()`, written out because a logarithm may round differently on another CPU.
+CRITICAL_SCORE = 3.09
+# Beyond these log-odds plus that many prior deviations, a grader's bias toward a model is as likely as a preference.
+_PLAUSIBLE_PREFERENCE = 0.35
 # The log of the prior odds against an inverted grader. The test adds this variance to each row, for the table's errors.
 _INVERSION_PENALTY, _MISFIT_VARIANCE = 12.0, 0.03
 # Real scores vary more than their expectations. Below this ratio of the variances, a source's scores are placeholders.
@@ -127,7 +129,7 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     explained = np.pad(scale * tried_covariance, (0, 1)) - fit.covariance
     covariance = scale * prior.covariance - multiply_matrices(multiply_matrices(loadings, explained), loadings.T)
     means = sum_pairwise(gains * fit.means)
-    limits = _PLAUSIBLE_PREFERENCE + _PLAUSIBLE_DEVIATIONS * np.sqrt(prior.covariance.diagonal())
+    limits = _PLAUSIBLE_PREFERENCE + CRITICAL_SCORE * np.sqrt(prior.covariance.diagonal())
     means -= np.maximum(means - limits, 0) / 2
     return fit._replace(means=means, covariance=covariance, models=tried[columns])
 

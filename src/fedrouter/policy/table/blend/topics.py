@@ -1,7 +1,7 @@
-"""How a firm's preferences vary with the query: linearly in the embedding, by group of regions, and by region.
+"""How a firm's preferences vary with the query: linearly in the embedding, and by region.
 
-Each term is fitted to what the earlier ones leave. Its prior variance is a moment estimate less two standard errors, so
-a firm that is like the others gets none.
+The second term is fitted to what the first leaves. Each prior variance is a moment estimate less its critical value,
+so a firm that is like the others gets none.
 """
 
 import math
@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import multiply_matrices, sum_pairwise
-from fedrouter.policy.table.blend.posterior import MIN_SLOPE, Posterior
+from fedrouter.policy.table.blend.posterior import CRITICAL_SCORE, MIN_SLOPE, Posterior
 from fedrouter.policy.table.reference import apply_quality_link
 
 # The table limits each firm's weight, so the firm's rows can still explain its variance in a region, up to this.
@@ -32,19 +32,12 @@ def add_preferences(
     arrays, gradients = _add_linear_term(arrays, posterior, queries)
     quality = apply_quality_link(arrays.quality_scores)
     table_variances = np.square(arrays.quality_deviations / np.maximum(quality * (1 - quality), MIN_SLOPE))
-    levels = (
-        (arrays.slope_groups, np.zeros((len(arrays.quality_slopes), quality.shape[1]))),
-        (np.arange(len(quality)), np.minimum(table_variances, _MAX_REGION_VARIANCE)),
-    )
-    effects, precisions, models = np.zeros(quality.shape), posterior.precisions, posterior.models
-    for topics, min_variances in levels:
-        remainders = gradients - precisions * effects[table_rows, models]
-        effects += _fit_cell_effects(topics[table_rows], models, remainders, precisions, min_variances)[topics]
+    effects = _fit_region_effects(table_rows, posterior, gradients, np.minimum(table_variances, _MAX_REGION_VARIANCE))
     return replace(arrays, quality_scores=(arrays.quality_scores + posterior.means + effects).astype(np.float32))
 
 
 def _estimate_variance(excess: float, information: float) -> float:
-    return max(excess - 2 * math.sqrt(2 * information), 0) / (information + 1e-12)
+    return max(excess - CRITICAL_SCORE * math.sqrt(2 * information), 0) / (information + 1e-12)
 
 
 def _sum_all(values: Floats) -> float:
@@ -141,13 +134,10 @@ def _append_features(arrays: TableArrays, vectors: Floats, loadings: Floats, cen
     )
 
 
-def _fit_cell_effects(
-    topics: NDArray[np.integer], models: NDArray[np.intp], gradients: Floats, precisions: Floats, min_variances: Array
-) -> Floats:
-    """Return each model's effect in each topic, beyond what all models share there, like `min_variances` [T, M]."""
-    shape = min_variances.shape
-    cells = topics * shape[1] + models
-    sums = np.array([np.bincount(cells, values, min_variances.size) for values in (gradients, precisions)], np.float64)
+def _fit_region_effects(table_rows: Array, posterior: Posterior, gradients: Floats, min_variances: Array) -> Floats:
+    """Return each model's effect [K + 1, M] in each region, beyond what all models share there."""
+    shape, columns = min_variances.shape, (gradients, posterior.precisions)
+    sums = np.array([np.bincount(table_rows * shape[1] + posterior.models, x, min_variances.size) for x in columns])
     scores, precisions = sums.reshape(2, *shape)
     shares = precisions / np.maximum(sum_pairwise(precisions)[:, None], 1e-12)
     scores, precisions = scores - shares * sum_pairwise(scores)[:, None], np.maximum(precisions * (1 - shares), 0)
