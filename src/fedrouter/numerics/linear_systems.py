@@ -4,7 +4,7 @@ import numpy as np
 
 from fedrouter.numerics.arrays import Floats
 
-_MAX_SEQUENTIAL_SIZE, _MAX_BLOCK_SIZE = 1024, 40
+_MAX_SEQUENTIAL_SIZE, _MAX_BLOCK_SIZE = 1024, 64
 
 
 def sum_in_order(values: Floats) -> Floats:
@@ -23,26 +23,34 @@ def sum_pairwise(values: Floats) -> Floats:
 
 
 def invert_blockwise(matrix: Floats) -> Floats:
-    """Invert a positive definite matrix by Schur complements, which leave most of the work to BLAS."""
+    """Like `invert_matrix`, but eliminate a block of columns at a time from the other rows, which BLAS can do."""
     if len(matrix) <= _MAX_BLOCK_SIZE:
         return invert_matrix(matrix)
-    half = len(matrix) // 2
-    upper, coupling = invert_blockwise(matrix[:half, :half]), matrix[:half, half:]
-    gains = _multiply_precisely(upper, coupling)
-    lower = invert_blockwise(matrix[half:, half:] - _multiply_precisely(coupling.T, gains))
-    corner = -_multiply_precisely(gains, lower)
-    return np.block([[upper - _multiply_precisely(corner, gains.T), corner], [corner.T, lower]])
+    # The products round each row by its largest value, so all variables need one scale.
+    scales = np.sqrt(np.outer(matrix.diagonal(), matrix.diagonal()))
+    rows = matrix / scales
+    for start in range(0, len(rows), _MAX_BLOCK_SIZE):
+        block = slice(start, start + _MAX_BLOCK_SIZE)
+        columns = rows[:, block].copy()
+        rows[:, block] = np.eye(*columns.shape, -start)
+        pivot_rows = _solve_system(columns[block], rows[block])
+        rows -= _multiply_precisely(columns, pivot_rows)
+        rows[block] = pivot_rows
+    return np.asarray(rows / scales)
 
 
 def invert_matrix(matrix: Floats) -> Floats:
     """Invert a positive definite matrix by Gauss-Jordan elimination."""
-    size = len(matrix)
-    rows = np.hstack([matrix, np.eye(size)])
-    for index in range(size):
+    return _solve_system(matrix, np.eye(len(matrix)))
+
+
+def _solve_system(matrix: Floats, targets: Floats) -> Floats:
+    rows = np.hstack([matrix, targets])
+    for index in range(len(matrix)):
         pivot_row = rows[index] / rows[index, index]
         rows -= rows[:, index, None] * pivot_row
         rows[index] = pivot_row
-    return rows[:, size:]
+    return rows[:, len(matrix) :]
 
 
 def center_covariance(covariance: Floats, shares: Floats) -> Floats:

@@ -85,7 +85,7 @@ def test_matrix_product_is_the_same_in_any_order_of_summation():
     np.testing.assert_allclose(multiply_matrices(left, right), left @ right, atol=1e-3)
 
 
-@pytest.mark.parametrize("size", [41, 333])
+@pytest.mark.parametrize("size", [65, 333, 516])
 def test_blockwise_inverse_and_pairwise_sum_are_accurate(size):
     rng = np.random.default_rng(size)
     factors, scales = rng.normal(size=(size, 9)), 10 ** rng.uniform(-2, 2, size)
