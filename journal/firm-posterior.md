@@ -2,7 +2,7 @@
 
 Regrets are times 1,000. A firm is *behind* if its loss against its own router exceeds 1.96 standard errors on 1,000 test requests.
 That router is the best of 63 estimators by the truth of those requests. Settings were chosen on seeds 1 to 6.
-`adaptive-calibration.md` has the choice of grades, and `local-blend.md` the earlier rules.
+`adaptive-calibration.md` has the choice of grades, `local-blend.md` the earlier rules, and `own-router-risk.md` the margins that replaced those below.
 
 ## Problem
 

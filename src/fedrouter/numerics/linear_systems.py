@@ -32,7 +32,7 @@ def invert_blockwise(matrix: Floats) -> Floats:
     for start in range(0, len(rows), _MAX_BLOCK_SIZE):
         block = slice(start, start + _MAX_BLOCK_SIZE)
         columns = rows[:, block].copy()
-        rows[:, block] = np.eye(*columns.shape, -start)
+        rows[:, block] = np.eye(len(rows), columns.shape[1], -start)
         pivot_rows = _solve_system(columns[block], rows[block])
         rows -= _multiply_precisely(columns, pivot_rows)
         rows[block] = pivot_rows
