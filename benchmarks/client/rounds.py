@@ -22,7 +22,7 @@ import subprocess
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from datetime import UTC, datetime
 from pathlib import Path
 
@@ -139,10 +139,14 @@ def run_rounds(directory, questions, admin, executor, options):
     log, rng, row_count = directory / "run/log", np.random.default_rng(0), options.rows
     (feedback := log / "feedback").mkdir(parents=True)
     (node := directory / "run/node").mkdir()
-    for start in range(0, row_count, FILE_ROW_COUNT):
+
+    def link_file(start):
         if not (path := directory / f"{start}-{min(FILE_ROW_COUNT, row_count - start)}.parquet").exists():
             write_rows(path, questions, start, min(FILE_ROW_COUNT, row_count - start))
         (log / path.name).hardlink_to(path)
+
+    with ThreadPoolExecutor(4) as threads:
+        list(threads.map(link_file, range(0, row_count, FILE_ROW_COUNT)))
     run_command(*admin, "firm", "add", "firm", "--sample-weight", 1, "--output", directory / "run/firm.json")
     arguments = ["client", "upload", log, "--credentials", directory / "run/firm.json", "--data-directory", node]
     arguments += ["--state-directory", directory / "run/state", "--json"]

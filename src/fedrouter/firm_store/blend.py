@@ -3,7 +3,7 @@
 from sqlalchemy import Column, Connection, LargeBinary, Table, Text, delete, insert, select
 
 from fedrouter.firm_store import erasures
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, disable_compression
 
 TOPIC = Topic("blend", dependencies=(erasures.TOPIC,))
 
@@ -11,6 +11,7 @@ TOPIC = Topic("blend", dependencies=(erasures.TOPIC,))
 _blend = Table(
     "blend", TOPIC.metadata, Column("digest", Text, primary_key=True), Column("content", LargeBinary, nullable=False)
 )
+disable_compression(_blend)
 
 
 @TOPIC.procedure("read")

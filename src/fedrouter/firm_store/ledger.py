@@ -6,7 +6,7 @@ from typing import NamedTuple
 from sqlalchemy import Column, Connection, LargeBinary, Table, Text, delete, insert, select
 
 from fedrouter.errors import RetryLaterError
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert, disable_compression
 
 TOPIC = Topic("ledger")
 # A manifest has up to a few dozen megabytes.
@@ -27,6 +27,7 @@ _files = Table(
     Column("name", Text, primary_key=True),
     Column("content", LargeBinary, nullable=False),
 )
+disable_compression(_manifests, _files)
 
 
 class LedgerListing(NamedTuple):

@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 
-from sqlalchemy import Connection, Engine, MetaData, Table
+from sqlalchemy import DDL, Connection, Engine, MetaData, Table, event
 from sqlalchemy.dialects import postgresql, sqlite
 
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
@@ -62,3 +62,10 @@ class Procedure(Generic[Parameters, ResultT]):
 def create_insert(connection: Connection, table: Table) -> postgresql.Insert | sqlite.Insert:
     """Return an INSERT that has `on_conflict_do_nothing`, `on_conflict_do_update` and `excluded`."""
     return postgresql.insert(table) if connection.dialect.name == "postgresql" else sqlite.insert(table)
+
+
+def disable_compression(*tables: Table) -> None:
+    """PostgreSQL would spend most of a write of binary `content` on trying to compress it."""
+    statement = DDL("ALTER TABLE %(fullname)s ALTER COLUMN content SET STORAGE EXTERNAL")  # type: ignore[no-untyped-call]
+    for table in tables:
+        event.listen(table, "after_create", statement.execute_if(dialect="postgresql"))

@@ -13,6 +13,7 @@ from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.summarize.summarizer import open_source
+from fedrouter.client.vocabulary import word_counts
 from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import LabeledTexts, RemovalReason
 from fedrouter.embedders import load_embedder, resolve_embedder
@@ -226,6 +227,7 @@ def test_log_of_one_matter_admits_no_further_word(tmp_path):
 def test_cached_counts_give_the_same_list_and_spare_the_unchanged_files(tmp_path, monkeypatch):
     (directory := tmp_path / "log").mkdir()
     store, counted_texts, add_texts = LedgerStore(tmp_path / "state"), [], WordCounts.add_texts
+    monkeypatch.setattr(word_counts, "_MIN_SAVED_TEXT_COUNT", 20)
     monkeypatch.setattr(WordCounts, "add_texts", lambda *args: (counted_texts.extend(args[1].texts), add_texts(*args)))
 
     def count_read_texts(name, rows):
@@ -240,6 +242,10 @@ def test_cached_counts_give_the_same_list_and_spare_the_unchanged_files(tmp_path
 
     assert count_read_texts("0.jsonl", create_rows(400) + create_rows(30, 9, "walrus", matter="7")) == 430
     assert [count_read_texts(f"{index}.jsonl", create_rows(20, index, "walrus")) for index in (1, 2, 3)] == [20, 20, 20]
+    assert [count_read_texts("3.jsonl", create_rows(20, 3, "walrus") + create_rows(size, 5)) for size in (5, 9)] == [
+        5,
+        9,
+    ]
     assert [count_read_texts("3.jsonl", create_rows(30, seed, "walrus")) for seed in (4, 3)] == [500, 30]
     for cache_path in store.directory.glob("log-cache/word-counts*"):
         cache_path.write_bytes(cache_path.read_bytes()[:-8] + bytes(8 * [255]))

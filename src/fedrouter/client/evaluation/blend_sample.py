@@ -85,6 +85,9 @@ class _RowSample:
         self.columns = _select_rows(parts, self._max_row_count)
         self.label_sets = _select_label_sets(label_sets, self.columns)
 
+    def is_worth_saving(self) -> bool:
+        return True
+
     def export_arrays(self) -> dict[str, Array]:
         return {str(index): array for index, array in enumerate([self.label_sets, *self.columns])}
 

@@ -12,13 +12,17 @@ from fedrouter.numerics.arrays import Array
 
 ResultT = TypeVar("ResultT")
 
-# A smaller last block stays in the manifest, so that a small ledger is one file.
-_MAX_TAIL_SIZE = 128 << 10
+# Up to this many of an array's last bytes stay in the manifest, so that a small ledger is one file, and a small round
+# writes no block.
+_MAX_TAIL_SIZE = 64 << 10
 _THREAD_COUNT = 4
 
 
 class BlockLayout(msgspec.Struct, kw_only=True):
-    """A block holds as many whole entries as fit in `block_size` bytes. Before `entry_counts`, it was always full."""
+    """A block holds as many whole entries as fit in `block_size` bytes, but the last may be continued by a tail.
+
+    Before `entry_counts`, each had exactly `block_size` bytes.
+    """
 
     block_size: int
     block_digests: dict[str, list[str]]
@@ -58,9 +62,8 @@ class StoredArrays:
         values = np.empty((count + count // 2, *template.shape[1:]), template.dtype)[:count]
         content = get_bytes(values)
         content[len(content) - len(tail) :] = tail
-        _map_threads(
-            lambda index: self._read_block(digests[index], content[index * size :][:size]), range(len(digests))
-        )
+        blocks = content[: len(content) - len(tail)]
+        _map_threads(lambda index: self._read_block(digests[index], blocks[index * size :][:size]), range(len(digests)))
         return values
 
     def map_blocks(
@@ -71,10 +74,11 @@ class StoredArrays:
 
         def map_block(block: int) -> ResultT:
             values = np.empty((min(length, self.get_count(name) - block * length), *template.shape[1:]), template.dtype)
-            if block < len(digests):
-                self._read_block(digests[block], get_bytes(values))
-            else:
-                get_bytes(values)[:] = self.tails[name]
+            content, is_last = get_bytes(values), (block + 1) * length >= self.get_count(name)
+            size = len(content) - len(self.tails[name]) * is_last
+            if size:
+                self._read_block(digests[block], content[:size])
+            content[size:] = self.tails[name][: len(content) - size]
             return function(block * length, values)
 
         blocks = range(-(-self.get_count(name) // length)) if indices is None else np.unique(indices // length).tolist()
@@ -105,10 +109,10 @@ class StoredArrays:
         def rewrite_block(start: int, values: Array) -> None:
             part = slice(*indices.searchsorted([start, start + len(values)]))
             values[indices[part] - start], block = entries[part], start // self.get_block_length(entries)
-            if block < len(digests):
+            if start + len(values) < self.get_count(name):
                 digests[block] = self._write_block(get_bytes(values))
             else:
-                self.tails[name] = get_bytes(values)
+                digests[block:], self.tails[name] = [self._write_block(get_bytes(values))], self.tails[name][:0]
 
         self.map_blocks(name, entries, rewrite_block, indices)
 
@@ -121,6 +125,11 @@ class StoredArrays:
         if not len(values):
             return
         count, length = self.get_count(name), self.get_block_length(values)
+        tail = self.tails.get(name, np.empty(0, np.uint8))
+        if len(tail) + values.nbytes <= _MAX_TAIL_SIZE and count % length + len(values) < length:
+            self.tails[name] = np.concatenate([tail, get_bytes(np.ascontiguousarray(values))])
+            self.layout.entry_counts[name] = count + len(values)
+            return
         last_entries = self.read_entries(name, values, np.arange(count - count % length, count))
         content = get_bytes(
             np.concatenate([last_entries, values]) if len(last_entries) else np.ascontiguousarray(values)

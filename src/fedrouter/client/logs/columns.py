@@ -20,6 +20,8 @@ from fedrouter.errors import InvalidLogError
 # A row of text takes several times its size while it is embedded.
 MAX_TEXT_BATCH_ROW_COUNT = 4096
 _STRING_TYPES = pa.string(), pa.large_string()
+_Locations = dict[str, list[tuple[str, list[str]]]]
+_MAX_CACHED_LAYOUT_COUNT = 1024
 _MembersByKeys = dict[tuple[str, ...], list[dict[str, Any]]]
 
 
@@ -99,13 +101,16 @@ class FieldRequest:
 
     candidates: Mapping[str, Sequence[str]]
     required_fields: Sequence[str]
+    _locations: dict[tuple[str, ...], _Locations] = field(default_factory=dict, repr=False, compare=False)
 
-    def find_locations(self, column_names: Iterable[str]) -> dict[str, list[tuple[str, list[str]]]]:
+    def find_locations(self, column_names: Iterable[str]) -> _Locations:
         """Return, for each field that the columns can hold, its (column name, nested keys) pairs."""
+        if (column_names := tuple(column_names)) in self._locations:
+            return self._locations[column_names]
         names_by_key: dict[str, list[str]] = {}
         for name in column_names:
             names_by_key.setdefault(normalize_name(name), []).append(name)
-        locations: dict[str, list[tuple[str, list[str]]]] = {}
+        locations: _Locations = {}
         for field_name, candidates in self.candidates.items():
             for candidate in candidates:
                 parts = normalize_name(candidate).split(".")
@@ -118,6 +123,8 @@ class FieldRequest:
                     if names:
                         locations.setdefault(field_name, []).append((names[0], parts[length:]))
                         break
+        if len(self._locations) < _MAX_CACHED_LAYOUT_COUNT:
+            self._locations[column_names] = locations
         return locations
 
     def select_columns(self, column_names: Iterable[str]) -> list[str]:

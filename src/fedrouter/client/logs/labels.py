@@ -171,7 +171,7 @@ def _get_role(key: str) -> str | None:
     return "possible" if name.endswith(("tags", "user", "userid", "teamalias")) else _KINDS_BY_KEY.get(name)
 
 
-@lru_cache(maxsize=1 << 14)
+@lru_cache(maxsize=1 << 18)
 def _hash_cell(role: str, text: str, untyped_digests: frozenset[int] | None) -> tuple[int, ...]:
     """Return the digests of the labels that `text` names, or with `untyped_digests` of None, of those that it may."""
     digests: list[int] = []

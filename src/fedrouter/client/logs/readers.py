@@ -22,6 +22,8 @@ from fedrouter.numerics.cores import count_usable_cores
 ResultT = TypeVar("ResultT")
 
 MAX_THREAD_COUNT = 8
+# Each Arrow call releases the GIL, so threads take twice as long on small batches. A Parquet row counts as _ROW_SIZE.
+_MIN_THREADED_SIZE, _ROW_SIZE = 1 << 20, 1024
 _READERS = {
     ".parquet": read_parquet,
     ".pq": read_parquet,
@@ -119,6 +121,12 @@ def map_batches(
                     yield partial(run_task, path, read_batch)
 
     thread_count, tasks = get_thread_count(), create_tasks()
+    if (
+        sum(segment.size * _ROW_SIZE if segment.metadata else segment.size - segment.start for segment in segments)
+        < _MIN_THREADED_SIZE
+    ):
+        yield from (task() for task in tasks)
+        return
     with _open_executor(thread_count, "log-reader") as executor:
         pending: deque[Future[ResultT]] = deque(map(executor.submit, itertools.islice(tasks, thread_count)))
         while pending:

@@ -1,22 +1,28 @@
 """Keeps a result that depends on all rows of a log, so that a later round adds only the new ones."""
 
+import math
+import os
 from collections.abc import Callable, Mapping
 from contextlib import suppress
+from functools import partial
 from importlib import metadata
 from pathlib import Path
 from typing import Protocol
 
 import msgspec
+import numpy as np
 import xxhash
 
 from fedrouter.client.segments import SegmentListing, SegmentRecord, SegmentSelection
-from fedrouter.errors import InvalidInputError
-from fedrouter.formats.container import ContainerFormat
-from fedrouter.formats.files import create_private_directory, write_file_atomically
+from fedrouter.formats.files import create_private_directory, inherit_owner
 from fedrouter.numerics.arrays import Array
 
 
 class Totals(Protocol):
+    def is_worth_saving(self) -> bool:
+        """Return whether adding the rows since `import_arrays` again would cost more than a write."""
+        ...
+
     def export_arrays(self) -> dict[str, Array]: ...
 
     def import_arrays(self, arrays: Mapping[str, Array]) -> None: ...
@@ -25,11 +31,11 @@ class Totals(Protocol):
 class _Header(msgspec.Struct):
     context_digest: int
     segments: list[SegmentRecord]
+    layouts: dict[str, tuple[str, tuple[int, ...]]]  # The dtype and the shape of each array.
 
 
 # Another release may count differently.
 _RELEASE = metadata.version("fedrouter")
-_FORMAT = ContainerFormat("cache", b"FRTOTALS", 1, _Header, InvalidInputError)
 
 
 def update_totals(
@@ -49,10 +55,10 @@ def update_totals(
 
     def add_and_save(selection: SegmentSelection, target: Path) -> None:
         add_segments(selection)
+        if not (has_departed or totals.is_worth_saving()):
+            return
         records.extend(listing.complete_records(selection))
-        content = _FORMAT.encode(_Header(context_digest, records), totals.export_arrays())
-        create_private_directory(path.parent)
-        write_file_atomically(target, content + xxhash.xxh3_64_digest(content))
+        _save_totals(target, context_digest, records, totals.export_arrays())
 
     records, arrays = _load_totals(path, context_digest)
     changes = listing.find_changes(records)
@@ -76,12 +82,27 @@ def update_totals(
         add_and_save(changes.unread, path)
 
 
+def _save_totals(path: Path, context_digest: int, segments: list[SegmentRecord], arrays: dict[str, Array]) -> None:
+    """The checksum at the end exposes an interrupted write, so this neither syncs nor copies the arrays."""
+    layouts = {name: (array.dtype.str, array.shape) for name, array in arrays.items()}
+    checksum, header = xxhash.xxh3_64(), msgspec.json.encode(_Header(context_digest, segments, layouts)) + b"\n"
+    create_private_directory(path.parent)
+    with open(path, "wb", opener=partial(os.open, mode=0o600)) as file:
+        inherit_owner(path)
+        for content in (memoryview(header), *(np.ravel(array).view(np.uint8).data for array in arrays.values())):
+            checksum.update(content)
+            file.write(content)
+        file.write(checksum.digest())
+
+
 def _load_totals(path: Path, context_digest: int) -> tuple[list[SegmentRecord], dict[str, Array]]:
     """Return nothing for a missing, damaged or outdated file, because the log can be read again."""
-    with suppress(FileNotFoundError, InvalidInputError):
-        content = path.read_bytes()
-        if content[-8:] == xxhash.xxh3_64_digest(content := content[:-8]):
-            header, arrays = _FORMAT.decode(content)
-            if header.context_digest == context_digest:
-                return header.segments, arrays
+    with suppress(FileNotFoundError, msgspec.DecodeError, TypeError, ValueError, MemoryError), path.open("rb") as file:
+        header = msgspec.json.decode(line := file.readline(), type=_Header)
+        checksum, arrays = xxhash.xxh3_64(line), {}
+        for name, (dtype, shape) in header.layouts.items():
+            arrays[name] = np.fromfile(file, dtype, math.prod(shape)).reshape(shape)
+            checksum.update(np.ravel(arrays[name]).view(np.uint8).data)
+        if (header.context_digest, file.read()) == (context_digest, checksum.digest()):
+            return header.segments, arrays
     return [], {}

@@ -97,7 +97,6 @@ def _ingest_changed_segments(
     row_count_estimate = None if isinstance(ledger, PartialLedger) else source.estimate_row_count()
     thread_count = settings.get_thread_count()
     with (
-        _defer_full_collections(),
         _get_thread_pool_controller().limit(limits=1, user_api="blas"),
         ThreadPoolExecutor(thread_count, "client-fit") as executor,
     ):
@@ -119,8 +118,8 @@ def _ingest_changed_segments(
 
 
 @contextmanager
-def _defer_full_collections() -> Iterator[None]:
-    """Numba allocates enough objects in a first pass for 1 s of full garbage collections. Young ones still run."""
+def defer_full_collections() -> Iterator[None]:
+    """Numba and the word list allocate enough objects for 1 s of full garbage collections. Young ones still run."""
     thresholds = gc.get_threshold()
     gc.set_threshold(*thresholds[:2], _FULL_COLLECTION_THRESHOLD)
     try:

@@ -54,7 +54,7 @@ from fedrouter.client.log_source import (
 )
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet
-from fedrouter.client.summarize.ingestion import ingest_log
+from fedrouter.client.summarize.ingestion import defer_full_collections, ingest_log
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.release import sum_live_evidence
 from fedrouter.client.summarize.segments import LogRead
@@ -265,6 +265,7 @@ def get_excluded_hashes(source: LogSource) -> Sequence[int]:
     return source.get_excluded_hashes() if isinstance(source, DescribedLogSource) else ()
 
 
+@defer_full_collections()
 def create_summary(
     ledger: Ledger,
     source: LogSource,

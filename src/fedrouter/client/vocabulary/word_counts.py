@@ -4,6 +4,7 @@ journal/firm-word-list.md has the options and the measurements.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -36,6 +37,7 @@ _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 _MAX_COMMON_WORD_COUNT = 4096
 # A repeated text is found by its digest's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
+_MAX_SPARSE_SHARE, _MIN_SAVED_TEXT_COUNT = 0.1, 5000
 
 
 class WordCounts:
@@ -53,10 +55,12 @@ class WordCounts:
         self._sparse_text_count = np.zeros(1, np.int64)
         # By client and by matter, a bit for each bucket in which a word may be a party.
         self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
+        self._seen_labels, self._added_text_count = set[str](), 0
         self._seen_text_bits = np.zeros(_SEEN_TEXT_BIT_COUNT // 8, np.uint8)
 
     def add_labels(self, labels: Iterable[str]) -> None:
         """Record that the words of each client or matter are parties in its own texts."""
+        self._seen_labels |= (labels := set(labels) - self._seen_labels)
         for label, words in self._find_words(labels):
             for buckets, kind in zip(self._party_buckets, _LABEL_KINDS, strict=True) if words else ():
                 buckets[words] |= np.uint64(1 << hash_identifier(kind, label) % BUCKET_COUNT)
@@ -75,6 +79,7 @@ class WordCounts:
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
         """A text with the digest of an earlier one is skipped."""
         lexicon, (bits, rows) = self._lexicon, np.unique(digests % _SEEN_TEXT_BIT_COUNT, return_index=True)
+        self._added_text_count += len(digests)
         masks = (1 << (bits & 7)).astype(np.uint8)
         rows = rows[self._seen_text_bits[bits >> 3] & masks == 0]
         np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
@@ -106,16 +111,22 @@ class WordCounts:
             cells = words * (BUCKET_COUNT + 1) + buckets[text_indices]
             np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
 
+    def is_worth_saving(self) -> bool:
+        return self._added_text_count >= _MIN_SAVED_TEXT_COUNT
+
     def export_arrays(self) -> dict[str, Array]:
-        """Return the nonzero entries of each array, and their indices."""
-        indices = {name: np.flatnonzero(array != 0) for name, array in self._get_arrays().items()}
-        values = {name: array[indices[name]] for name, array in self._get_arrays().items()}
-        return values | {f"{name}.indices": array for name, array in indices.items()}
+        """Return each array, or the nonzero entries of a sparse one and their indices."""
+        arrays = self._get_arrays()
+        for name, array in list(arrays.items()):
+            if _MAX_SPARSE_SHARE * len(array) > np.count_nonzero(is_nonzero := array != 0):
+                arrays[f"{name}.indices"] = indices = np.flatnonzero(is_nonzero).astype(np.uint32)
+                arrays[name] = array[indices]
+        return arrays
 
     def import_arrays(self, arrays: Mapping[str, Array]) -> None:
         """Continue from a result of `export_arrays`. Call this first."""
         for name, array in self._get_arrays().items():
-            array[arrays[f"{name}.indices"]] = arrays[name]
+            array[arrays.get(f"{name}.indices", slice(None))] = arrays[name]
 
     def _get_arrays(self) -> dict[str, Array]:
         return {name: value.reshape(-1) for name, value in vars(self).items() if isinstance(value, np.ndarray)}
@@ -128,11 +139,14 @@ class WordCounts:
         may_be_name = lexicon.is_capitalized & (2 * name_counts[lexicon.folded_words] >= np.maximum(use_counts, 1))
         is_general, is_term = lexicon.is_general & ~may_be_name, lexicon.is_term & ~may_be_name
         used = np.flatnonzero(use_counts)
-        clients, matters, names = map(_Concentration, self._use_counts[:, used].astype(np.int64), self._text_counts)
+        with ThreadPoolExecutor(len(self._text_counts), "word-list") as executor:
+            kind_counts = (counts[used].astype(np.int64) for counts in self._use_counts)
+            clients, matters, names = executor.map(_Concentration, kind_counts, self._text_counts)
         # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
         is_suspect = names.step_counts > 0
         # The greatest hash misses a name that stands among changing ones.
-        named_uses, named_texts = self._counts_by_name[used], self._counts_by_name[-1]
+        name_bits = np.flatnonzero(self._counts_by_name[-1])
+        named_uses, named_texts = self._counts_by_name[np.ix_(used, name_bits)], self._counts_by_name[-1, name_bits]
         other_uses = use_counts[used, None] - named_uses
         is_suspect |= np.any(_is_concentrated(named_uses, named_texts, other_uses, text_count - named_texts), axis=1)
         # The test for concentration needs enough other texts. Without them, nothing shows a word to be ordinary.
@@ -167,10 +181,9 @@ class WordCounts:
         reasons = [None, *conditions]
         reason_indices = np.select(list(conditions.values()), list(range(1, len(reasons))))
         words, is_listed = list(lexicon.indices), (use_counts > 0) | (is_party & ~lexicon.is_capitalized)
-        uses = {
-            words[index]: WordUse(reasons[reason_indices[index]], int(use_counts[index]))
-            for index in np.flatnonzero(is_listed).tolist()
-        }
+        listed = np.flatnonzero(is_listed)
+        entries = zip(listed.tolist(), reason_indices[listed].tolist(), use_counts[listed].tolist(), strict=True)
+        uses = {words[index]: WordUse(reasons[reason], count) for index, reason, count in entries}
         word_rows = np.minimum(reason_indices, 1)
         is_thinned = (keep_rates < 1).any(axis=(1, 2)) & (word_rows[used] == 0)
         word_rows[used[is_thinned]] = 2 + np.arange(np.count_nonzero(is_thinned))
@@ -194,7 +207,8 @@ class _Concentration:
 
     def __init__(self, use_counts: Array, text_counts: Array) -> None:
         self._use_counts, self._text_counts = use_counts, text_counts
-        self._order = np.argsort(-use_counts[:, :-1], axis=1, kind="stable")
+        # Sorting one key for count and bucket is five times faster than a stable argsort.
+        self._order = np.sort(np.arange(BUCKET_COUNT) - BUCKET_COUNT * use_counts[:, :-1], axis=1) & BUCKET_COUNT - 1
         ranked_uses, starts = (
             np.take_along_axis(use_counts, self._order, axis=1),
             np.arange(0, BUCKET_COUNT, _TOP_COUNT),
