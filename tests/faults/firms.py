@@ -225,7 +225,7 @@ class ClientFirm:
             if self._pending_matter is not None and not self._erase_pending_matter():
                 return
             # An unchanged log is uploaded by its digest.
-            if random.random() < 2 / 3:
+            if random.random() < 2 / 3 or not self._log_path.exists():
                 self.append_rows(random.choice([1, 3, 10, 30]))
             start_time, query_count = time.monotonic(), len(self._rows["query_id"].unique())
             fields = {"query_count": query_count, "erased_matters": self._read_erased_matters()}
