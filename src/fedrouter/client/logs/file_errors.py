@@ -12,7 +12,7 @@ from fedrouter.errors import InvalidLogError
 
 
 def get_format_suffix(path: Path) -> str:
-    return Path(re.sub(r"\.(gz|zst|bz2)$", "", path.name.lower())).suffix
+    return os.path.splitext(re.sub(r"\.(gz|zst|bz2)$", "", path.name.lower()))[1]
 
 
 def is_parquet_file(path: Path) -> bool:

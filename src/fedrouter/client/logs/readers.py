@@ -35,8 +35,15 @@ _READERS = {
 }
 
 
-def list_directory(path: Path) -> tuple[list[Path], list[Path]]:
-    """Return the log files below `path` in natural order, and the other files that are neither hidden nor markers."""
+def list_files(path: Path) -> tuple[list[Path], list[Path]]:
+    """Return the log files at or below `path` in natural order, and the others that are neither hidden nor markers."""
+    if not path.is_dir():
+        if not path.is_file():
+            raise InvalidLogError(f"{path} is not a file or a directory")
+        if get_format_suffix(path) not in _READERS:
+            suffixes = ", ".join(_READERS)
+            raise InvalidLogError(f"{path} has an unknown extension, expected one of {suffixes} (or with .gz)")
+        return [path], []
     log_files, other_files = [], []
     # Unlike `Path.rglob`, this follows links to directories and reports one that it cannot read.
     for directory, subdirectories, names in os.walk(path, onerror=_raise_listing_error, followlinks=True):
@@ -57,13 +64,7 @@ def _raise_listing_error(error: OSError) -> None:
 
 def find_files(path: Path) -> list[Path]:
     """Return `path`, or the log files below it."""
-    if path.is_dir():
-        return list_directory(path)[0]
-    if not path.is_file():
-        raise InvalidLogError(f"{path} is not a file or a directory")
-    if get_format_suffix(path) not in _READERS:
-        raise InvalidLogError(f"{path} has an unknown extension, expected one of {', '.join(_READERS)} (or with .gz)")
-    return [path]
+    return list_files(path)[0]
 
 
 def list_segments(

@@ -8,7 +8,7 @@ import os
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import nullcontext, suppress
-from functools import cached_property, partial
+from functools import cache, cached_property, partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -620,14 +620,15 @@ class FileLog:
                 score_paths = score_paths or langfuse.find_tables(paths, "scores") or [paths[0] / "scores"]
             trace_paths = langfuse.find_tables(paths, "traces")
             paths = [table for path in paths for table in langfuse.find_observations(path)]
+        list_files, resolve_path = cache(readers.list_files), cache(os.path.realpath)
         feedback_files, main_files, trace_files, all_files = (
-            {file.resolve(): file for path in group for file in readers.find_files(path)}
+            {resolve_path(file): file for path in group for file in list_files(path)[0]}
             for group in (filter(Path.exists, config.feedback_paths), paths, trace_paths, self._paths)
         )
         feedback_files |= {key: file for key, file in (all_files | main_files).items() if is_feedback_file(file)}
         if not main_files and not feedback_files:
             raise InvalidLogError(f"{name} contains no Parquet, CSV or JSON Lines file")
-        self._ignored_files = [file for path in filter(Path.is_dir, paths) for file in readers.list_directory(path)[1]]
+        self._ignored_files = [file for path in paths for file in list_files(path)[1]]
         files, other_files = (
             [file for key, file in main_files.items() if key not in feedback_files],
             [*feedback_files.values()],
