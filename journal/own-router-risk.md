@@ -98,6 +98,9 @@ Regret with 24 of 100 firms of 1,000 to 7,000 rows, and with 4 firms of 8,000 to
 
 Effects by group of regions changed no regret to four digits, and are deleted. Without those by region, the small federation has 89.1. Testing each variance at 3.09 standard errors instead of 2 costs it 0.2.
 
+**A large log in a tiny federation** is the exception. Three firms with 118,000 to 138,000 rows had 55.5, 53.7 and 78.2 with the blend, against 109.7, 49.9 and 76.2 for their own ridges.
+With all rows in the blend, they had 54.4, 49.8 and 74.9, so the cause is the sample's size. A larger sample only moves that limit. Sums over the whole log would remove it, but an erasure could not take a row out of them. It is open.
+
 ## Three wrong answers
 
 - **The planner gave all grades to one runner-up** where firms are alike, because grades hardly lower a tiny variance. A floor from the table's errors would vanish with a large federation. The floor is

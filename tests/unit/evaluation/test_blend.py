@@ -309,6 +309,23 @@ def test_preference_that_is_linear_in_the_embedding_is_followed(blend_table):
     assert len(blend_table(create_rows()).data.arrays.feature_vectors) == len(TABLE.arrays.feature_vectors)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a blend holds at most 32,768 rows")
+def test_large_log_on_an_uninformative_table_is_not_behind_its_own_regression(blend_table):
+    rows, rng = create_rows(row_count=130_000), np.random.default_rng(3)
+    embeddings, models = np.stack(rows.embedding), rows.index.to_numpy() % 3
+    quality = 0.5 + embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True) @ rng.normal(0, 0.03, (16, 3))
+    rows["quality"] = 1.0 * (rng.random(len(rows)) < quality[rows.index, models])
+    slopes = [
+        np.linalg.lstsq(embeddings[models == index], rows.quality[models == index] - 0.5)[0] for index in range(3)
+    ]
+    data = change_table(TABLE, quality_scores=[0, 0, 0, -9], quality_slopes=0, quality_margins=0)
+    table = blend_table(rows, data)
+    choices = list(map(table.models.index, table.route_batch(embeddings[:5000], 0).models))
+    own_choices = (embeddings[:5000] @ np.transpose(slopes)).argmax(axis=1)
+    losses = quality[np.arange(5000), own_choices] - quality[np.arange(5000), choices]
+    assert losses.mean() < 1.96 * losses.std() / np.sqrt(5000)
+
+
 def test_untried_variant_follows_its_family(blend_table):
     pool = tuple(
         msgspec.structs.replace(model, family="x") if model.name in ("a", "untried") else model for model in POOL
