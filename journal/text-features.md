@@ -2,6 +2,7 @@
 
 Legal figures are 1,000 times the regret, so lower is better. RouterBench figures are 1,000 times the score, so higher is better.
 `python -m benchmarks.alternatives.text_features` has every option. None of them is in the product.
+`matching-pursuit.md` later found that a nonlinear function of the same embedding has half the limit that this entry starts from.
 
 ## The problem
 

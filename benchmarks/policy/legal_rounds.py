@@ -111,9 +111,7 @@ def main() -> None:
                     "Blended": blended,
                     "Sequential": table.header.is_sequential,
                 }
-                rows.append(
-                    row | {"Features": len(table.arrays.feature_vectors), "Changes": len(table.header.model_changes)}
-                )
+                rows.append(row | {"Atoms": len(table.arrays.atom_vectors), "Changes": len(table.header.model_changes)})
             summaries = map(Summary.from_bytes, contents)
             table = build_table_data(
                 summaries, world.model_specs, table, version=round_index + 1, settings=settings

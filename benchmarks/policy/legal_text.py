@@ -94,8 +94,10 @@ def measure_case(
         case.fill_release_cache(arguments.release_python, firm_counts, executor)
         routers["Earlier release"] = partial(score_release, case)
         routers["Its summaries, this builder"] = partial(score_builder, case, "release", settings)
-    without_term = replace(settings, max_linear_dimension=0)
-    routers["Without the linear term"] = partial(score_builder, case, "current", without_term)
+    routers["Without atoms"] = partial(score_builder, case, "current", replace(settings, atom_rank=0))
+    if arguments.baselines:
+        without_term = replace(settings, max_linear_dimension=0, atom_rank=0)
+        routers["Without the linear term too"] = partial(score_builder, case, "current", without_term)
     routers["Shared table"] = partial(score_builder, case, "current", settings)
     routers["With task tags"] = partial(score_builder, case, "current", settings, tasks=TASKS)
     if arguments.baselines:

@@ -115,7 +115,7 @@ def build_table_data(
             previous = _fit_table(evidence, None, header, settings, executor).data
         result = _fit_table(evidence, previous, header, settings, executor)
         table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
-        table = add_atom_arrays(table, evidence, result.flagged_firms, settings)
+        table = add_atom_arrays(table, evidence, result.flagged_firms, settings, executor)
     return BuildResult(round_table(table), result.flagged_firms)
 
 

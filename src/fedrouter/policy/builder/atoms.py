@@ -6,6 +6,7 @@ linear score. Atoms that occur in the same firms tend to name the same subject o
 """
 
 from collections.abc import Collection
+from concurrent.futures import Executor
 from typing import Any
 
 import numpy as np
@@ -14,7 +15,7 @@ from scipy import sparse
 from scipy.special import expit, logit
 
 from fedrouter.formats.table import MAX_ATOM_COUNT, TableData
-from fedrouter.numerics.clustering import center_clusters, compute_cluster_means
+from fedrouter.numerics.clustering import center_clusters, compute_cluster_means, run_on_chunks
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.regions import normalize_rows
@@ -39,11 +40,10 @@ _DAMPING = 0.7
 # a cell is a mean of queries, from which most of the noise that the atoms remove is gone.
 _FULL_CELL_WEIGHT = 0.1
 _MAX_CELL_PRECISION, _MAX_MARGIN = 10.0, 1.0
-_CHUNK_ROW_COUNT = 512
 
 
 def add_atom_arrays(
-    table: TableData, evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings
+    table: TableData, evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings, executor: Executor
 ) -> TableData:
     """Return `table` with atoms, if their scores predict the cells' qualities beyond the table's own estimates."""
     is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
@@ -59,9 +59,9 @@ def add_atom_arrays(
         return table
     whitened, atoms = (points - center) @ whitening, normalize_rows(atoms)
     for _ in range(_REFINEMENT_COUNT):
-        codes = _pursue_atoms(whitened, atoms, *_REFINEMENT)
+        codes = _pursue_atoms(whitened, atoms, *_REFINEMENT, executor)
         atoms = normalize_rows(_solve_ridge(codes, codes.T @ whitened + atoms, 1).astype(np.float32))
-    codes = _pursue_atoms(whitened, atoms, *_ENCODING)
+    codes = _pursue_atoms(whitened, atoms, *_ENCODING, executor)
     basis = _find_firm_directions(codes, evidence.firms[is_used], sizes, settings.atom_rank)
     factors = codes @ basis - codes.mean(axis=0) @ basis
     projection = np.linalg.pinv(factors.T @ factors, 1e-8, hermitian=True) @ factors.T
@@ -107,16 +107,21 @@ def _compute_whitening(points: NDArray[np.float32], center: NDArray[np.float32])
     return np.asarray(rotation / np.sqrt(variances), np.float32)
 
 
-def _pursue_atoms(points: Floats, atoms: Floats, step_count: int, threshold: float) -> Any:
+def _pursue_atoms(
+    points: Floats, atoms: Floats, step_count: int, threshold: float, executor: Executor | None = None
+) -> Any:
     """Return the sparse codes [N, A] of `points` in the unit `atoms`. Each amount is less by `threshold`."""
     overlaps, amounts = atoms @ atoms.T, np.empty((len(points), step_count), np.float32)
     indices = np.empty(amounts.shape, np.int32)
-    for start in range(0, len(points), _CHUNK_ROW_COUNT):
-        products = points[rows := slice(start, start + _CHUNK_ROW_COUNT)] @ atoms.T
+
+    def encode_rows(rows: slice) -> None:
+        products = points[rows] @ atoms.T
         for step in range(step_count):
             indices[rows, step] = best = products.argmax(axis=1)
             amounts[rows, step] = np.maximum(products[np.arange(len(best)), best] - threshold, 0)
             products -= amounts[rows, step, None] * overlaps[best]
+
+    run_on_chunks(encode_rows, len(points), executor)
     starts = step_count * np.arange(len(points) + 1)
     codes = sparse.csr_array((amounts.ravel(), indices.ravel(), starts), (len(points), len(atoms)))
     codes.sum_duplicates()
