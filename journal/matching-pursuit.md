@@ -40,7 +40,7 @@ All are fitted to the summaries alone, and scored at true costs. The table had 3
 |---|---|---|
 | The queries' covariance from the centroids' scatter to the power 0.7 | A plain ridge gains 4%, and the builder loses 1% to 2% | No |
 | 384 or 512 dimensions | 27.0, 26.1 on seed 1 | No: slower decisions, and more equations about a centroid's words |
-| Public token weights | The limit falls by 12% | No: they suit this generator's concrete filler words, and need a new embedding space |
+| Public token weights | The limit falls by 11% | No: they suit this generator's concrete filler words, and need a new embedding space |
 | The true class means, as an oracle | 25.2 on seed 1 | |
 | Independent components of the 32 to 40 leading directions, rectified | 30.8 on seed 1 | No |
 | A dictionary of 64 atoms in those directions | 29.5 on seed 1 | No |
@@ -74,8 +74,8 @@ Centroids cannot show the gain directly, because a mean of 40 queries has little
 | RouterBench text with 60 firms, score | 0.731 | 0.717 to 0.723 | -0.07 to -0.14, ± 0.015 |
 
 The last column is the coefficient of the shared scores in a regression of the cells' qualities, beside the table's own estimates. It has the right sign in each case, so it
-sets the strength: 0 up to two standard errors, and full at 0.1 above that. An atom also keeps 30% of its own score. That costs varied text about 0.5, and at full
-strength cuts the harm on formulaic text from 10.9 to 6.5. If one atom holds over 17% of a query's variance, as in the ten families (22% to 36%, against 9% to 11% for
+sets the strength: 0 up to two standard errors, and full at 0.1 above that. An atom also keeps 30% of its own score. That costs varied text about 0.3, and at full
+strength cuts the harm on formulaic text from 8.8 to 6.5. If one atom holds over 17% of a query's variance, as in the ten families (22% to 36%, against 9% to 11% for
 text), the builder does not try.
 
 A second generator in `tests/unit/policy/test_atoms.py`, of random phrase vectors, goes from 72 to 37. Without synonyms it gets no atoms.
