@@ -12,17 +12,17 @@ replies a second on that core, and the same kernels varied by a factor of 1.5, s
 |---|---|---|---|
 | Decisions per second | 34,200 | 18,900 | 90,900 |
 | **Time per decision** | **29** | **53** | **11** |
-| **Limit** | **15** | **22** | |
+| **Limit** | **15** | **23** | |
 | Computing, in user space | 10.8 | 33.2 | 1.7 |
 | Sending, receiving and flushing, in the operating system | 13.7 | 16.4 | 9.2 |
 | Idle, waiting for the disk | 2.8 | 2.4 | 0 |
 | p50 and p99, ms | 3.4 and 7.3 | 6.7 and 9.5 | 1.4 and 1.9 |
 | The same open loop, at 30,000 vectors or 15,000 texts a second | 3.9 and 8.5 | 6.4 and 15.6 | |
 
-**The limit** adds nginx's 11 µs, 2.8 for the decision, its record and its ID (the user time of a raw batch), and 1 for a flush of 120 µs that 128 requests share. A text adds 7.4 for
-the embedder's kernels in a loop. So vectors are at twice the limit, and texts at 2.4 times.
+**The limit** adds nginx's 11 µs, 2.8 for the decision, its record and its ID (the user time of a raw batch), and 1 for a flush of 120 µs that 128 requests share. A text adds 8.1 for
+the embedder's kernels in a loop. So vectors are at twice the limit, and texts at 2.3 times.
 
-| Share of the worker's CPU time, from `perf` | Vectors | Texts |
+| Share of the worker's CPU time, from `perf` before the changes below | Vectors | Texts |
 |---|---|---|
 | The operating system, for the event loop | 48% | 26% |
 | The audit thread, four fifths of it in the operating system | 17% | 10% |
@@ -82,6 +82,6 @@ the bytes. With zeros ahead, each reader could meet a half-written record of a r
 **Python with cold caches.** The profile is flat: apart from system calls and kernels, no line has over 3%. Each request passes four Python functions between system calls, and a text adds about 25 small
 operations on strings and lists.
 
-**Long prompts** take 6 µs per KB beyond their sample. Three passes over a non-ASCII string take 39% of a prompt of 150 KB: decoding the JSON, encoding for the digest, and encoding to count bytes.
+**Long prompts** take 5 to 7 µs per KB beyond their sample. Three passes over a non-ASCII string take 39% of a prompt of 150 KB: decoding the JSON, encoding for the digest, and encoding to count bytes.
 
 **Start-up.** SQLAlchemy and the store's tables take 0.2 s to import, also on a node without a store, because 25 imports in the router name them directly.
