@@ -41,7 +41,8 @@ In the closed-loop campaign, whose dearest call is 2% to 4% of a budget, refusal
 A review by a second model accepted that, and tightened the upper limit. It had allowed all growth of the dearest call since the budget was set, which in a first period is nearly a whole call. It now allows only that call's excess over the second dearest.
 
 That rule still refused a request whose *dearest* model did not fit, although a cheaper one did: with answers of 0.01 and 0.30, a budget of 0.80 stopped at 0.60. A refusal now states the
-largest amount that would fit, and the request is admitted again for the models below it, which reaches 0.80. A tool exchange and a stated `max_quality_loss` keep their models, and are refused instead.
+largest amount that would fit, and the request is admitted again for the models below it, which reaches 0.80. A conversation and a stated `max_quality_loss` keep their models, and are refused instead.
+At first only a tool exchange did, and 1 of 91 long follow-ups in the closed-loop campaign left its prompt cache at the end of a budget.
 
 That did not help the closed-loop campaign, whose requests have no output limit: 8,192 tokens of its cheapest model are 10% to 30% of a budget, although an answer costs under 0.5%. So the store also records each scope's longest
 answer, and the cheapest model is admitted if that length fits. Only the cheapest, because a longer answer then exceeds the budget least.

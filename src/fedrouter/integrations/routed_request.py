@@ -284,7 +284,7 @@ class RoutedRequest(ModelChoice):
         Without any, allow the cheapest and return its cost for the month's longest answer, or raise `error`.
         """
         owner, models, turn = self._owner, self._capable_models, self.previous_turn
-        if turn and turn.model in models and (self.profile.is_tool_result or self.profile.has_provider_state()):
+        if turn and turn.model in models:
             models = (turn.model,)
         elif (max_loss := self._options.max_quality_loss) is not None:
             embed_texts([self])

@@ -60,7 +60,8 @@ def test_rest_of_a_budget_goes_to_the_models_that_it_covers(services, start_gate
     exchange.append({"role": "tool", "tool_call_id": call_id, "content": "found"})
     with start_gateway(upstreams, monthly_budget=0.8) as gateway:
         assert [send_chat(allowed_models=[dear_model]).status_code for _ in range(3)] == [200, 200, 402]
-        assert send_chat(exchange).status_code == 402
+        follow_up = [exchange[0], {"role": "assistant", "content": "Done."}, exchange[0]]
+        assert [send_chat(messages).status_code for messages in (exchange, follow_up)] == [402, 402]
         replies = list(itertools.takewhile(lambda reply: reply.is_success, (send_chat() for _ in range(100))))
         assert {reply.json()["fedrouter"]["model"] for reply in replies} == {cheap_model}
         assert send_chat().status_code == 402
