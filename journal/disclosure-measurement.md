@@ -125,6 +125,7 @@ An eighth decoder is for an operator with many firms. It subtracts each word's u
 It gained only for parties named after common words, at 1,000 queries: 53.5% against 53.0%. That moves the limit from 54.8% to 55.1%, so this one cell is undecided. It was written by the model that last changed the word list, so it is no independent attack.
 
 `docs/privacy.md` has the results on seed 301. `feedback-only`, with 160 firms and the seven decoders, gave at most 52.5% (limit 54.7%) just before that leak's fix, and was not repeated.
+`lowercase`, with only 64 firms, gave 52.9% to 55.5% (limits up to 58.8%), highest at one query, and so decides nothing. The other scenarios were not run again.
 
 ## On a running cluster
 
