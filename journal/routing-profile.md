@@ -48,6 +48,7 @@ flushes of 5 ms, the same two flushes give a p50 of 17 ms.
 | ONNX Runtime's product for groups of 32 or more single queries | Kernels from 11% to 9.2% of the time | No: a session for each table |
 | The audit thread does not preempt the loop (`SCHED_BATCH`) | 31,800 vectors a second against 35,000, because the core idles during each flush | No |
 | The loop blocks during each flush | 31,000 | No |
+| Requests are decided only when the flush in progress has ended | 27,700 and 38,100 against 26,000 and 35,700, in two pairs on a core that another job shared | No: not told apart from noise |
 | At most 64 or 32 queries in a kernel call | 35,600 and 35,800; texts 17,500 and 18,400 against 21,100 | No |
 
 **Wrong guesses.** We took the multiplication per character for the filter's cost, but it was the cache misses of its table: the token vectors and the network stack evict it between calls. We also expected
@@ -63,6 +64,9 @@ Three alternating runs, each release with its own federation. A slow disk is a s
 | Texts | 21.8; 21.7; 20.6 | 17.8; 16.7; 27.1 | |
 | Slow disk, 30,000 offered | 30.2; 30.2; 30.1, none refused | 13.6; 7.2; 16.8, the rest refused | |
 | Slow disk, 1,024 connections | 38.8; 40.5; 37.0 | 14.2; 13.4; 14.9 | |
+
+Without a blend and an embedder, on a core that another job shared, the event loop's thread took a median of 20.4 µs a vector against 17.3 in 0.3.4, and the audit thread 4.5 against 3.3
+(12 and 8 runs, alternating). Release 0.3.4 blocks during each flush, so its groups are larger: 128 against about 80. That costs it more idle time.
 
 ## What stands in the way
 
