@@ -19,6 +19,7 @@ from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.results import format_table
 from benchmarks.routing.batch_tables import replace_regions
 from fedrouter.client.evaluation.blend_sample import BLEND_ROW_COUNT
+from fedrouter.numerics.matrix_product import create_matrix_product
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
 from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings
 from fedrouter.simulation.world import World, create_world
@@ -53,10 +54,10 @@ def measure_seconds(function) -> list[float]:
     return sorted(durations)
 
 
-def multiply_rows(queries: np.ndarray, regions: np.ndarray) -> None:
-    """The products with the regions and the Gram matrix, in float32."""
-    for chunk in np.split(queries, len(queries) // 1024):
-        chunk @ regions.T, chunk.T @ chunk
+def multiply_rows(queries: np.ndarray, floats: np.ndarray, multiply_regions) -> None:
+    """The products with the regions and the Gram matrix, in 8 bits and in float32."""
+    for chunk, values in zip(np.split(queries, 32), np.split(floats, 32), strict=True):
+        multiply_regions(chunk), values.T @ values
 
 
 def main() -> None:
@@ -75,7 +76,8 @@ def main() -> None:
     for tried_count in options.tried:
         blend = create_full_blend(world, table, tried_count)
         seconds = measure_seconds(partial(table.apply_blend, blend))
-        factors = blend.queries.astype(np.float32), table.data.arrays.region_vectors.astype(np.float32)
+        multiply_regions = create_matrix_product(table.data.arrays.region_vectors)
+        factors = blend.queries.view(np.uint8), blend.queries.astype(np.float32), multiply_regions
         row = {"Models": options.models, "Tried": tried_count, "Regions": table.region_count}
         row |= {"Median": f"{seconds[2]:.3f}", "Slowest": f"{seconds[-1]:.3f}"}
         rows.append(row | {"Products alone": f"{measure_seconds(partial(multiply_rows, *factors))[2]:.3f}"})

@@ -61,17 +61,17 @@ def center_covariance(covariance: Floats, shares: Floats) -> Floats:
 
 def multiply_matrices(left: Floats, right: Floats) -> Floats:
     """Return `left @ right` to about 6 digits."""
-    return _round_rows(left) @ _round_rows(right.T).T
+    return round_rows(left) @ round_rows(right.T).T
 
 
 def _multiply_precisely(left: Floats, right: Floats) -> Floats:
     """Return `left @ right` to about 12 digits."""
-    high_left, high_right = _round_rows(left), _round_rows(right.T).T
-    corrections = _round_rows(left - high_left) @ high_right + high_left @ _round_rows((right - high_right).T).T
+    high_left, high_right = round_rows(left), round_rows(right.T).T
+    corrections = round_rows(left - high_left) @ high_right + high_left @ round_rows((right - high_right).T).T
     return high_left @ high_right + corrections
 
 
-def _round_rows(values: Floats) -> Floats:
+def round_rows(values: Floats) -> Floats:
     """Round each row to small integers times a power of 2, so that BLAS cannot round a sum of their products."""
     exponents = np.frexp(np.abs(values).max(axis=-1, keepdims=True, initial=1e-100))[1]
     units = np.ldexp(1.0, exponents - (52 - values.shape[-1].bit_length()) // 2)

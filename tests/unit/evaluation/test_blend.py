@@ -17,7 +17,8 @@ from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.migrations.table_views import convert_to_version_2
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, ModelChange
-from fedrouter.policy.table.blend import Blend, load_blend
+from fedrouter.policy.table.blend import Blend, BlendHeader, load_blend
+from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.reference import compute_estimates
 from fedrouter.router.migration.blend_rules import apply_released_rules
 from tests.support.samples import add_input_costs, change_table, create_table_data
@@ -361,6 +362,16 @@ def test_firm_is_not_behind_after_calibration_if_an_untried_model_fails_only_for
     assert quality[np.arange(2000), choices].mean() > quality[:, :3].max(axis=1).mean() - 0.005
 
 
+def test_predictions_of_a_large_blend_equal_the_reference():
+    data, rng = create_table_data(models=POOL, region_count=600, curvature_count=2), np.random.default_rng(0)
+    queries, models = rng.integers(-127, 128, (4000, 256), np.int8), rng.integers(0, 4, 4000, np.uint16)
+    queries[:, 0], header = 127, BlendHeader(tuple(model.name for model in POOL), data.header.embedding_space)
+    predictions = predict_rows(data, Blend(header, queries, models, *np.ones((2, 4000), np.float32)))
+    expected = compute_estimates(data, queries.astype(np.float32))
+    assert np.array_equal(predictions.predicted_quality, expected.quality[np.arange(4000), models])
+    assert np.array_equal(predictions.predicted_costs, expected.cost[np.arange(4000), models])
+
+
 def test_current_rules_give_the_recorded_table():
     """Audit replay depends on these exact bits. The blend has routed rows, and a preference that is linear."""
     rng, blend = np.random.default_rng(0), load_blend(FIXTURE_DIRECTORY / "blend-v3.blend")
@@ -377,4 +388,4 @@ def test_current_rules_give_the_recorded_table():
     assert arrays.quality_margins.any()
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "167ea7bf4eb787f5"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "424677e646919001"

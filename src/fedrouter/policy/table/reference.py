@@ -4,7 +4,7 @@ It uses exact integer products, and floating-point operations that IEEE 754 roun
 a fixed order, so the result is the same on every CPU and at every batch size.
 """
 
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 from functools import partial
 from typing import Any, NamedTuple
 
@@ -78,10 +78,21 @@ def invert_quality_link(quality: NDArray[np.float64]) -> NDArray[np.float64]:
     return np.asarray(16 * np.sinh(np.log(clipped / (1 - clipped)) / 16))
 
 
+def compute_inverse_norms(queries: NDArray[np.int8]) -> Floats:
+    values = queries.astype(get_exact_product_dtype(queries.shape[1]))
+    return np.asarray(1 / np.sqrt(np.einsum("ij,ij->i", values, values), dtype=np.float64))
+
+
+def multiply_queries(queries: NDArray[np.int8], vectors: NDArray[np.int8]) -> Array:
+    """Return the exact dot products [n, len(vectors)]."""
+    dtype = get_exact_product_dtype(queries.shape[1])
+    return queries.astype(dtype) @ vectors.T.astype(dtype) if len(vectors) else np.zeros((len(queries), 0), dtype)
+
+
 def compute_estimates(
     table: TableData, embeddings: Array, input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
     cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS, models: NDArray[np.intp] | None = None,
-    task_numbers: ArrayLike = NO_TASK,
+    task_numbers: ArrayLike = NO_TASK, multiply: Callable[[Array, Array], Array] = multiply_queries,
 ) -> Estimates:  # fmt: skip
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
 
@@ -90,16 +101,15 @@ def compute_estimates(
     With `models` [n], the estimates are [n, 1], of that model alone. `embeddings` of dtype int8 are already quantized.
     """
     arrays = table.arrays
-    dtype = get_exact_product_dtype(embeddings.shape[1])
-    queries = (embeddings if embeddings.dtype == np.int8 else quantize_embeddings(embeddings)).astype(dtype)
-    inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries), dtype=np.float64)
-    region_scores = queries @ arrays.region_vectors.T.astype(dtype)
+    queries = embeddings if embeddings.dtype == np.int8 else quantize_embeddings(embeddings)
+    inverse_norms = compute_inverse_norms(queries)
+    region_scores = multiply(queries, arrays.region_vectors)
     regions = region_scores.argmax(axis=1)
     best_scores = region_scores[np.arange(len(regions)), regions]
     is_ignored, select = np.reshape(is_unfamiliar, (-1, 1)), partial(_select_models, models)
     is_unfamiliar = is_unfamiliar | (best_scores * inverse_norms < arrays.min_region_scores[regions])
     features, task_features, atom_features = (
-        ((queries @ vectors.T.astype(dtype)) * inverse_norms[:, None]).astype(np.float32)
+        (multiply(queries, vectors) * inverse_norms[:, None]).astype(np.float32)
         for vectors in (arrays.feature_vectors, arrays.task_vectors, arrays.atom_vectors)
     )
     rows, numbers = (

@@ -4,6 +4,7 @@ The second term is fitted to what the first leaves. Each prior variance is a mom
 so a firm that is like the others gets none.
 """
 
+import functools
 import math
 from dataclasses import replace
 
@@ -12,9 +13,9 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import multiply_matrices, sum_pairwise
+from fedrouter.numerics.linear_systems import round_rows, sum_pairwise
 from fedrouter.policy.table.blend.posterior import CRITICAL_SCORE, MIN_SLOPE, Posterior
-from fedrouter.policy.table.reference import apply_quality_link
+from fedrouter.policy.table.reference import apply_quality_link, compute_inverse_norms
 
 # The table limits each firm's weight, so the firm's rows can still explain its variance in a region, up to this.
 _MAX_REGION_VARIANCE = 0.2
@@ -52,7 +53,7 @@ def _add_linear_term(
     selected = selected[posterior.row_counts[selected] >= _MIN_LINEAR_ROW_COUNT]
     if not len(selected):
         return arrays, posterior.gradients
-    inverse_norms = 1 / np.sqrt(np.einsum("ij,ij->i", queries, queries, dtype=np.int64))
+    inverse_norms = compute_inverse_norms(queries)
     gradients, precisions = posterior.gradients.copy(), posterior.precisions
     model_rows = [np.flatnonzero((posterior.models == model) & (precisions > 0)) for model in selected]
     totals = np.array([sum_pairwise(precisions[rows]) for rows in model_rows])
@@ -64,7 +65,7 @@ def _add_linear_term(
     if not slopes.any():
         return arrays, gradients
     for rows, center, model_slopes in zip(model_rows, centers, slopes[:-1] + slopes[-1], strict=True):
-        products = multiply_matrices(queries[rows].astype(np.float64), model_slopes[:, None])[:, 0]
+        products = queries[rows] @ round_rows(model_slopes)
         gradients[rows] -= precisions[rows] * (products * inverse_norms[rows] - sum_pairwise(model_slopes * center))
     # A preference is the mean over its model's rows, so each slope is centered on those.
     loadings = np.vstack([np.eye(len(posterior.means))[selected], np.ones(len(posterior.means))])
@@ -92,20 +93,20 @@ def _sum_moments(
 
 def _solve_slopes(scores: Floats, grams: Floats, shares: Floats) -> Floats:
     """Return the ridge estimates [T + 1, D] by conjugate gradients. The last is the slope that all models share."""
-    score, gram = sum_pairwise(scores.T), sum_pairwise(np.moveaxis(grams, 0, -1))
+    score, gram = sum_pairwise(scores.T), functools.reduce(np.add, grams)
     traces, squares = sum_pairwise(grams.diagonal(0, 1, 2)), np.array([_sum_all(entry * entry) for entry in grams])
     excess = _sum_all(np.square(scores - shares[:, None] * score)) - _sum_all(traces * (1 - shares))
     own_variance = _estimate_variance(excess, _sum_all(squares * np.square(1 - shares)))
     excess = _sum_all(score * score) - _sum_all(traces + own_variance * squares)
     variances = np.append(np.full(len(scores), own_variance), _estimate_variance(excess, _sum_all(gram * gram)))
-    deviations = np.sqrt(variances)[:, None]
+    deviations, grams = np.sqrt(variances)[:, None], round_rows(grams)
     residuals = deviations * np.vstack([scores, score])
     values, direction, norm = np.zeros_like(residuals), residuals, _sum_all(residuals * residuals)
     for _ in range(_SOLVER_STEP_COUNT):
         if norm < 1e-9:
             break
         slopes = deviations * direction
-        products = sum_pairwise(grams * (slopes[:-1] + slopes[-1])[:, None])
+        products = (grams @ round_rows(slopes[:-1] + slopes[-1])[..., None])[..., 0]
         image = direction + deviations * np.vstack([products, sum_pairwise(products.T)])
         step = norm / _sum_all(direction * image)
         values, residuals, last_norm = values + step * direction, residuals - step * image, norm
