@@ -1,5 +1,6 @@
 """Matching pursuit on sums of phrase vectors. The generator shares no code with the simulator."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -10,6 +11,7 @@ from fedrouter import build_table
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
+from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.table import TableData
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows
@@ -42,6 +44,11 @@ def sample_queries(firm, count, has_synonyms=True, stream=0):
 
 @cache
 def get_table(has_synonyms):
+    return build_table(get_summaries(has_synonyms), MODELS)
+
+
+@cache
+def get_summaries(has_synonyms):
     summaries, space = [], EmbeddingSpace(dimension=DIMENSION)
     for firm in range(FIRM_COUNT):
         (embeddings, quality), rng = sample_queries(firm, 2000, has_synonyms), np.random.default_rng([firm, 0, 1])
@@ -51,7 +58,7 @@ def get_table(has_synonyms):
         summaries.append(
             summarize_with_ledger(Ledger(), rows, firm_id=f"firm-{firm}", models=MODELS, embedding_space=space)
         )
-    return build_table(summaries, MODELS)
+    return summaries
 
 
 def measure_regrets(has_synonyms):
@@ -74,6 +81,18 @@ def test_atoms_remove_the_noise_of_unrelated_phrases():
 def test_atoms_cost_nothing_if_phrases_of_the_same_firms_have_unrelated_effects():
     regret, linear_regret = measure_regrets(False)
     assert regret <= linear_regret
+
+
+def test_atoms_outlast_a_round_of_routed_rows_that_cannot_confirm_them():
+    summaries = []
+    for summary in get_summaries(True):
+        entries = summary.list_entries()
+        entries["flags"] |= SumFlag.ROUTED.value
+        summaries.append(replace(summary, period_sums=entries))
+    previous = get_table(True)
+    assert not build_table(summaries, MODELS).data.arrays.atom_vectors.size
+    dampings = build_table(summaries, MODELS, previous).data.arrays.slope_dampings
+    assert dampings[0] == previous.data.arrays.slope_dampings[0] > 0
 
 
 def test_expected_quality_is_unbiased_and_exaggerates_no_difference():

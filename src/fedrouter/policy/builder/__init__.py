@@ -99,6 +99,7 @@ def build_table_data(
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
+        dampings = previous.arrays.slope_dampings if previous else np.zeros(0)
         previous = previous and TableData(previous.header, previous.arrays.remove_query_terms())
         header = TableHeader(
             version=version,
@@ -115,7 +116,7 @@ def build_table_data(
             previous = _fit_table(evidence, None, header, settings, executor).data
         result = _fit_table(evidence, previous, header, settings, executor)
         table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
-        table = add_atom_arrays(table, evidence, result.flagged_firms, settings, executor)
+        table = add_atom_arrays(table, evidence, result.flagged_firms, dampings.max(initial=0), settings, executor)
     return BuildResult(round_table(table), result.flagged_firms)
 
 

@@ -36,16 +36,24 @@ _HALF_HEIGHT, _RAMP_WIDTH = 0.55, 2.5
 _OWN_SHARE, _OWN_PENALTY = 0.3, 30.0
 # At full strength, the table's other terms lose this share.
 _DAMPING = 0.7
-# The strength is full once the cells give the atoms this weight, less two standard errors. It is that low because
+# The strength is full once the cells give the atoms this weight beyond doubt. It is that low because
 # a cell is a mean of queries, from which most of the noise that the atoms remove is gone.
 _FULL_CELL_WEIGHT = 0.1
 _MAX_CELL_PRECISION, _MAX_MARGIN = 10.0, 1.0
 
 
 def add_atom_arrays(
-    table: TableData, evidence: Evidence, flagged_firms: Collection[str], settings: PolicySettings, executor: Executor
+    table: TableData,
+    evidence: Evidence,
+    flagged_firms: Collection[str],
+    previous_damping: float,
+    settings: PolicySettings,
+    executor: Executor,
 ) -> TableData:
-    """Return `table` with atoms, if their scores predict the cells' qualities beyond the table's own estimates."""
+    """Return `table` with atoms, if their scores predict the cells' qualities beyond the table's own estimates.
+
+    They keep the strength of the previous table, which `previous_damping` shows, as far as the cells allow it.
+    """
     is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
     is_used &= ~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms]
     points, sizes, arrays = evidence.centroids[is_used], evidence.sizes[is_used], table.arrays
@@ -68,7 +76,11 @@ def add_atom_arrays(
 
     estimates = compute_center_estimates(table, points)
     scores = logit(np.clip(estimates.quality, 1e-3, 1 - 1e-3))
-    if not (strength := _measure_strength(evidence, is_used, scores, factors @ (projection @ scores))):
+    weight, error = _fit_cell_weight(evidence, is_used, scores, factors @ (projection @ scores))
+    strength = np.clip(previous_damping / _DAMPING, *(weight + np.array([-2, 2]) * error) / _FULL_CELL_WEIGHT).clip(
+        0, 1
+    )
+    if not strength:
         return table
     # What a margin takes back in its region must not reach other regions.
     bounds = scores - np.minimum(estimates.margins / (expit(scores) * expit(-scores)), _MAX_MARGIN)
@@ -139,11 +151,18 @@ def _find_firm_directions(codes: Any, firms: NDArray[np.intp], sizes: Floats, ma
     return np.asarray(scales[:, None] * directions.T)
 
 
-def _measure_strength(evidence: Evidence, is_used: NDArray[np.bool_], scores: Floats, atom_scores: Floats) -> float:
-    """Return 0 to 1, from the weight that the cells give `atom_scores` [N, M] beside the table's `scores`."""
-    cells = np.flatnonzero(is_used[evidence.cell_centroids])
+def _fit_cell_weight(
+    evidence: Evidence, is_used: NDArray[np.bool_], scores: Floats, atom_scores: Floats
+) -> tuple[float, float]:
+    """Return the weight that the cells give `atom_scores` [N, M] beside the table's `scores`, and its standard error.
+
+    Routed cells are left out, because their offsets already hold what the atoms of an earlier table have found.
+    """
+    cells = np.flatnonzero(is_used[evidence.cell_centroids] & ~evidence.cell_is_routed)
+    if len(cells) < len(scores) // 10:
+        return 0.0, np.inf
     rows, models = (np.cumsum(is_used) - 1)[evidence.cell_centroids[cells]], evidence.cell_models[cells]
-    quality = expit(scores[rows, models] + evidence.cell_quality_offsets[cells])
+    quality = expit(scores[rows, models])
     derivatives = np.maximum(quality * (1 - quality), 0.05)
     # Only the differences between models change a decision.
     contrasts = [(values - values.mean(axis=1, keepdims=True))[rows, models] for values in (atom_scores, scores)]
@@ -152,5 +171,4 @@ def _measure_strength(evidence: Evidence, is_used: NDArray[np.bool_], scores: Fl
     sources = evidence.firms[evidence.cell_centroids[cells]] * evidence.model_count + models
     values = center_clusters(np.column_stack(columns), sources, weights) * np.sqrt(weights)[:, None]
     covariance = np.linalg.pinv(values[:, 1:].T @ values[:, 1:])
-    weight, error = covariance[0] @ (values[:, 0] @ values[:, 1:]), np.sqrt(covariance[0, 0]) * values[:, 0].std()
-    return float(np.clip((weight - 2 * error) / _FULL_CELL_WEIGHT, 0, 1))
+    return covariance[0] @ (values[:, 0] @ values[:, 1:]), np.sqrt(covariance[0, 0]) * values[:, 0].std()

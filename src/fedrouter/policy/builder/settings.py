@@ -61,7 +61,7 @@ class PolicySettings:
 
     # The linear term. Each band's prior variance is fitted with `linear_prior_count` more coefficients of 0.
     max_linear_dimension: int = 256
-    linear_prior_count: float = 9.0
+    linear_prior_count: float = 6.5
     # Within a region, it is halved where centroids have this multiple of the variance of single queries.
     min_linear_penalty: float = 0.02
     # The rank at which the table stores the slopes and the linear term together.

@@ -18,7 +18,7 @@ from fedrouter.policy.builder.settings import PolicySettings
 
 # The directions from each of these indices to the next share a prior variance.
 _BAND_STARTS = (16, 32, 64, 128)
-_INITIAL_VARIANCE = 0.15
+_INITIAL_VARIANCE, _FEW_FIRM_COUNT = 0.15, 4
 # Pseudo-observations that pull the covariance across models toward equal correlations.
 _COVARIANCE_PRIOR_COUNT = 5.0
 # A model's Hessian comes from about this many cells, drawn by their share of its trace: without a distant cell, the
@@ -128,7 +128,8 @@ class LinearEffects:
         gradients = np.linalg.solve(self.covariance.matrix, scaled.T).T
         squares = np.einsum("lm,lm->l", gradients, scaled)
         self.parameter_count = float(counts.sum())
-        prior_count = self._settings.linear_prior_count
+        # Few firms barely determine the order of the directions.
+        prior_count = self._settings.linear_prior_count * (1 + _FEW_FIRM_COUNT / design.firm_count)
         ratios = (np.bincount(self._bands, squares) + 1) / (np.bincount(self._bands, counts) + 1 + prior_count)
         self._variances = np.maximum(self._variances * ratios[self._bands], MIN_VARIANCE)
         self.covariance.update(Deviations(gradients, uncertainty.information))
