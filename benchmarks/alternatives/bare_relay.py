@@ -1,6 +1,6 @@
 """The least that a proxy on uvloop can cost: it copies bytes between two sockets, and parses nothing.
 
-Usage: python -m benchmarks.alternatives.bare_relay UPSTREAM_PORT. It prints its port. See journal/gateway-profile.md.
+Usage: python -m benchmarks.gateway.chats --bare-relay. See journal/gateway-profile.md.
 """
 
 import asyncio

@@ -128,17 +128,19 @@ def measure_proxy(proxy, requests, rate, seed):
     return figures | {"refused": len(refusals)}
 
 
-def start_paced_upstream(stack):
-    command = [sys.executable, "-m", "benchmarks.gateway.paced_upstream"]
-    upstream = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
-    stack.callback(upstream.terminate)
-    return int(upstream.stdout.readline())
+def start_server(stack, module, *arguments):
+    command = [sys.executable, "-m", module, *arguments]
+    process = stack.enter_context(subprocess.Popen(command, stdout=subprocess.PIPE))
+    stack.callback(process.terminate)
+    port = int(process.stdout.readline())
+    return SimpleNamespace(port=port, url=f"http://127.0.0.1:{port}", process=process)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--other-source", type=Path, nargs="*", default=[], help="src/ of other gateways to compare.")
-    parser.add_argument("--rate", type=float, default=100.0, help="Requests per second.")
+    parser.add_argument("--bare-relay", action="store_true", help="Add a proxy on uvloop that parses nothing.")
+    parser.add_argument("--rate", type=float, default=60.0, help="Requests per second.")
     parser.add_argument("--cores", type=int, default=1, help="Of each proxy. A gateway has a worker for each.")
     parser.add_argument("--seconds", type=float, default=20.0)
     parser.add_argument("--repeats", type=int, default=3)
@@ -148,11 +150,13 @@ def main():
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         _, federation, config = start_federation(stack, directory := Path(name), other_cpus)
         with pin_cpus(other_cpus[1:2]):
-            port = start_paced_upstream(stack)
+            port = start_server(stack, "benchmarks.gateway.paced_upstream").port
         config["upstreams"] = {model: {"base_url": f"http://127.0.0.1:{port}/v1"} for model in config["upstreams"]}
         with pin_cpus(proxy_cpus):
             proxies = {"direct": SimpleNamespace(url=f"http://127.0.0.1:{port}")}
             proxies["nginx"] = start_nginx(stack, directory, port)
+            if arguments.bare_relay:
+                proxies["bare relay"] = start_server(stack, "benchmarks.alternatives.bare_relay", str(port))
         proxies |= start_gateways(stack, directory, federation, config, proxy_cpus, other_cpus, arguments.other_source)
         stack.enter_context(pin_cpus(cpus[:1]))
         samples = defaultdict(lambda: defaultdict(list))
