@@ -28,6 +28,7 @@ from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
 from fedrouter.integrations.rules.capabilities import ModelSettings
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
+from fedrouter.integrations.rules.restrictions import read_options
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage import call_log
@@ -270,6 +271,24 @@ def test_cache_holds_no_model_beyond_the_limit_on_quality_loss(open_text_router,
     start_turn(text_router, [message], allowed_models=("a",))
     messages = [message, {"role": "assistant", "content": "{}"}, message]
     assert (start_turn(text_router, messages, **options)[1].decision.model == "a") == is_held
+
+
+def test_request_is_routed_by_its_task_tag(publisher, open_router):
+    async def start_attempt(task):
+        fields = {"messages": MESSAGES, "fedrouter": {"task": task, "input_tokens": 900}}
+        return (
+            await RoutedRequest(text_router, CHAT_API, fields, read_options(fields)).start_attempt(MESSAGES)
+        ).decision
+
+    publisher.publish_table(1, embedder=get_test_spec(), tasks=("draft", "review"))
+    router, tasks = open_router(exploration_rate=0), ("draft", "review", None)
+    text_router = TextRouter(router, None, dict.fromkeys("abc", ModelSettings()), RoutingSettings())
+    qualities = [
+        router.route_text(MESSAGES[0]["content"], task=task, input_tokens=900).expected_quality for task in tasks
+    ]
+    decisions = [asyncio.run(start_attempt(task)) for task in tasks]
+    assert [(entry.task, entry.expected_quality) for entry in decisions] == list(zip(tasks, qualities, strict=True))
+    assert len(set(qualities)) == 3
 
 
 @pytest.mark.parametrize("options", [{}, {"cost_weight": 30, "max_quality_loss": 0.17}, {"max_quality_loss": 0.05}])

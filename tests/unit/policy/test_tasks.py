@@ -8,6 +8,7 @@ import pytest
 from scipy.special import expit
 
 from fedrouter import build_table, create_blend
+from fedrouter.client.evaluation.sampling import read_rows
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
@@ -115,6 +116,13 @@ def test_rows_that_were_routed_by_their_tags_neither_raise_a_model_nor_weaken_th
         table = build_table(summaries, MODELS, table)
         assert table.header.model_changes == ()
         assert estimate_tasks(table) == pytest.approx(expit(LOGITS), abs=0.06)
+
+
+def test_evaluation_of_a_log_uses_its_tags():
+    log, table = create_log(500, row_count=60), get_table()
+    (rows,) = read_rows(log, table.header.models, table.embedding_space)
+    models = np.take(MODELS, rows.compute_estimates(table.data).quality.argmax(axis=1))
+    assert models.tolist() == np.take(MODELS, np.searchsorted(TASKS, log.task)).tolist()
 
 
 def test_blend_does_not_count_a_firms_mix_of_tasks_twice():

@@ -18,6 +18,7 @@ from fedrouter.client.log_source import (
 from fedrouter.errors import InvalidLogError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
 from fedrouter.formats.table import TableData
+from fedrouter.formats.tasks import find_task_numbers
 from fedrouter.policy.table.reference import Estimates, compute_estimates, quantize_embeddings
 
 _CHUNK_ROW_COUNT = 512
@@ -36,6 +37,7 @@ class Rows:
     timestamps_ms: NDArray[np.int64]
     input_tokens: NDArray[np.int64]  # 0 if unknown.
     output_tokens: NDArray[np.int64]  # 0 if unknown.
+    task_hashes: NDArray[np.int64]
 
     def __len__(self) -> int:
         return len(self.keys)
@@ -50,7 +52,15 @@ class Rows:
 
     def compute_estimates(self, table: TableData) -> Estimates:
         chunks = map(self.select, np.array_split(np.arange(len(self)), len(self) // _CHUNK_ROW_COUNT + 1))
-        parts = (compute_estimates(table, chunk.queries.astype(np.float32), chunk.input_tokens) for chunk in chunks)
+        parts = (
+            compute_estimates(
+                table,
+                chunk.queries,
+                chunk.input_tokens,
+                task_numbers=find_task_numbers(chunk.task_hashes, table.header.tasks),
+            )
+            for chunk in chunks
+        )
         return Estimates(*map(np.concatenate, zip(*parts, strict=True)))
 
 
@@ -84,9 +94,9 @@ def read_rows(source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpac
                 factors = np.array(model.list_paid_factors())[np.searchsorted(change_times, times[is_dated], "right")]
                 cost[is_dated] *= model.price_factor / factors
         cost = restate_list_costs(batch, cost, pool)
-        columns = batch.input_tokens, batch.output_tokens
-        lengths = (np.zeros_like(times) if column is None else np.maximum(column, 0) for column in columns)
-        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, batch.cost, times, *lengths)
+        columns = batch.input_tokens, batch.output_tokens, batch.task_hashes
+        details = (np.zeros_like(times) if column is None else np.maximum(column, 0) for column in columns)
+        rows = Rows(queries, keys, batch.model_indices, batch.quality, cost, batch.cost, times, *details)
         is_unknown = has_ended_free_period[batch.model_indices] | (batch.is_estimate is not None and batch.is_estimate)
         if (is_priced := (cost > 0) | ~is_unknown).any():
             yield rows if is_priced.all() else rows.select(is_priced)
