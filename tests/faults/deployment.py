@@ -6,7 +6,7 @@ FILE has the keys `admin_credentials` and `routers` of cluster.json; node_reques
 federation must have no firms, the models of `firms.LARGE_POOL`, and the first of --embedders. `rounds`, `routing`,
 `clients` and `closed-loop` run until SIGTERM; stop `rounds` last. On SIGUSR1, `rounds` removes a firm, replaces a
 token, retires a model and lowers a price. Send it SIGUSR2 before a restore of the store and again after the recovery.
-docs/guarantees.md has the procedure.
+README.md in this directory has the procedure.
 """
 
 import argparse
