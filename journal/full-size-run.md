@@ -69,3 +69,8 @@ So the first round takes 257 s against a limit of 11 s, and a round with 1% new 
 
 My guess before the run was that the coordinator would be idle, because it had taken 194 uploads a second in an earlier benchmark. That
 benchmark sent only the upload itself, to 24 workers. A real client also asks for the status, the change log and the table.
+
+## Second run
+
+The question: clients now wake within 0.2 s of each other, which made the coordinator's overload worse on one machine. Do the changes hold when 400
+real clients arrive together, and what bounds a round once a client reads only its new rows? The cluster has the same size.

@@ -44,6 +44,7 @@ def compile_kernels(directory):
     models = [model.name for model in world.model_specs]
     summarize_log = partial(fedrouter.summarize_log, models=models, embedder="default")
     summaries = [summarize_log(log, firm_id=log.name, state_directory=log.with_suffix(".state")) for log in logs]
+    summarize_log(world.get_firm(0).write_log(logs[0], 1), firm_id="0", state_directory=logs[0].with_suffix(".state"))
     create_blend(logs[0], fedrouter.build_table(summaries, world.model_specs), embedder="default")
     for load_kernel in SERVER_KERNELS:
         load_kernel()
