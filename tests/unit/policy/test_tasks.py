@@ -107,6 +107,12 @@ def test_table_matches_tags_by_name_if_the_list_has_changed():
     assert [set(table.route_batch(QUERIES, task=task).models) for task in TASKS[1:]] == [{"b"}, {"c"}]
 
 
+def test_list_of_tasks_changes_no_array_that_an_untagged_request_uses():
+    arrays = get_table().data.arrays.remove_query_terms().get_mapping()
+    for name, array in build_table(get_summaries(), MODELS).data.arrays.get_mapping().items():
+        assert np.array_equal(array, arrays[name]), name
+
+
 def test_rows_that_were_routed_by_their_tags_neither_raise_a_model_nor_weaken_the_effects():
     ledgers, logs = [Ledger() for _ in range(FIRM_COUNT)], [create_log(firm) for firm in range(FIRM_COUNT)]
     table = build_table(list(map(summarize_rows, range(FIRM_COUNT), logs, ledgers)), MODELS, tasks=TASKS)

@@ -96,7 +96,8 @@ def stack_summaries(
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
         entries = np.frombuffer(bytearray().join(parts), PERIOD_SUM_DTYPE)
-        if len(tagged_cells := entries[entries["task"] > 0]):
+        tagged_cells = entries[entries["task"] > 0]
+        if any(summary.tasks for summary in batch):
             entries["task"] = 0
             entries = merge_entries(entries)
         return _convert_entries(entries, credits, token_costs, prices) | {"tagged_cells": tagged_cells}
