@@ -142,3 +142,23 @@ and one only in its chats. A fifth of their texts name it in lower case. These a
 | | Another firm's | 1.5 | 3.1 | 3.2 | 2.2 | 1.9 | 1.3 |
 
 Every generated log uses "subpoena" as a word. The second uploads held 990 and 1,081 more queries than the first.
+
+## The figures of release 0.4.0
+
+We planted matters in generated logs, and ran eight decoders on ten rounds of uploads and their differences. A cell is the percentage of cases in which the best
+decoder, or its inverse, scores a party above a similar word that the log lacks, with its one-sided 95% upper limit. Chance is 50, and without a filter a matter of 1,000 queries gives over 90.
+
+| `--scenario` | `--firms`, `--max-rows` | 1 query | 5 | 20 | 50 | 200 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| `default` | 192, 200,000 | 51.5 (53.3) | 52.3 (54.1) | 52.4 (54.3) | 51.5 (53.3) | 51.9 (53.7) | 51.7 (53.5) |
+| `feedback-unlabeled` | 160, 8,000 | 51.7 (53.9) | 51.6 (53.6) | 52.0 (54.1) | 51.3 (53.3) | 52.8 (54.8) | 53.1 (54.9) |
+| `shared-words`: parties named after the queries' everyday words and legal terms | 224, 8,000 | 52.0 (53.6) | 51.6 (53.1) | 51.6 (53.2) | 51.3 (53.1) | 51.9 (53.7) | 53.5 (55.1) |
+
+For places and facts, every limit is below 53. By default, blind decoding outputs 18% to 20% of the parties, and 18% of the words that no query has. Real legal text is untested.
+
+| Measurement | Result | `python -m benchmarks.privacy.` |
+|---|---|---|
+| The table above | | `disclosure OUTPUT` |
+| Regret x 1,000 on generated text, for 100 firms | 43.8, against 50.9 without a filter | `regret --max-rows 5000 --seeds 301 302` |
+| RouterBench's score with the allowlist | -0.0003 with 10 firms, and -0.0002 with 60 | `routerbench DATA TEXTS` |
+| The share of a node's CPU time per text for the filter, the digest and the excerpt, on a shared Intel Xeon | 10% to 11% on legal queries, and 11% to 15% on RouterBench's | `rate TEXTS` |

@@ -61,3 +61,18 @@ The property test found no leak. It did find a crash when a ledger's first windo
 found the worse bug: after a reset, 21 empty clusters remained, 330 new queries spread over them at under 20 each, and the
 firm had nothing to release. A large rotation did the same. Now, if over a third of the queries wait in clusters below
 the floor, those clusters are merged in the same pass.
+
+## Why a series of uploads keeps the floors
+
+The ledger freezes disjoint groups and cells, and every transmitted value is a sum of whole ones.
+`tests/unit/client/test_release_privacy.py` searches all linear combinations of generated uploads for one that covers too few queries.
+
+| Attempt to isolate a query | Defense |
+|---|---|
+| The filter, the embedder or the table changes | A group is embedded again only for a new embedder or allowlist, with consent and noise. A cell's offsets are computed once |
+| Copies of one query fill a sum | They count once toward a floor, and have at most two votes. No group's mean is within cosine 0.99 of a member |
+| A row returns, rewritten | It is recognized or held |
+| Costs, scores or prices change | A corrected cell is retired, unless the change keeps the floor. No cell spans a known price change, and a later one scales all cells by one factor |
+| A ledger is lost or restored | The coordinator and the client's memory-backed storage hold its sequence number. With neither, a person must confirm it |
+| One row dominates a sum, or two models' sums differ by one prompt | A cost or an answer above 95% of its cell joins a larger one. Cells with input tokens hold the same queries or none in common, and no such prompt. Other dollar sums are rounded if two models' costs lie on a line. A cell that has sent dollars never sends tokens |
+| A floor is raised | Old groups and cells are merged until they meet it. Earlier uploads cannot be recalled |

@@ -67,3 +67,48 @@ microseconds for the sum, 2.2 for the tokens and 2.0 for the question rule.
 - Passing scratch arrays in, so that the kernels need no reference counting, took compilation from 7.4 to 3.9 CPU
   seconds. Later runs took 4 to 8. That is too long for a node's first decision, so until the kernels are ready the
   library and NumPy compute the same vector.
+
+## The figures of release 0.4.0
+
+### Routing quality
+
+The default, with its allowlist, routes as well as unfiltered all-MiniLM-L6-v2 on RouterBench (Hu et al., 2024). The score is the mean quality over a
+range of budgets, and mixing single models gives about 0.70.
+
+| Cooperative | Seeds | MiniLM | Default | Difference ± standard error |
+|---|---|---|---|---|
+| 10 firms of 500 rows | 100 | 0.7174 | 0.7206 | +0.0032 ± 0.0006 |
+| The paper's 10 firms | 30 | 0.7307 | 0.7317 | +0.0009 ± 0.0004 |
+| 60 firms of 6,500 rows | 8 | 0.7340 | 0.7348 | +0.0008 ± 0.0005 |
+
+The next table shows how much of the gain over mixing remains when held-out, model-written text surrounds each question,
+with the paper's 10 firms and 3 seeds.
+
+| Request | Logs hold plain questions | Logs hold the same form |
+|---|---|---|
+| A preamble of about 250 words, then the question after a blank line, a line break or a space | 94% to 100% | 92% to 100% |
+| A document of 20 pages, then the question | 98% to 99% | 95% to 99% |
+| The question, then a document of 20 pages | 95% to 99% | 95% to 100% |
+| The question, an answer and a follow-up | 100% | 100% |
+
+Both tables need RouterBench's data, which is not part of this project:
+
+```sh
+python -m benchmarks.embedders.quality routerbench.npz routerbench_text.parquet cooperatives
+python -m benchmarks.embedders.quality routerbench.npz routerbench_text.parquet prompts
+```
+
+### Speed
+
+These are CPU microseconds per text for the default, as the median and range of five runs. They come from
+`taskset -c 0-3 python -m benchmarks.embedders.speed routerbench_text.parquet`, on one vCPU of a shared
+AMD EPYC (Zen 5).
+
+| Text | One at a time | In batches of 32 | The same without the filter | `tokenizers` library, tokenization alone |
+|---|---|---|---|---|
+| Questions of 574 characters | 28 (20 to 35) | 9.9 (9.4 to 10.1) | 8.3 (8.3 to 8.4) | 268 (246 to 295) |
+| A question after 250 words | 47 (44 to 51) | 34 (32 to 37) | 26 (24 to 29) | 856 (815 to 1,008) |
+| A question after 150 KB | 117 (115 to 121) | 107 (97 to 111) | 78 (76 to 80) | 70,800 (68,800 to 78,800) |
+
+The first use on a machine compiles the kernels for several seconds. A routing node does that in the background, and
+meanwhile computes the same vectors more slowly.
