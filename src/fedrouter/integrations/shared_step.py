@@ -30,7 +30,8 @@ class SharedStep(Generic[ItemT]):
         loop = asyncio.get_running_loop()
         if (group := self._groups_by_loop.get(loop)) is None:
             group = self._groups_by_loop[loop] = {}
-            self._tasks.add(loop.create_task(self._run_group(loop, group), context=contextvars.Context()))
+            step = self._run_group(loop, group, time.monotonic() + _MAX_FILL_SECONDS)
+            self._tasks.add(loop.create_task(step, context=contextvars.Context()))
         group[future := loop.create_future()] = item
         return future
 
@@ -40,14 +41,14 @@ class SharedStep(Generic[ItemT]):
     def is_active(self) -> bool:
         return bool(self._tasks)
 
-    async def _run_group(self, loop: asyncio.AbstractEventLoop, group: Group[ItemT]) -> None:
-        idle_count, deadline = 0, time.monotonic() + _MAX_FILL_SECONDS
+    async def _run_group(self, loop: asyncio.AbstractEventLoop, group: Group[ItemT], deadline: float) -> None:
+        idle_count = 0
         try:
             while idle_count < _MAX_IDLE_ITERATION_COUNT and (size := len(group)) < _FULL_GROUP_SIZE:
-                await asyncio.sleep(0)
-                idle_count = idle_count + 1 if len(group) == size else 0
                 if time.monotonic() > deadline:
                     break
+                await asyncio.sleep(0)
+                idle_count = idle_count + 1 if len(group) == size else 0
         finally:
             del self._groups_by_loop[loop]
         try:

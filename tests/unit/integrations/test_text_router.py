@@ -399,10 +399,15 @@ def test_concurrent_requests_get_their_own_embeddings_when_the_first_is_cancelle
     """The cancellation falls before the group's decision, or into the wait for its records."""
 
     async def start_concurrently():
+        async def flush_after_cancellation(decisions):
+            await cancellation.wait()
+
+        cancellation, text_router.node.flush_decisions_async = asyncio.Event(), flush_after_cancellation
         requests, tasks = start_attempts(text_router, texts)
         for _ in range(iteration_count):
             await asyncio.sleep(0)
         assert tasks[0].cancel()
+        cancellation.set()
         for request, attempt in zip(requests[1:], await asyncio.gather(*tasks[1:]), strict=True):
             request.end_attempt(attempt, may_be_billed=False)
         return [(request.query.embedding.tolist(), request.query.text_record) for request in requests[1:]]
