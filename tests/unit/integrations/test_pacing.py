@@ -28,4 +28,4 @@ def test_loop_sleeps_for_the_rest_of_a_period(stream_count, has_urgent_work, wor
             clock.monotonic.side_effect = (1000 + index * work_seconds for index in range(10**6))
         asyncio.run(run_periods())
     seconds = [call.args[0] for call in clock.sleep.call_args_list]
-    assert any(seconds) == is_paced and max(seconds, default=0) < 0.0101
+    assert any(seconds) == is_paced and max(seconds, default=0) < 0.0051

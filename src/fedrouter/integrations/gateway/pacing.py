@@ -6,7 +6,7 @@ from collections.abc import Callable
 
 # With fewer streams, a period would hold too few events to gain anything.
 MIN_STREAM_COUNT = 64
-_PERIOD_SECONDS = 0.01
+_PERIOD_SECONDS = 0.005
 _MIN_RUN_SECONDS = 0.001
 
 
