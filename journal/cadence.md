@@ -81,4 +81,5 @@ instead of 7%, and 57% a round later. A firm has under three such grades a day, 
 With 24 firms and rounds of three weeks (seed 311), the move went from 51% to 132%, and in `confounded` from 60% to 97%.
 
 At first the new comparison also applied doubtful gains. One unchanged `confounded` year then had 3.5% more regret, so now it must reach the threshold. The figures above are from before that.
+After it, seed 303 made 101% of the move, and had its report after one round.
 Applying the tolerance to spans with a recorded change made its size 0.06 too large.

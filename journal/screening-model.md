@@ -47,6 +47,12 @@ A fit takes 0.11 CPU seconds with 400 firms and 14 models each, once or twice pe
 
 The mixture cannot choose between two sources that overstate and four with a discount. The losses per source and the list price still do that.
 
+## Results
+
+On seed 302 and three families, none of 162 cases with one or two false firms raised the others' regret by over 25% against their absence. The earlier rules had
+8 of 540 on seed 305, which is another sample; on seed 1, before the last two corrections of costs, both had 1 of the same 81. Truthful firms were flagged 4 times, against once in that larger sample, and we did
+not find out in which scenarios. In 56 rounds of the year's benchmark (seed 306), no firm was flagged, no change was reported falsely and no round was held.
+
 ## What we meant to delete, and kept
 
 | Rule | Why it stays |

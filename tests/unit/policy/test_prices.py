@@ -33,6 +33,17 @@ def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows)
         assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prompt's share of a cost is assumed to be half")
+def test_cost_follows_the_length_without_list_prices():
+    class UnlistedLoop(ClosedLoop):
+        def publish_table(self):
+            self.pool = [ModelSpec(model.name) for model in self.pool]
+            self.logs = [log.replace_columns(cost=log.input_tokens / 1e6, output_tokens=1) for log in self.logs]
+            return super().publish_table()
+
+    assert UnlistedLoop().table.estimate_models(None, 100)["first"].cost == pytest.approx(1e-4, rel=0.5)
+
+
 @pytest.mark.parametrize("format_version", [3, 4])
 def test_prompt_of_a_formerly_free_model_is_priced_in_every_table_with_input_costs(format_version):
     source = change_table(add_input_costs(create_table_data()), format_version=format_version)
