@@ -54,3 +54,13 @@ On generated legal text, with equal matches, a record takes 2.6 µs in place of 
 - A record without a label of the erased kind may be unattributed. Only the ledger's signatures can tell, and they depend on its origin, so no index in the store can.
 - A chunk is read and rewritten whole. It holds a second of one process's decisions, up to 4,096. The benchmark fills the store as fast as it can, which is the worst case.
 - A node scans its own audit log, which `--audit-size-mib` bounds, and a lone node its feedback files.
+
+## The duration in release 0.4.0
+
+In a firm store, an erasure reads the erased records, those without a label of the erased kind, and the audit records that were uploaded in the same second as either. Each node also
+scans its own files. `python -m benchmarks.privacy.erasure` took these times on a busy 32-core AMD EPYC:
+
+| Decisions in the store | A matter of 1,000 decisions | One decision |
+|---|---|---|
+| 100,000 | 6 to 7 s | 5 s |
+| 1,000,000 | 10 to 11 s | 8 s |

@@ -83,3 +83,15 @@ The plan was to delete the copies in `/dev/shm` too. Each exists for a history i
 | Ledger checkpoint | The state directory and the coordinator are both restored | The store is restored too |
 | `keys.json`, in the data directory | `firm.sqlite` alone is restored, and lacks a revocation | A restart while the store is down |
 | A lone node's table, blocks, audit log and grades as files | SQLite on the same disk proves nothing more, and doubles each write | They are the local log from which the store is filled |
+
+## The cost in release 0.4.0
+
+A decision makes no call to the store. `python -m benchmarks.routing.firm_store` measures a node with one worker and a PostgreSQL on loopback, on a
+32-core virtual machine under other load, in three runs of 10 s:
+
+| Decisions a second, in batches | Cores without the store | With it | Oldest record that the store lacked |
+|---|---|---|---|
+| 300 | 0.06 to 0.07 | 0.09 | 1.1 s |
+| 30,000 | 0.16 | 0.23 to 0.24 | 1.9 s |
+
+`router block` took 2.5 s. `audit replay` reads every stored record, and took 6.5 s for 909,000. Erasures use indexes.

@@ -139,3 +139,33 @@ Three weaknesses of the benchmark remain.
   firms' regret by 5% to 9%, and ten rounds lowered everyone's by 23%. The same world gave a truly better cheap model
   only 42% of a new region. On the tuning seed, trial regions in this family were merged into others or flagged as
   unfamiliar, which led to the search in `small-topics.md`.
+
+## The default world
+
+| Part | Model |
+|---|---|
+| Firms | Log sizes are log-uniform. Nine firms in ten tried 3 to 6 models and the rest 7 to 11, with a strong bias toward popular models. Each firm's grader adds an offset with a standard deviation of 0.05. |
+| Topics | 24 practice areas of 16 topics. Area popularity follows Zipf's law, and each firm specializes in a few. |
+| Embeddings | Area center + topic center + 12 latent factors + noise, normalized. |
+| Quality | Logistic in the model's skill, its affinity for the area and the topic, and the query's difficulty. Three latent factors vary it within a topic. A logged score is a beta variate with a standard deviation of up to 0.29. |
+| Cost | Price x topic length x one latent factor, with log-normal noise. Prices run from 0.0005 to 0.03 USD per query. |
+| Fifteenth model | The price of the fifth cheapest model and about the skill of the tenth. No log contains it. |
+
+## Large pools
+
+`create_world(..., model_count=100)` and `LegalWorld(..., model_count=100)` draw 6 to 512 models in families, each with versions and up
+to three levels of effort. 60% of the variance of a model's strengths comes from its family, and 30% from its version. Firms try
+popular families and recent versions more often. `world.catalog.list_specs(True)` states each family and effort.
+
+## The baselines in detail
+
+Every baseline's hyperparameters are chosen with the ground truth of the test queries, which favors the baseline.
+Baselines know the price changes and have no privacy floor.
+
+| Baseline | Method |
+|---|---|
+| Oracle | The best model for each query. It sees the latent factors without noise, so no router reaches a regret of 0. |
+| Best single model | One model per cost weight for the whole cooperative. |
+| Local routers | For each firm, the best of shrunk k-means, ridge regression and their blends, fitted to its own log in bounded memory. |
+| Published method | Askin et al., "Federate the Router" (arXiv 2601.22318): k-means over the firms' centroids, then means per region in a second pass. The region count K doubles or halves until regret stops falling, from 8 to 8,192. |
+| Pooled ridge | The estimators of the local routers, fitted to the raw logs of all firms together. It is in `benchmarks/`. |

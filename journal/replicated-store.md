@@ -126,3 +126,38 @@ A pause costs more than a kill, because each request to the paused machine waits
 `python -m benchmarks.replication.random_faults --seed S --episodes 8` for seeds 1 to 4 ran 192 overlapping steps
 (kills, pauses, restarts, and one old or empty disk per episode). All 32 episodes recovered unattended, at most 21.2 s
 after the last process was back, and none of 30,415 acknowledged commits was lost.
+
+## The figures of release 0.4.0
+
+All three nodes and the writer share 2 cores and one disk of a busy AMD EPYC virtual machine, with PostgreSQL 15 and TLS.
+The times are those of the store; guarantees has those of whole uploads.
+
+`python -m benchmarks.replication.failover`, two runs of 3 trials, with commits of 300 KB:
+
+| Fault | Time without acknowledgements | From restart to three votes |
+|---|---|---|
+| Primary's machine killed | 11.9 to 15.2 s | 5.6 to 7.2 s |
+| Primary's machine paused | 13.9 to 16.4 s | 5.0 to 7.3 s |
+| Primary's machine restarted at once | 4.3 to 6.1 s | 8.2 to 12.2 s |
+| Standby's machine killed | 0.2 to 0.3 s | 5.4 to 6.7 s |
+| All machines killed and started | 12.8 to 16.3 s | 13.7 to 16.3 s |
+
+16 writers commit 91 to 126 times per second, with a p99 of 0.30 to 0.38 s.
+
+`unshare --net python -m benchmarks.replication.partitions`, as root, 3 trials. Each partition lasts 20 s, and a crashed
+machine starts again after 3 s. Nothing can commit while all nodes are apart.
+
+| Fault | Longest time without acknowledgements | Of that, after the last repair |
+|---|---|---|
+| Primary cut off | 13.0 to 13.3 s | none |
+| All three apart | 22.2 to 23.1 s | 2.2 to 3.0 s |
+| Primary cut off, and all apart 9 s later | 22.2 to 22.9 s | 2.2 to 2.8 s |
+| All apart, then a standby crashes | 32.7 to 33.6 s | 9.1 to 9.6 s |
+| All apart, then the candidate crashes during its promotion | 22.1 to 33.7 s | 3.6 to 8.5 s |
+
+`python -m benchmarks.replication.random_faults` overlaps random kills, pauses and one old or empty disk, and
+`python -m benchmarks.replication.rolling_upgrade PATH/src` upgrades a running cluster from the checkout at `PATH`. Both
+fail if an acknowledged commit is lost.
+
+`python -m tests.election_model.search FAULT` checks the supervisors' rules on every state of a model of three nodes.
+The journal describes the model and its bounds.

@@ -106,3 +106,26 @@ Centers with 5 bits instead of 7 saved 8% of a table of 400 firms, but moved eac
 A paused coordinator adds 3.5 s to a new table, of which 3.3 s follow from having two uplinks instead of three.
 
 When all nodes reconnect, uploads on their coordinators wait up to 1.6 s. A handshake took 2.5 to 3.5 ms of the server's CPU time, and a poll about 0.3 ms. Turning off session tickets changed nothing. The cause is the machines' OpenSSL 3.0 configuration, which prefers P-384; with P-256 a handshake took 0.45 ms. The coordinator does not set the curve, because that would override the operator's policy, including post-quantum groups. With 4 workers, the median upload on a new connection took 1.8 s, and with 8 under 0.2 s. A server cannot tell an upload from a poll before the handshake, so only a separate listener removes the wait. A coordinator that no node uses showed that.
+
+## The protocol of release 0.4.0
+
+#### Polls
+
+`served_table` is the version, digest and signature of the node's table. A poll waits for at most 55 s. `node` has the node's ID, the digest of its change log and its blocked models. If it says `is_starting`, the reply reflects the store at a time after the request arrived. A JSON reply has any of these fields:
+
+| Field | What the node does |
+|---|---|
+| `delta` | Rebuilds the new table from its own and the given pool, and verifies the signature. If that fails, it asks for the whole table |
+| `changes` | Appends them to its change log |
+| `blocks` | Merges them into its blocked models |
+| `needs_changes`, `needs_table` | Sends what a restored store has lost |
+
+A node also sends the header `fedrouter-node`, which is read even if its token is refused: at most 2 KiB of base64 JSON, with its `node_id` and its latest signed `table` proof or `change`.
+
+While a poll waits, the coordinator sends a newline every second. A node that hears nothing for 1.8 s also asks the next coordinator, so a reverse proxy should not buffer replies. That stream has the media type `application/x-fedrouter-poll`. It ends with a JSON reply, which may be empty, or with a table that `fedrouter.formats.table_compression` has compressed. `--table-mbit-s` limits the rate of these tables.
+
+#### Signatures and the change log
+
+`public_key` in a credential is the federation's first key. After a rotation, each signature is followed by the chain of successor keys, each signed by the one before it. A table keeps that chain in its header.
+
+The change log has one signed entry for each command, with its version, its operator's name and its time; `fedrouter.formats.commands` defines them. The pool, the settings and the members are the result of all commands in version order. Only operators receive the entries whose key starts with `member`, and the coordinator adopts those and URLs from nobody else.

@@ -84,3 +84,49 @@ simulator had hidden: exploration cost 2.0 thousandths, and a model without traf
 rounds. With bonuses per region and model, on three new seeds, exploration costs 0.6 to 0.9 and that model takes three to six
 rounds. Feedback still does not improve an unchanged world there. Single tables vary by about 2 thousandths, and the pooled
 ridge, whose settings are chosen on the test queries, leads by 0.8 to 3.6. The cause of that variation was not found.
+
+## The method, the events and the baselines
+
+`python -m benchmarks.year` runs 16 rounds through the Python API with default settings. In each round, every firm
+summarizes its log, the table is built, and the firm blends it, routes a tenth as many new queries as its first log held,
+and grades the answers. Learning has the results.
+
+Firms route with a `cost_weight` of 3, 10 or 30. Models have list prices, and about half of a query's cost is for its
+input. Prompt lengths are log-normal, with a standard deviation of 1.2 between queries and 0.5 between firms, and the
+embedding does not show them. Regret includes exploration. `--events` selects what happens:
+
+| Event | From round 4 |
+|---|---|
+| `unchanged` | Nothing changes. |
+| `worse`, `worse-in-area` | The most used model loses 1 logit, everywhere or in the busiest practice area. |
+| `better`, `better-in-area` | A model with about 1% of the traffic gains 1 logit. |
+| `good-model`, `poor-model` | The fifteenth model joins, as it is or 2 logits weaker. |
+| `prices` | The most used model's price triples, and that of a more expensive one falls to a third. |
+| `new-topics` | 30% of every firm's traffic moves to three practice areas that no log held. |
+
+| Event | For the whole year |
+|---|---|
+| `expiry` | A log keeps the rows of 6 rounds, so only routed rows are left from round 7. |
+| `overrated` | The firms that tried the least tried model add 0.3 to its scores. |
+| `firms-differ`, `groups-differ` | Each firm, or each of four groups, has its own preference for each model (0.5 logits). |
+| `few-grades`, `one-percent-graded`, `third-ungraded` | Only 5% or 1% of the answers are graded, or a third of the firms grade none. |
+| `no-token-counts` | Neither logs nor requests give lengths. |
+
+`--baselines` adds three routers, or those named from `own`, `pooled` and `bandit`. All know the prompt lengths and list prices, and are tuned with the ground truth.
+
+| Baseline | Method |
+|---|---|
+| Own router | The local router above, fitted again in each round to the firm's log, including the rows that fedrouter routed. |
+| Pooled ridge | The same estimators with 512 clusters, on all firms' raw logs. |
+| Bandit | Our implementation of ParetoBandit's method (arXiv 2604.00136), one per firm: LinUCB on 25 principal components with forgetting. It starts from the firm's first log, routes its own traffic, and learns 20 times per round. Of 36 settings, the five that do best in 12 firms run in all, and the best of those counts. |
+
+`python -m benchmarks.year.bandit_package --seeds 301 302 303` compares that bandit with the `paretobandit` package, which is
+in the `benchmark` dependency group. With 24 firms, the tuned package has 1.01 (0.98 to 1.04) times its regret.
+
+The logs of a year take 0.7 GB at the default size, and would take 460 GB with 400 firms at full size.
+`python -m benchmarks.year.streamed` runs the same loop without log files or baselines. At full size, it needs about
+73 GB in `TMPDIR` for the ledgers, and three hours of one AMD EPYC core.
+
+In one such year (`--event better --seed 301`), the logs grew from 174 to 436 million rows. Regret was 0.0019 in round 1,
+0.0111 in the round of the improvement, and at most 0.0021 from round 6 on. By round 6, traffic had made 95% of the ideal
+move. No unchanged model was reported, and the expected cost was within 0.4% in every tenth of the prompt lengths.
