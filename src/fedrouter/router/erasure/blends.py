@@ -2,12 +2,14 @@
 
 import contextlib
 import glob
+from collections.abc import Callable, Iterator
 from dataclasses import dataclass
 from pathlib import Path
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.errors import InvalidInputError
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, StoreMatches
 from fedrouter.formats.files import BLEND_FILE_NAME, lock_directory, sync_directory, write_file_atomically
 from fedrouter.formats.migrations.label_pairs import MULTIPLE_LABELS_HASH, find_label_pairs
@@ -96,8 +98,9 @@ class BlendStore:
         return StoreMatches(len(self.find_copies(entry)) + bool(self._erase_own_rows(entry, dry_run=True)))
 
     def find_copies(self, entry: ErasureEntry) -> list[Path]:
-        paths = (path for path in self._list_copies() if not is_blend_damaged(path))
-        return [path for path in paths if erase_blend_rows(path, entry, self._filter, dry_run=True)]
+        return self._select_copies(
+            lambda path: not is_blend_damaged(path) and erase_blend_rows(path, entry, self._filter, dry_run=True) > 0
+        )
 
     def redact_records(self, entry: ErasureEntry) -> int:
         own_count = bool(self._erase_own_rows(entry, dry_run=False))
@@ -105,15 +108,21 @@ class BlendStore:
         if directory.is_dir():
             save_blended_tables(self._data_directory, {path.stem for path in paths})
             for path in paths:
-                write_file_atomically(path, b"", template=path)
+                with _ignore_deleted_copy(path):
+                    write_file_atomically(path, b"", template=path)
             # A damaged copy may hold any row. The node stores a missing one again if it still serves that blend.
-            for path in filter(is_blend_damaged, self._list_copies()):
+            for path in self._select_copies(is_blend_damaged):
                 path.unlink(missing_ok=True)
             delete_partial_files(directory, "")
         return len(paths) + own_count
 
-    def _list_copies(self) -> list[Path]:
-        return [path for path in (self._data_directory / "blends").glob("*.blend") if path.stat().st_size]
+    def _select_copies(self, is_selected: Callable[[Path], bool]) -> list[Path]:
+        paths = []
+        for path in (self._data_directory / "blends").glob("*.blend"):
+            with _ignore_deleted_copy(path):
+                if path.stat().st_size and is_selected(path):
+                    paths.append(path)
+        return paths
 
     def _erase_own_rows(self, entry: ErasureEntry, dry_run: bool) -> int:
         if (path := self._data_directory / BLEND_FILE_NAME).exists():
@@ -122,6 +131,16 @@ class BlendStore:
             with lock_directory(self._data_directory):  # Waits for a download from the firm store.
                 delete_partial_files(self._data_directory, BLEND_FILE_NAME)
         return 0
+
+
+@contextlib.contextmanager
+def _ignore_deleted_copy(path: Path) -> Iterator[None]:
+    """A running node deletes its oldest copy when it loads a new blend, such as the one that an erasure writes."""
+    try:
+        yield
+    except (FileNotFoundError, InvalidInputError):
+        if path.exists():
+            raise
 
 
 def delete_partial_files(directory: Path, name: str) -> None:
