@@ -388,4 +388,4 @@ def test_current_rules_give_the_recorded_table():
     assert arrays.quality_margins.any()
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "424677e646919001"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "5493e6c93a018899"

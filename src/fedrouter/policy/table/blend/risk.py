@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from fedrouter.numerics.arrays import Floats
+from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.linear_systems import multiply_matrices, sum_pairwise
 from fedrouter.policy.table.blend.posterior import Posterior
 from fedrouter.policy.table.blend.traffic import Traffic
@@ -18,6 +18,8 @@ from fedrouter.policy.table.reference import apply_cost_link
 # The margins maximize the utility less this multiple of the probability of a negative lead. Feedback ends a loss, and a
 # margin delays that, so the multiple is lower while grades are scarce.
 _LOSS_PENALTY = 5.0
+# It applies to the risk from untried models. Among the others, deferring to one own router soon loses to the next.
+_MIN_LOSS_PENALTY = 0.3
 # An own router can choose a model from the first row count on. At the second, it knows half of how that model's quality
 # depends on the query.
 _MIN_ROW_COUNT, _HALF_KNOWN_ROW_COUNT = 10, 100
@@ -42,13 +44,16 @@ def compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Floats
         [],
         _LOSS_PENALTY / math.sqrt(1 + _discount_ample_grades(period_row_count, period_row_count)),
     )
+    untried_variances = posterior.covariance.diagonal() * ~_select_tried_models(posterior)
     for step in range(_STEP_COUNT):
         utilities, gradients = traffic.evaluate_choices(traffic.bounds - traffic.slopes * margins)
         differences = (gradients - own_gradients).reshape(-1, len(margins))
         risks = multiply_matrices(differences, posterior.covariance)
         variances = np.maximum(sum_pairwise(risks * differences), 0) + 1e-10
         leads = np.maximum(utilities - own_utilities, 1e-6).ravel()
-        densities = 0.4 * loss_penalty / apply_cost_link((leads * leads / variances / 2).astype(np.float32))
+        untried_shares = np.minimum(sum_pairwise(differences * differences * untried_variances) / variances, 1)
+        penalties = np.maximum(loss_penalty * untried_shares, _MIN_LOSS_PENALTY)
+        densities = 0.4 * penalties / apply_cost_link((leads * leads / variances / 2).astype(np.float32))
         shares = sum_pairwise(gradients.T) / max(float(sum_pairwise(gradients.ravel())), 1e-12)
         offsets = _discount_ample_grades(bonuses, period_row_count * shares)
         # The normal tail, from its density.
@@ -66,10 +71,13 @@ def _discount_ample_grades(values: Any, grade_counts: Any) -> Any:
     return values / (1 + np.square(grade_counts / _AMPLE_GRADE_COUNT))
 
 
+def _select_tried_models(posterior: Posterior) -> Array:
+    return np.asarray(posterior.row_counts >= min(_MIN_ROW_COUNT, posterior.row_counts.max()))
+
+
 def _estimate_own_utilities(posterior: Posterior, traffic: Traffic) -> Floats:
     """Return [2, W, n, M]: what two own routers expect. One has the posterior's levels, and one the mean scores."""
-    counts = posterior.row_counts
-    is_tried = counts >= min(_MIN_ROW_COUNT, counts.max())
+    counts, is_tried = posterior.row_counts, _select_tried_models(posterior)
     means, slopes = (sum_pairwise(values.T) / len(values) for values in (traffic.quality, traffic.slopes))
     variations = traffic.quality - means
     variations -= sum_pairwise(variations[:, is_tried])[:, None] / np.count_nonzero(is_tried)
