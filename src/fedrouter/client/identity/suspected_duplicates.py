@@ -196,9 +196,9 @@ def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: 
     # The previous row of the same model has the same default cost.
     rows = rows[np.argsort(models[rows], kind="stable")]
     for index, values in enumerate(value_keys):
-        old_pairs = extend_keys(keys[is_old], values[is_old])
+        is_old_pair = create_key_filter(extend_keys(keys[is_old], values[is_old]))
         is_match, is_chance_match = (
-            np.isin(extend_keys(keys[rows], values[value_rows]), old_pairs) for value_rows in (rows, np.roll(rows, 1))
+            is_old_pair(extend_keys(keys[rows], values[value_rows])) for value_rows in (rows, np.roll(rows, 1))
         )
         # In a sorted log, a neighbor has the same values too. The keys 0 and 3 hold both values.
         if exceeds_chance(is_match, float(is_chance_match.mean())) or (index % 3 == 0 and is_match.all()):

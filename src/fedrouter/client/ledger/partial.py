@@ -90,7 +90,7 @@ class PartialLedger(Ledger):
             self.loaded[name] = self._read_records(name, indices[name])
         for name in IDENTIFIER_NAMES:
             # The pass removes equal identifiers, which must not move the loaded ones.
-            positions = np.sort(np.unique(self.loaded[name], return_index=True)[1])
+            positions = _find_first_identifiers(self.loaded[name])
             indices[name], self.loaded[name] = indices[name][positions], self.loaded[name][positions]
         for name, fields in _REFERENCES.items():
             for field, target in fields.items():
@@ -281,12 +281,22 @@ def _write_totals(stored: StoredArrays, ledger: Ledger, list_stored_indices: Cal
         stored.replace_array(f"open.{name}", list_stored_indices(name)[mask].astype(np.int64))
 
 
+def _find_first_identifiers(identifiers: Array) -> Array:
+    """Return the ascending index of each distinct record's first copy. `np.unique` compares records slowly."""
+    order = np.lexsort((identifiers["query"], identifiers["hash"]))
+    records, is_first = identifiers[order], np.ones(len(order), np.bool_)
+    is_first[1:] = records[1:] != records[:-1]
+    return np.sort(order[is_first])
+
+
 def _read_patches(
     stored: StoredArrays, name: str, template: Array, indices: Array | None = None
 ) -> tuple[Array, Array]:
     """Return the ascending indices of the patched records, or of those among `indices`, and their latest patches."""
     patch_indices = stored.read_array(f"{name}.patch_indices", _INDICES)
-    candidates = np.arange(len(patch_indices)) if indices is None else np.flatnonzero(np.isin(patch_indices, indices))
+    candidates = np.arange(len(patch_indices))
+    if indices is not None:
+        candidates = candidates[np.isin(patch_indices, indices, kind="table")]
     found_indices, positions = _find_latest_patches(patch_indices[candidates])
     patches = stored.read_entries(f"{name}.patches", template, np.sort(candidates[positions]))
     return found_indices, patches[np.argsort(np.argsort(positions))]

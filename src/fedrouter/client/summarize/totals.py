@@ -111,7 +111,7 @@ def _find_related_queries(
         yield ledger.find_queries("signatures", search.create_neighbor_filter())
     keys_by_name = {"query_ids": id_hashes, "text_digests": [key_text_digests(ledger, np.concatenate(digests))]}
     for name, parts in (keys_by_name | {"row_times": times}).items():
-        if len(keys := np.setdiff1d(np.concatenate(parts), np.zeros(1, np.uint64))):
+        if len(keys := np.concatenate([part[part != 0] for part in parts])):
             yield ledger.find_queries(name, partial(_has_key, create_key_filter(keys)))
     keys = keys[keys <= ledger.totals.header.max_time_ms + 1]
     if len(keys) and ledger.header.row_identity in (None, "timestamp"):
