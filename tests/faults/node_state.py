@@ -8,7 +8,7 @@ from io import FileIO
 import numpy as np
 
 from fedrouter.errors import FedRouterError, NotFoundError
-from fedrouter.policy.table.blend import apply_blend, load_blend
+from fedrouter.policy.table.blend import Blend, apply_blend, load_blend
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, FLAG_UNFAMILIAR, NO_MODEL
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -49,12 +49,8 @@ def record_node_state(node_name, data_directories, history, writer):
             raise ErasedBlendError(f"{path} is empty")
         if path.exists():
             return RoutingTable(apply_blend(tables[version][0], load_blend(path)))
-        # The node has replaced an old blend by the tables that it gave, so this one must exist.
-        table = load_table_file(get_blended_table_path(directory, (version, blend_digest, audit_format_version)))
-        has_regions = np.array_equal(table.data.arrays.region_vectors, tables[version][0].arrays.region_vectors)
-        if (table.version, table.blend_digest, has_regions) != (version, blend_digest, True):
-            raise NotFoundError(f"the stored table is not version={version} with blend_digest={blend_digest}")
-        return table
+        key = version, blend_digest, audit_format_version
+        return verify_blended_table(directory, key, tables[version][0], history.contents)
 
     for index, directory in enumerate(data_directories):
         report = replay_log(directory, partial(load_table, directory))
@@ -75,6 +71,17 @@ def record_node_state(node_name, data_directories, history, writer):
         with (writer.directory / "audit_records" / f"{node_name}.{index}").open("wb") as file:
             for records in _read_audit_log(directory, find_queries, tables, history.setup.models):
                 records.tofile(file)
+
+
+def verify_blended_table(directory, key, table_data, contents):
+    """Return the table that has replaced an old blend. It must follow from `table_data` and the blend in `contents`."""
+    version, blend_digest, _ = key
+    if blend_digest not in contents:
+        raise NotFoundError(f"the history has no blend with blend_digest={blend_digest}")
+    table = RoutingTable(apply_blend(table_data, Blend.from_bytes(contents[blend_digest])))
+    if load_table_file(get_blended_table_path(directory, key)).to_bytes() != table.to_bytes():
+        raise NotFoundError(f"the stored table is not version={version} with blend_digest={blend_digest}")
+    return table
 
 
 def _read_usage(directory):
