@@ -18,4 +18,4 @@ A command with both query IDs and a label still compares both fields with all it
 
 A prefix such as `client-102` makes a label longer than 8 bytes, which avoids the fault.
 
-**Tests.** `test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash`. Release 0.4.0 has typed digests, and what remains for older rows is [inherent](privacy-limits.md#untyped-digests-of-release-03).
+**Tests.** `test_erasure_of_a_client_keeps_the_records_of_a_matter_with_the_same_hash`. Release 0.4.0 has typed digests, and what remains for older rows is [partly inherent](privacy-limits.md#second-opinion).

@@ -12,7 +12,7 @@ on regret was not measured. Members of released clusters are unaffected.
 
 ## Open
 
-The first is [inherent](privacy-limits.md#a-crafted-table). [Token sums](token-sums.md) later closed the other two.
+The first is an expected failure, and [not inherent](privacy-limits.md#second-opinion). [Token sums](token-sums.md) later closed the other two.
 [Extreme costs](bug-extreme-cost-dominates-sum.md) are fixed.
 
 **A crafted table shows whether a known query is in a sum.** Any two sets of queries are linked by a chain of single replacements. So if no

@@ -39,3 +39,7 @@ A model that did not write these arguments accepts two of these cases. They stan
 | Both rows on prices | No | The operator knows the list price, and the logs' writers knew the tokens |
 | A hard subject | No | The client has each row's score and embedding, so it can see the split. The summary loses it, which is a choice of the format |
 | Inverted new rows | No | A flag asks the operator to look, and is reversible. That is also right if every model has changed from q to 1 - q |
+
+With the screening model, two tests of prices without a list price were rewritten to expect the higher, provisional price: tripled costs from two of six sources, and a discount
+that a model's sources have only on another model. A further model refused that for the same reason as above. The operator knows the price, and a provisional mark is a
+warning, not a right answer. Both are expected failures again, beside the tests of the safe side.

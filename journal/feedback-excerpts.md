@@ -105,7 +105,7 @@ A model that did not write this design looked for leaks. Its tests are in `tests
 
 The three leaks are known issues. Leaving the excerpt and the digest out of the ID, for the audit log alone, would close the second, at the price of grades that outlive their audit record.
 
-Files now expire on a joined node. [A later entry](privacy-limits.md) shows the ID's leak to be inherent, and the digest's stays open. These options were considered for the others, and none was built:
+Files now expire on a joined node. [A later entry](privacy-limits.md) shows the ID's leak to be inherent without a firm store, and the digest's stays open. These options were considered for the others, and none was built:
 
 | Leak | Option | Obstacle |
 |---|---|---|

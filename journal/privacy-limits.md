@@ -1,6 +1,6 @@
 # Which remaining leaks are inherent
 
-A limit is inherent if a process sees the same bytes in two histories that need different answers. Three are, and stand in `docs/guarantees.md`. Three others are not, and stay known issues.
+A limit is inherent if a process sees the same bytes in two histories that need different answers. We claimed that for three leaks, and a [second opinion](#second-opinion) accepts parts of two. Three others are not inherent, and stay known issues.
 
 ## A stored decision ID decrypts after an erasure
 
@@ -57,3 +57,15 @@ each unlabeled text a second time with its names. Withholding every unlabeled gr
 
 **Copies at cosine 0.99.** They are at 0.98 to each other, and `test_distinct_queries_of_compact_topics_fill_cells` requires that distinct queries at 0.975 fill cells without a `query_id`. A hold could ask the firm, but
 it would have to hold every compact topic of such a log. Widening the limit for copies instead [takes votes for good](bug-noisy-copies-fill-a-cell.md).
+
+## Second opinion
+
+A model that did not write these arguments judged them. What it accepts stands in `docs/guarantees.md`, and the rest has its expected failure again.
+
+| Case | Inherent | Reason |
+|---|---|---|
+| A stored ID, on nodes that share a secret and have no store | Yes | The replacement node has the same secret and ID in both histories, and nothing else |
+| A stored ID, with a firm store or one `Router` with a random key | No | The store or the data directory that holds the key also holds the erasure, so the histories differ. The key tree above is costly, not impossible. Backups limit every erasure, and do not excuse the live key. This was the setup of the removed test |
+| Untyped digests of rows that have had both kinds of label, or whose kinds are unknown | Yes | The ledgers and the logs are equal, and withholding is the safe side |
+| Untyped digests of rows that never had the erased kind | No | Since ledger format 3, `label_kinds` records the kinds. Release 0.3.4 clears a bit only in the pass after an erasure of that kind, which `passes_since_erasure` records. Without one, a clear bit is proof. The removed test's rows had no matter and no erasure, and its replacement gave them a matter |
+| A crafted table | No | The bytes are equal, but the histories do not need different answers. A noisy or withheld offset is right in both and only costs regret, as the limit on a member's offset already does in the honest one. The client leaks in both, which is not the safe side. Declining noise is a defensible trade-off, and so a known issue |

@@ -19,8 +19,20 @@ def mark_known_leak(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
+@mark_known_leak("an offset must depend on the members' predictions, and no noise is added")
+def test_crafted_table_does_not_show_whether_a_known_query_is_in_a_sum():
+    routed_rows = create_rows(6, seed=1, topics=[0], models=["large"]).replace_columns(table_version=101)
+    vectors = np.rint(400 * np.vstack([routed_rows.embedding[:1], get_topic_centers(1)]))
+    arrays = {"min_region_scores": 0, "cost_slopes": 0, "costs": np.array([[1], [1e-4], [1e-4]])}
+    table = RoutingTable(change_table(create_table_data(101, MODELS, region_count=2), region_vectors=vectors, **arrays))
+    with_query, without_query = (
+        summarize_rows(ROWS + rows, table=table).period_sums["cost_offset"].sum()
+        for rows in (routed_rows[:5], routed_rows[1:])
+    )
+    assert with_query == without_query
+
+
 def test_known_query_moves_an_offset_by_a_bounded_amount_however_extreme_the_table():
-    """A table with the same bytes can be crafted or honest, and an honest one needs the offset."""
     routed_rows = create_rows(6, seed=1, topics=[0], models=["large"]).replace_columns(table_version=101)
     vectors, differences = np.rint(400 * np.vstack([routed_rows.embedding[:1], get_topic_centers(1)])), []
     for cost in (0.01, 100):

@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
@@ -55,4 +56,13 @@ def test_erasure_of_a_matter_withholds_migrated_rows_that_may_have_had_its_label
 
 def test_erasure_of_a_matter_keeps_the_rows_of_such_a_client_that_no_earlier_release_has_read():
     summarize_rows(ROWS, ledger := Ledger())
+    assert count_erased_queries("matter", MATTER, ledger) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass adds the typed digest and keeps the untyped one")
+def test_erasure_of_a_matter_keeps_migrated_rows_of_a_client_with_the_same_untyped_digest():
+    """The ledger has had no erasure, so its `label_kinds` prove that these rows never had a matter."""
+    summarize_rows(ROWS, ledger := Ledger())
+    ledger.clients_and_matters.values["hash"] = np.uint64(DIGEST)
+    summarize_rows(ROWS, ledger)
     assert count_erased_queries("matter", MATTER, ledger) == 0

@@ -48,6 +48,14 @@ def test_feedback_row_does_not_confirm_a_guessed_name(open_router, tmp_path):
     assert parse_hash(row["text_digest"]) not in map(compute_text_digest, guesses)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one key encrypts the IDs of all clients, and stays")
+def test_stored_decision_id_reveals_nothing_after_an_erasure(open_router, tmp_path):
+    decision_id = open_router().route_text(TEXT, client="Acme").decision_id
+    run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
+    record = decrypt_token(load_keys(tmp_path / "data"), *parse_decision_id(decision_id))
+    assert record is None or "breach the lease" not in record.excerpt
+
+
 def test_erased_decision_id_is_refused_and_unreadable_once_its_key_is_destroyed(open_router, tmp_path):
     """A node with the old secret and an empty disk must accept the ID, because it cannot know of the erasure."""
     with open_router(feedback_secret=b"old") as router:
