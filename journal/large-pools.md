@@ -140,3 +140,30 @@ On text, the contrasts are too small, with slopes of 1.2 to 1.4, and that also h
 
 The margins for variance, for busy regions, for models tried on under 2% of the traffic and for two sources move none of these by more than
 0.01. Each keeps a constructed history from a wrong answer, and has a test of it, so none was deleted.
+
+## After matching pursuit
+
+On seed 301, varied text has 24.8, 48.3 and 60.0 with 14, 100 and 300 models, a ratio of 1.95. Vectors are unchanged, and formulaic text has 4.1 and 21.0, a ratio of 5.1.
+
+One thread builds 400 firms with 68,000 centroids and 100 models in 18.0 CPU seconds. No part dominates, and only the clustering uses more than three threads.
+
+| Part | CPU seconds |
+|---|---|
+| Decoding and validation | 0.9 |
+| Regions | 2.6 |
+| The joint solve of both regressions | 4.0 |
+| The linear term's Hessians and values | 2.4 |
+| Slopes | 2.5 |
+| Averaged trees and the margins' refits | 3.6 |
+| Screening and the rest | 2.0 |
+
+We looked again for rules to delete, on seed 1 of the ten families. Each moves one of them, so all stay.
+
+| Without | Largest rise in regret |
+|---|---|
+| The selection term | +97% in `confounded` |
+| The graders' scale | +22% in `flat` |
+| The queries' spread in the links | +6% in `drift` |
+| Outlier variances | +5% in `graders` |
+| A prior scale per feature | +2% in `anisotropic` |
+| The search for missed topics | +2% in `rare-topics`, and a test's topic of three firms gets no region. `anisotropic` gains 8% |

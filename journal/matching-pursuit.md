@@ -78,10 +78,25 @@ sets the strength: 0 up to two standard errors, and full at 0.1 above that. An a
 strength cuts the harm on formulaic text from 8.8 to 6.5. If one atom holds over 17% of a query's variance, as in the ten families (22% to 36%, against 9% to 11% for
 text), the builder does not try.
 
+The first version asked again in each round, with all cells. Routed cells have offsets that already hold what the atoms found, so the weight fell, and in
+`benchmarks.policy.legal_rounds` (seed 2, 80 firms) the fourth table lost its atoms: 58.0, 51.0, 46.0, 54.6. Now only unrouted cells count, and the previous strength
+stays while it is within two standard errors. The six tables have 58.0, 48.5, 44.5, 42.7, 41.9 and 38.7, and no change is reported falsely.
+
 A second generator in `tests/unit/policy/test_atoms.py`, of random phrase vectors, goes from 72 to 37. Without synonyms it gets no atoms.
 
 **No real data confirms the gain.** RouterBench is our only real text, and there the cells refuse the atoms. Real legal text has many more phrases than 512 atoms hold, so expect less than
 on the generator.
+
+## Results
+
+| Seeds 301 to 303 | 40 firms | 150 firms | 400 firms |
+|---|---|---|---|
+| Without atoms | 55.3 | 40.8 | 36.8 |
+| With them | 55.3 | 32.0 | 25.5 (28.8, 24.1, 23.4) |
+| With task tags too | 40.3 | 23.8 | 18.6 |
+
+That is 0.48 of release 0.3.4's regret, 0.35 with tags, and 0.70 of the pooled ridge's. Formulaic text and the ten families get no atoms. With 20,000 to 40,000 rows per
+firm (seed 2), 30 firms go from 52.1 to 42.4, and 60 firms from 42.9 to 28.2.
 
 ## Cost
 

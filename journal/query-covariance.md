@@ -51,7 +51,8 @@ gains nothing. That held on varied wording only.
 | 6 | 3.8, 4.3 | 31.0, 42.3 | 46.2, 70.2 | +1.2% | 0.7293 |
 | 1, without the scaling | 3.8, 4.2 | 31.1, 42.2 | 45.5, 67.8 | +3.0% | 0.7272 |
 
-With 15, a federation of 40 firms switched the leading band off. Eleven bands instead of five gained nothing. Without the reduction
+With 15, a federation of 40 firms switched the leading band off. It later did so with 9 too (seed 2: 80.7), while 7 cost RouterBench 0.0005. The count is now
+6.5 times `1 + 4 / firm_count`, which gives 65.6 there, and leaves RouterBench and five families within 0.4%. Eleven bands instead of five gained nothing. Without the reduction
 for single queries, formulaic text gains 10% more and varied text loses up to 2.5%; a quarter of it already costs `rare-topics` 6%.
 `benchmarks.alternatives.linear_term --formulaic` runs the other covariances and the whitened clustering with the real builder.
 

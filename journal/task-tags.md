@@ -66,8 +66,17 @@ With the real client and builder and without atoms:
 | 150 | 36.0 | 26.9 | 49.4 | 35.9 |
 | 400 | 31.3 | 22.5 | 42.8 | 31.0 |
 
-On RouterBench, with the names of its data sets as tags, six splits of ten firms give 0.7297 against 0.7299. Single splits differ by up to 0.0025
-either way. Its embeddings already tell the data sets apart. `docs/policy-results.md` has the reported seeds.
+With 100 firms, dollar sums and the real client, the alternatives give:
+
+| Design | True tags | A request without one | Random tags |
+|---|---|---|---|
+| One member's tag | 30.1 | 39.5 | 39.5 |
+| Only the cells of a single tag | 34.0 | 39.5 | 39.5 |
+| Coordinates of length 0.15 | 34.6 | 39.9 | 38.5 |
+| Of length 0.4 | 29.6 | 42.1 | 44.9 |
+
+On RouterBench, with the names of its data sets as tags, 18 splits of ten firms change the score by -0.0003 ± 0.0002: -0.0005 from
+the effects on quality, and +0.0001 from those on cost. Its embeddings already tell the data sets apart. `docs/policy-results.md` has the reported seeds.
 
 ## Wrong guesses
 
