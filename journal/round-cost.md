@@ -33,8 +33,10 @@ of it, which is why some rounds take longer than their CPU time and their waits 
 | New price | 0.80 | 0.34 | 0.30 | 0.24 | 0.10 | 0.10 | 0.40, 0.31 |
 | 30 late grades | 2.01 | 1.64 | 0.53 | 0.37 | 0.06 | 0.08 | 4.25, 5.13 |
 
-The rounds without new rows meet their targets, and the two with new rows miss theirs. The last column predates the changes under
-"Wrong guesses".
+The last column predates most changes under "Wrong guesses". The rounds without new rows meet their targets, and the two with new
+rows miss theirs. With a new process for each round, as in the first table, all miss: in two rounds each, an unchanged log, a new
+model or a new price took 1.3 to 1.6 s, 30 late grades 3.4 to 3.5 s, and 1% new rows 5.5 to 5.7 s. That run's first upload took
+102 s and 132 CPU s.
 
 The limit of an unchanged round is one `stat` for each file and a few round trips, about 10 ms. That of a first upload is to read
 the bytes, embed them and take one assignment product, about 4 µs of CPU for each row. The first upload takes 65 µs for each row,
