@@ -12,6 +12,7 @@ import pytest
 
 from fedrouter import summarize_log
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger import state as ledger_state
 from fedrouter.client.ledger import store as ledger_store
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.state import WithholdReason
@@ -188,6 +189,18 @@ def test_erasure_without_the_store_on_an_old_disk_reaches_the_current_ledger(fir
     erase_rows(firm.directory / "backup", {"client": ["client-0"]})
     firm.upload_file(None, "backup")
     assert_erased(firm, "backup")
+
+
+def test_fork_is_refused_after_the_store_has_dropped_the_upload_with_its_sequence_number(firm, monkeypatch):
+    monkeypatch.setattr(ledger_state, "RECENT_UPLOAD_COUNT", 1)
+    rows = create_rows(300, 0, models=MODELS) + create_rows(300, 2, models=MODELS)
+    summarize_log(rows, firm_id="firm", models=MODELS, state_directory=firm.directory / "backup")
+    for day in (0, 0, 5):
+        monkeypatch.setattr(ledger_state, "get_time_ms", lambda day=day: (30_000 + day) * 86_400_000)
+        firm.upload_file(None)
+    assert load_ledger(firm, "state").header.is_dropped(2)
+    with pytest.raises(LedgerError, match="each has an upload that the other lacks"):
+        load_ledger(firm, "backup")
 
 
 def test_upload_without_the_store_is_copied_later_and_a_fork_is_refused(firm):

@@ -114,7 +114,8 @@ def _list_missing_kinds(header: LedgerHeader, other: LedgerHeader) -> set[str]:
     return {
         release.kind
         for release in header.releases
-        if (release.upload_digest or release.ledger_digest) not in digests and not other.is_dropped(release.sequence)
+        if (release.upload_digest or release.ledger_digest) not in digests
+        and not (release.kind == "upload" and other.is_dropped(release.sequence))
     }
 
 
