@@ -1,6 +1,7 @@
 """`Router`: a routing node inside the application's process."""
 
 import asyncio
+import contextlib
 import functools
 import math
 import os
@@ -220,9 +221,10 @@ class Router:
         self, embedding: ArrayLike, cost_weight: float | None = None, **keywords: Unpack[RouteKeywords]
     ) -> Decision:
         """`route` for an event loop, which keeps running during the flush. Concurrent calls share the work."""
-        # Another task could change the caller's buffer before the group is decided.
-        embedding = embedding.copy() if isinstance(embedding, np.ndarray | list) else embedding
         query = _create_vector_query(embedding, create_options(cost_weight, keywords))
+        # Another task could change the caller's buffer before the group is decided. That reports these errors.
+        with contextlib.suppress(TypeError, ValueError, OverflowError):
+            query.embedding = np.asarray(embedding, np.float32).copy()
         return await self._collector.add_query(query, self)
 
     def decide_queries(self, queries: Sequence[Query]) -> list[Outcome]:

@@ -55,13 +55,14 @@ def test_text_without_an_embedder_fails_no_vector_of_its_group(publisher, open_r
     assert describe_outcome(decision) == describe_outcome(router.table.route(embedding))
 
 
-def test_concurrent_calls_may_share_a_buffer_and_be_cancelled(publisher, open_router):
+@pytest.mark.parametrize("convert_buffer", [np.asarray, memoryview])
+def test_concurrent_calls_may_share_a_buffer_and_be_cancelled(publisher, open_router, convert_buffer):
     embeddings = create_embeddings(20, publisher.publish_table(5).embedding_space.dimension)
     router, buffer = open_router(), np.empty_like(embeddings[0])
 
     async def route_row(row):
         buffer[:] = embeddings[row]
-        return await router.route_async(buffer)
+        return await router.route_async(convert_buffer(buffer))
 
     async def route_rows():
         cancelled_task, *tasks = [asyncio.create_task(route_row(row)) for row in range(len(embeddings))]
@@ -83,3 +84,18 @@ def test_exception_of_a_group_reaches_all_of_its_callers(publisher, open_router,
         return await asyncio.gather(*map(router.route_async, create_embeddings(3)), return_exceptions=True)
 
     assert list(map(type, asyncio.run(route_rows()))) == [IndexError] * 3
+
+
+def test_embedding_whose_conversion_raises_fails_alone_in_its_group(publisher, open_router):
+    class Tensor:
+        def __array__(self, dtype=None, copy=None):
+            raise RuntimeError("the tensor requires a gradient")
+
+    async def route_concurrently():
+        return await asyncio.gather(*map(router.route_async, (Tensor(), "text", embedding)), return_exceptions=True)
+
+    embedding = create_embeddings(1, publisher.publish_table(5).embedding_space.dimension)[0]
+    router = open_router()
+    *errors, decision = asyncio.run(route_concurrently())
+    assert list(map(type, errors)) == [RuntimeError, InvalidInputError]
+    assert describe_outcome(decision) == describe_outcome(router.table.route(embedding))
