@@ -13,6 +13,9 @@ those IDs move to the totals without labels. A request ID in each record would b
 **Failed attempt.** The first version joined each fallback to the latest request. A second tester (a model) sent eight equal requests at once, and erasing one deleted the grades of all
 (`test_erasure_of_a_decision_keeps_the_answers_of_simultaneous_equal_requests`).
 
+**Decisions in groups** broke an assumption: a record without an eligible model was no longer directly followed by its own request's answer. Of three equal requests,
+two such records survived the erasure of all three answers. Consecutive ones now join the next answer together.
+
 **Cost.** The named decisions' streams are read twice more. If one worker has two simultaneous requests with the same query and labels, their failed attempts can be exchanged.
 After 31 days only a request's monthly totals remain, which an ID cannot select.
 

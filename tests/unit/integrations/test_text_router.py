@@ -32,6 +32,8 @@ from fedrouter.integrations.rules.restrictions import read_options
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage import call_log
+from fedrouter.router.erasure.attempts import find_other_attempts
+from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.in_process import Router
 from fedrouter.router.options import RouteOptions
 from fedrouter.router.state.block_list import change_blocked_models
@@ -438,6 +440,22 @@ def test_concurrent_requests_share_their_flushes_and_only_one_is_a_probe(open_te
     assert [len(call.args[0]) for call in decide_queries.call_args_list] == [20]
     text_router.circuits.record_failure(PROVIDER_SCOPE, model, time.monotonic() - 60, 1)
     assert asyncio.run(list_models()).count(model) == 1
+
+
+def test_erasure_of_equal_concurrent_requests_finds_each_decision_without_an_eligible_model(open_text_router):
+    """The preferred model is blocked. The group records all three refusals before the first answer."""
+
+    async def list_answer_ids():
+        tasks = start_attempts(text_router, ["Draft a lease"] * 3, client="Acme")[1]
+        return [attempt.estimate.decision_id for attempt in await asyncio.gather(*tasks)]
+
+    text_router = open_text_router(None, allowed_models=["a", "b"])
+    for name in "ab":
+        text_router.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic() + 600, retry_after_seconds=8)
+    answer_ids, store = asyncio.run(list_answer_ids()), AuditStore(text_router.node.data_directory)
+    all_ids = {decision_id for chunk in store.read_chunks(None) for decision_id in chunk.decision_ids}
+    assert len(all_ids) == 6
+    assert {*answer_ids, *find_other_attempts(store, answer_ids, answer_ids.__contains__)} == all_ids
 
 
 def test_request_without_an_eligible_model_fails_alone_in_its_group(open_text_router):

@@ -45,8 +45,9 @@ def _add_attempt(requests: list[dict[str, int]], attempt: _Attempt, has_answer: 
     request = next((request for request in candidates if not any(map(has_answer, request))), None)
     if request is None and candidates and not has_answer(attempt.decision_id):
         request = candidates[0]  # A hedge that lost.
-    if request is None and requests and set(requests[-1].values()) == {NO_MODEL} and attempt.model_index != NO_MODEL:
-        request = requests[-1]  # None of its preferred models was eligible.
+    if request is None and requests and set(requests[-1].values()) == {NO_MODEL}:
+        # None of its preferred models was eligible. Several such records can precede an answer, also of equal requests.
+        request = requests[-1]
     if request is None:
         requests.append(request := {})
     request[attempt.decision_id] = attempt.model_index
