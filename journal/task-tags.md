@@ -46,7 +46,7 @@ record of variable size in the ledger and in the upload. One member's tag is a k
   covariate is the tag less its linear prediction from the embedding. A tagged query gets the tag's score, less slopes that take that prediction back.
 - **That prediction must be shrunk** like the linear term. With penalties of 1, 10, 50 and 150 evaluations, counting every tag gave 27.1, 26.1, 25.1 and 24.7.
 - **A test across firms decides** whether the table has effects at all. Its statistic sums the products of different firms' gradients, so it
-  needs no model of the noise, and two firms cannot pass it by their weight.
+  needs no model of the noise, and two firms cannot pass it by their weight. Three firms could never reach significance, so below 8 firms each is split by centroid.
 - **Routed rows** have offsets that include the tag's effect. Without that, a model that gets its best tasks would seem to improve. Each cell records what
   the table attributed to its tag, so the next fit can add that back.
 

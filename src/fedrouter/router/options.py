@@ -3,7 +3,7 @@
 import enum
 import math
 from collections.abc import Collection, Iterable, Mapping
-from typing import Any, TypedDict
+from typing import Annotated, Any, TypedDict
 
 import msgspec
 import numpy as np
@@ -28,7 +28,7 @@ class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     explore: bool = True
     client: Name | None = None
     matter: Name | None = None
-    task: Name | None = None
+    task: Annotated[str, msgspec.Meta(max_length=128)] | None = None
 
 
 class RouteOptions(SharedOptions, frozen=True, kw_only=True):

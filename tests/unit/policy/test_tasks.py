@@ -71,6 +71,12 @@ def test_each_tag_gets_its_best_model_and_its_cost():
     assert costs[2] / costs[0] == pytest.approx(2, rel=0.1)
 
 
+@pytest.mark.parametrize("firm_count", [1, 3])
+def test_small_federation_learns_its_tags(firm_count):
+    table = build_table(get_summaries()[:firm_count], MODELS, tasks=TASKS)
+    assert [set(table.route_batch(QUERIES, task=task).models) for task in TASKS] == [{"a"}, {"b"}, {"c"}]
+
+
 def test_request_without_a_tag_gets_the_estimates_of_logs_without_tags():
     summaries = [summarize_rows(firm, create_log(firm).replace_columns(task="")) for firm in range(FIRM_COUNT)]
     for untagged, tagged in zip(summaries, get_summaries(), strict=True):
@@ -82,8 +88,9 @@ def test_request_without_a_tag_gets_the_estimates_of_logs_without_tags():
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_uninformative_tags_change_no_decision(seed):
-    logs = [create_log(100 * seed + firm, np.tile([0.2, 0, 0.1], (3, 1)), np.ones(3)) for firm in range(FIRM_COUNT)]
+@pytest.mark.parametrize("firm_count", [2, FIRM_COUNT])
+def test_uninformative_tags_change_no_decision(firm_count, seed):
+    logs = [create_log(100 * seed + firm, np.tile([0.2, 0, 0.1], (3, 1)), np.ones(3)) for firm in range(firm_count)]
     table = build_table([summarize_rows(*entry) for entry in enumerate(logs)], MODELS, tasks=TASKS)
     assert table.header.tasks == TASKS and not table.data.arrays.task_scores.size
 

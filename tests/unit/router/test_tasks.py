@@ -85,6 +85,7 @@ def test_audit_log_and_feedback_name_the_tag(publisher, open_router, tmp_path):
     assert [decision.expected_quality for decision in decisions] == [
         table.route(EMBEDDINGS[0], task=tag).expected_quality for tag in ("review", None, "draft")
     ]
+    assert router.route(EMBEDDINGS[0], task="").expected_quality == decisions[1].expected_quality
     batch = router.route_batch(EMBEDDINGS, task="draft")
     assert batch.models == table.route_batch(EMBEDDINGS, task="draft").models != table.route_batch(EMBEDDINGS).models
 
@@ -100,4 +101,4 @@ def test_audit_log_and_feedback_name_the_tag(publisher, open_router, tmp_path):
     explanation = explain_decision(decision_id, find_record(tmp_path / "data", decision_id), table)
     assert (explanation.task, explanation.models[0].expected_quality) == ("review", decisions[0].expected_quality)
     report = replay_log(tmp_path / "data", lambda *_: table)
-    assert (report.is_verified, report.replayed_count) == (True, 303)
+    assert (report.is_verified, report.replayed_count) == (True, 304)

@@ -27,6 +27,8 @@ _MAX_FEATURE_COUNT, _ITERATION_COUNT = 16, 30
 _PREDICTION_PENALTY = 300.0
 # Of one source's own effect of a task. Its inverse caps the source's weight.
 _SOURCE_VARIANCE = 0.1**2
+# Fewer firms could never agree significantly.
+_MIN_PART_COUNT = 8
 _MIN_DERIVATIVE, _MAX_RESIDUAL = 0.05, 3.5
 _CHUNK_ROW_COUNT, _MAX_CELL_COUNT = 16384, 1 << 20
 
@@ -51,11 +53,16 @@ def add_task_arrays(
     surprises = (np.eye(task_count, dtype=np.float32)[tasks] - shares) * purities[:, None].astype(np.float32)
 
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
-    limit = compute_pair_limit(len(evidence.firm_ids), settings)
+    limit, part_count = (
+        compute_pair_limit(len(evidence.firm_ids), settings),
+        -(-_MIN_PART_COUNT // len(evidence.firm_ids)),
+    )
     for metric, (residuals, precisions) in enumerate(_compute_residuals(table, evidence, cells, points, centroids)):
         # A cell's offset includes what an earlier table has attributed to its tag.
         residuals += purities * cells[TASK_OFFSET_FIELDS[metric]] / cells["count"]
-        regression = _TaskRegression(cells, firms[centroids], surprises, residuals, precisions, effects.shape[2])
+        regression = _TaskRegression(
+            cells, firms[centroids], surprises, residuals, precisions, effects.shape[2], part_count
+        )
         if regression.agreement_score > compute_critical_score():
             effects[:, metric] = regression.fit_effects(similarity, mean_shares, limit)
     if not effects.any():
@@ -117,11 +124,12 @@ class _TaskRegression:
     """The normal equations of one metric's effects [T, M]. A source's routed and other cells each have an intercept.
 
     `agreement_score` is the standard score of the products of different firms' gradients. Noise gives a mean of 0.
+    Each firm counts as `part_count` firms there, by a split of its centroids.
     """
 
     def __init__(
         self, cells: NDArray[Any], firms: NDArray[np.intp], surprises: Floats, residuals: Floats, precisions: Floats,
-        model_count: int,
+        model_count: int, part_count: int,
     ) -> None:  # fmt: skip
         task_count = surprises.shape[1]
         # With all sources, and without each model's most influential ones.
@@ -136,11 +144,15 @@ class _TaskRegression:
             weights = weights * max(len(rows) - len(np.unique(groups)), 1) / (weights @ responses**2 + 1e-3)
             keys = sources * (task_count + 1) + cells["task"][rows]
             weights /= 1 + _SOURCE_VARIANCE * np.bincount(keys, weights * (covariates**2).sum(axis=1))[keys]
-            gradients = create_membership_matrix(sources, sources.max() + 1, weights * responses) @ covariates
+            parts = sources * part_count + cells["centroid"][rows] % part_count
+            gradients = (
+                create_membership_matrix(parts, (sources.max() + 1) * part_count, weights * responses) @ covariates
+            )
             squares = (gradients**2).sum(axis=1)
             agreement += (gradients.sum(axis=0) ** 2).sum() - squares.sum()
             variance += 2 * max(((gradients.T @ gradients) ** 2).sum() - squares @ squares, 1e-6 * squares @ squares)
-            is_trusted = ~np.isin(sources, np.argsort(-squares, kind="stable")[:MAX_FAULTY_FIRM_COUNT])
+            influences = (gradients.reshape(-1, part_count, task_count).sum(axis=1) ** 2).sum(axis=1)
+            is_trusted = ~np.isin(sources, np.argsort(-influences, kind="stable")[:MAX_FAULTY_FIRM_COUNT])
             for index, weighted in enumerate((covariates.T * weights, covariates.T * (weights * is_trusted))):
                 self._grams[index, model], self._moments[index, model] = weighted @ covariates, weighted @ responses
         self.agreement_score = agreement / np.sqrt(variance)
