@@ -74,7 +74,7 @@ def test_each_tag_gets_its_best_model_and_its_cost():
 @pytest.mark.parametrize("firm_count", [1, 3])
 def test_small_federation_learns_its_tags(firm_count):
     table = build_table(get_summaries()[:firm_count], MODELS, tasks=TASKS)
-    assert [set(table.route_batch(QUERIES, task=task).models) for task in TASKS] == [{"a"}, {"b"}, {"c"}]
+    assert np.array_equal(estimate_tasks(table) > 0.5, LOGITS > 0)
 
 
 def test_request_without_a_tag_gets_the_estimates_of_logs_without_tags():
