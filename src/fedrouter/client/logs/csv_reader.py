@@ -29,11 +29,16 @@ _DELIMITERS = ",;\t|"
 _MAX_HEADER_LENGTH = 1 << 16
 
 
-def open_stream(segment: FileSegment, source: pa.NativeFile | None = None) -> pa.NativeFile:
+def open_stream(segment: FileSegment, encoding: str, source: pa.NativeFile | None = None) -> pa.NativeFile:
     """Open the segment's bytes of its file, or of `source`, decompressing them if the extension says so."""
     source = source or pa.OSFile(str(segment.path))
-    stream = source.get_stream(segment.start, max(min(segment.size, source.size()) - segment.start, 0))
-    return pa.input_stream(stream, _COMPRESSIONS.get(segment.path.suffix.lower()))
+    end, compression = min(segment.size, source.size()), _COMPRESSIONS.get(segment.path.suffix.lower())
+    if not compression and codecs.lookup(encoding).name.startswith("utf-8"):
+        # The file's writer may have stopped within a character of the last line.
+        decoder = codecs.getincrementaldecoder("utf-8")("ignore")
+        decoder.decode(source.read_at(min(end, 3), max(end - 3, 0)))
+        end -= len(decoder.getstate()[0])
+    return pa.input_stream(source.get_stream(segment.start, max(end - segment.start, 0)), compression)
 
 
 def open_text(segment: FileSegment, encoding: str, source: pa.NativeFile | None = None) -> io.TextIOWrapper:
@@ -44,12 +49,12 @@ def open_text(segment: FileSegment, encoding: str, source: pa.NativeFile | None 
             f"{segment.path} is UTF-8 text, but the log config has encoding={encoding!r}; "
             "save all of the log's files as UTF-8, and remove that setting"
         )
-    return io.TextIOWrapper(open_stream(segment, source), "utf-8-sig" if is_utf_8 else encoding)
+    return io.TextIOWrapper(open_stream(segment, encoding, source), "utf-8-sig" if is_utf_8 else encoding)
 
 
 def _has_utf_8_characters(segment: FileSegment) -> bool:
     """Return whether the file has a character outside ASCII, and is valid UTF-8 up to the end of that block."""
-    with contextlib.suppress(UnicodeDecodeError), io.TextIOWrapper(open_stream(segment), "utf-8") as file:
+    with contextlib.suppress(UnicodeDecodeError), io.TextIOWrapper(open_stream(segment, "utf-8"), "utf-8") as file:
         return not all(map(str.isascii, iter(partial(file.read, BLOCK_SIZE), "")))
     return False
 
@@ -102,7 +107,7 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
 
     # The parser and the scanner get the same bytes, although the file may be replaced.
     source = pa.OSFile(str(path))
-    parsed, file = open_stream(segment, source), open_text(segment, encoding, source)
+    parsed, file = open_stream(segment, encoding, source), open_text(segment, encoding, source)
     file.reconfigure(errors="replace")
     skipped_count = 0 if segment.start else header_index
     for _ in range(skipped_count):
