@@ -16,6 +16,7 @@ The figures on this page are from a machine with a load average of about 50 on 3
 
 A request waits undecoded, so a refusal costs no parsing. Each 64 KB of a body counts as one more start. A first draft refused whenever the oldest request had waited 0.1 s, after a second's grace.
 On paper that oscillates: it refuses everything while two seconds of backlog drain, and then grants the grace again. So after a first refusal, the queue is limited by its length, until a second passes without one.
+Both limits have since become [expected waits](gateway-profile.md#overload).
 
 Three alternating runs of each setting, at three times the capacity. The share is the answers per CPU second over those of the closed loop.
 

@@ -31,7 +31,7 @@ Cells are medians of three runs in µs. The runs of a cell were within 10% of it
 | The same, later turns | 1,760 | 1,230 | 1,545 | 2,298 | 1,363 | 1,827 |
 | One caller | 2,597 | 2,580 | 6,960 | 5,623 | 2,676 | 7,461 |
 
-A lone request on PostgreSQL pays for a whole transaction: 8 statements and a timer thread, 3.4 ms on that machine. In a batch of 2,000, a record takes 10 µs. Merging statements into common table expressions was not tried.
+A lone request on PostgreSQL pays for a whole transaction: 8 statements and a timer thread, 3.4 ms on that machine. In a batch of 2,000, a record takes 10 µs. [A pipeline](gateway-profile.md#postgresql) has since replaced that.
 
 | Change | Gain by itself |
 |---|---|

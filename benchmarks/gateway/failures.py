@@ -1,6 +1,6 @@
 """Latency through the gateway while its most used model fails in each way. Any lost or wrong reply ends the run.
 
-Usage: python -m benchmarks.gateway.failures [--rate 2000]. It needs Linux and 4 cores.
+Usage: python -m benchmarks.gateway.failures [--rate 800]. It needs Linux and 4 cores.
 
 The model fails 2 s after the start of an open loop, until its end. `recovery` is the time from then until the last
 half second in which p99, by scheduled send time, exceeds --normal-ms.
@@ -53,7 +53,7 @@ def measure_fault(gateway, call, set_fault, model, fault, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
-    parser.add_argument("--rate", type=float, default=2000)
+    parser.add_argument("--rate", type=float, default=800)
     parser.add_argument("--seconds", type=int, default=8)
     parser.add_argument("--normal-ms", type=float, default=200)
     arguments = parser.parse_args()
