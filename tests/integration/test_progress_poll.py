@@ -17,12 +17,12 @@ from tests.support.coordinator import MODELS, run_coordinator
 def test_poll_returns_the_known_progress_after_its_timeout_and_other_progress_at_once(tmp_path):
     with (
         run_coordinator(tmp_path / "coordinator") as coordinator,
-        CoordinatorConnection(coordinator.admin.add_firm("firm", 100)) as connection,
+        CoordinatorConnection(coordinator.admin.add_firm("firm", 100), retry_seconds=0) as connection,
         ThreadPoolExecutor(1) as executor,
     ):
         poll_progress = partial(connection.fetch_json, "POST", "/v1/progress", Progress)
         assert poll_progress(ProgressPoll(Progress(), 0.05)) == Progress()
-        # These waits exceed the timeout of a request.
+        # These waits exceed the timeout of a request. A retry would get the new progress without any wake-up.
         waiting_poll = executor.submit(poll_progress, ProgressPoll(Progress(), MAX_WAIT_SECONDS))
         time.sleep(0.3)
         assert not waiting_poll.done()
@@ -50,7 +50,7 @@ def test_running_client_joins_each_round_and_blends_each_table_without_its_poll_
         try:
             reports = []
             for table_count in (1, 2):
-                reports.append(coordinator.admin.wait_for_round(coordinator.admin.open_round().round_id))
+                reports.append(coordinator.admin.open_round())
                 wait_until(lambda count=table_count: len(refresh_calls) == count, MAX_WAIT_SECONDS - 10)
         finally:
             stop_event.set()
