@@ -26,7 +26,7 @@ from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
-from fedrouter.integrations.rules.capabilities import ModelSettings
+from fedrouter.integrations.rules.capabilities import ModelSettings, list_stated_prices
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.rules.restrictions import read_options
 from fedrouter.integrations.shared_memory import get_map_path
@@ -232,6 +232,22 @@ def test_tool_exchange_keeps_its_model_if_only_a_blocked_one_has_a_closed_circui
     messages = [*MESSAGES, {"role": "assistant", "tool_calls": [call]}, {"role": "tool", "tool_call_id": call_id}]
     decision = start_turn(text_router, messages)[1].decision
     assert (decision.model, decision.reasons) == (model, ("held_for_tool_exchange",))
+
+
+@pytest.mark.parametrize(("prices", "expected_model"), [((2.6, 11.0), "b"), ((30.0, 5.0), "a")])
+def test_cache_holds_a_model_only_if_it_pays_at_the_stated_prices(open_text_router, prices, expected_model):
+    """At 30 USD, the cached prompt of model b costs three times the uncached one of model a."""
+    models = {
+        name: ModelSettings(input_price=input_price, output_price=output_price)
+        for name, (input_price, output_price) in {"a": (1.0, 4.0), "b": prices}.items()
+    }
+    text_router = open_text_router(None, prices=list_stated_prices(models))
+    text_router.apply_settings(models, RoutingSettings(), text_router.endpoints_by_model)
+    messages = [{"role": "user", "content": "Follow the house style. " * 3000}]
+    start_turn(text_router, messages, allowed_models=("b",))
+    messages += [{"role": "assistant", "content": "Understood."}, {"role": "user", "content": "Draft a lease"}]
+    decision = start_turn(text_router, messages, cost_weight=1e5)[1].decision
+    assert (decision.model, decision.reasons) == (expected_model, ("held_for_cache",) * (expected_model == "b"))
 
 
 def test_cached_tokens_do_not_count_twice_toward_a_hold(open_text_router):
