@@ -62,6 +62,8 @@ def test_tables_and_receipts_of_a_superseded_key_are_refused(federation, tmp_pat
     with CoordinatorConnection(firm) as connection:
         if source_of_key == "table":
             refresher.refresh_blend(connection)
+            # The client's copy of the current table would make the next download needless.
+            (state / "latest.table").write_bytes(old_table)
         send_request = connection.send_request
 
         def replace_table(method, path, *arguments):
