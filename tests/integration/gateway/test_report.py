@@ -104,7 +104,9 @@ def test_partner_opens_the_page_with_a_key(services, start_gateway, upstream):
         return json.loads(output.stdout)["key"]
 
     def get_status(key, **parameters):
-        return httpx.get(f"{gateway.url}/report", auth=("anyone", key), params=parameters, trust_env=False).status_code
+        # Each page starts a process, whose imports can outlast the default timeout on a busy machine.
+        options = {"auth": ("anyone", key), "params": parameters, "trust_env": False, "timeout": 60}
+        return httpx.get(f"{gateway.url}/report", **options).status_code
 
     prices = [{"input_price": price, "cached_input_price": price, "output_price": price} for price in (1000, 4000)]
     upstreams = {

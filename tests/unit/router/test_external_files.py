@@ -72,8 +72,11 @@ def test_full_file_system_drops_only_the_new_entry(tmp_path, volatile_directory,
     shared_map = shared_memory.open_shared_map(tmp_path, "conversations")
     shared_map.set_value(1, 10, 1)
     monkeypatch.setattr(os, "pwrite", fail_writing)
-    shared_map.set_value(2, 20, 1)
-    assert [shared_map.get_entry(key) for key in (1, 2)] == [(10, 1), None]
+    monkeypatch.setattr(os, "posix_fallocate", fail_writing)
+    # Key 2 shares the allocated block of key 1.
+    for key in (2, 10_000):
+        shared_map.set_value(key, 20, 1)
+    assert [shared_map.get_entry(key) for key in (1, 2, 10_000)] == [(10, 1), (20, 1), None]
 
 
 def test_block_on_a_full_disk_applies_and_is_stored_later(publisher, open_router, volatile_directory, monkeypatch):
@@ -100,9 +103,10 @@ def test_circuits_work_if_the_file_system_is_full_at_the_first_start(tmp_path, v
 
 
 def test_forked_workers_share_circuits_during_and_after_a_full_file_system(tmp_path, volatile_directory, monkeypatch):
-    circuits = shared_memory.open_shared_map(tmp_path, "circuits")
     with monkeypatch.context() as patch:
+        patch.setattr(os, "posix_fallocate", fail_writing)
         patch.setattr(os, "pwrite", fail_writing)
+        circuits = shared_memory.open_shared_map(tmp_path, "circuits")
         (worker := multiprocessing.get_context("fork").Process(target=circuits.set_value, args=(1, 10, 1))).start()
         worker.join()
     assert circuits.get_entry(1) == (10, 1)
