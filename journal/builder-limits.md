@@ -43,3 +43,9 @@ A model that did not write these arguments accepts two of these cases. They stan
 With the screening model, two tests of prices without a list price were rewritten to expect the higher, provisional price: tripled costs from two of six sources, and a discount
 that a model's sources have only on another model. A further model refused that for the same reason as above. The operator knows the price, and a provisional mark is a
 warning, not a right answer. Both are expected failures again, beside the tests of the safe side.
+
+## Limits of the estimates in 0.4.0
+
+- A [sequential table](../docs/learning.md) keeps the slopes and the linear term of its last full fit, except for new models.
+- An estimate's error covers a region's mean. A hard subject that small logs cluster with easier ones is overrated.
+- Without atoms, logits are at most quadratic along 4 directions within a region. Log costs are always linear.

@@ -194,3 +194,21 @@ again, which appends every identifier a second time. Removing the duplicates sor
 On Zen 3 the single binding and the trimming lowered the peak from 951 to 892 MiB, and from 1,077 to 1,016 with identifiers.
 One series seemed to show that they cost 8% against faiss. An alternating series did not: the medians were 2.19 s before
 (20 runs), 2.20 s without the trimming and 2.19 s with it (10 runs each).
+
+## What a repeated upload does
+
+Running `upload` again is always safe, also after a kill or a power loss.
+
+| Situation | Result | Exit status |
+|---|---|---|
+| The firm's upload is already in the open round | Prints the same receipt | 0 |
+| An earlier run stopped before the acknowledgement | Recovers the receipt if the bytes arrived, and otherwise sends them again. It summarizes anew if a floor, an exclusion or an age limit has changed, or if the log has changed and the firm has exclusions or erasures. | 0 |
+| The round ended first, and the next one is open | Uploads to the next round | 0 |
+| No round is open, or no coordinator answers within `--retry-seconds` (60) | Nothing is lost | 75 |
+| Another run holds the state directory | Nothing changes | 75 |
+| The log has an invalid row or nothing to release | Nothing is sent | 1 |
+| The ledger is missing, damaged, or [old and cannot catch up](../docs/client.md) | Nothing is sent | 1 |
+
+The client downloads the table in force, because the sums of [routed rows](../docs/learning.md) are relative to it. Both
+`preview` and `upload` end with counts that stay in the firm. Among them, `waiting_evaluation_count` is the number of
+evaluations that wait for a floor, and `expired_evaluation_count` the number that are sent although their rows are gone.

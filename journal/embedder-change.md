@@ -40,3 +40,14 @@ IDs keep their groups, from a static and from a hosted embedder.
 - The clusters are those of the old space. What that costs in regret was not measured.
 - Each change releases one more projection of the same clusters, under a model that the operator chooses. It therefore
   needs the firm's consent.
+
+## What the client releases after a change
+
+When the operator changes the federation's embedder, the next upload moves the ledger to the new embedding space. The firm
+keeps its credentials and its evidence: the same groups of queries are released with their new mean, plus noise that
+hides the filtered words.
+
+The embedder decides [what a centroid reveals](../docs/privacy.md), so the client sends nothing until
+the firm agrees. The error `embedder_not_accepted` names the new model and its embedding space. Run `upload` once with your
+usual options and `--accept-embedding-space NAME` or `--approved-digest`. A running `client run` then continues by itself.
+In Python, set `ReleaseSettings(accepted_embedding_space=NAME)`.

@@ -187,3 +187,33 @@ Seed 302 prompted no change to the builder. It showed a fault in the benchmark, 
 sources. On it, 11 of 540 cases exceed +25% against withholding. Six are uploads that put the model on the cost-quality
 line, as poor and cheap or as ordinary when it is outstanding, so the prior cannot object to them. Two are three times the
 cost from 2 of 6 sources. We have not traced the other three, of which the worst is +193% for invented cells.
+
+## The margin's limits in 0.4.0
+
+A decision uses quality minus a *margin*. Few firms and few samples can raise an estimate only up to a limit, and the
+margin takes back the rest. The further a claim exceeds its limit, the less of it remains.
+
+| Evidence | Compared with | Limit |
+|---|---|---|
+| The two sources that raise a model most | The regression without them. The fewer sources remain, the more the model falls back on a cautious prediction from its cost. | 0.2 logits, about 0.04 in quality, as a root mean square over the traffic. Below 100 firms the limit grows with the square of two firms' share, so a small federation believes a single source. The same limit applies to their part of the linear term. |
+| All sources of a model | What the model's cost predicts | Three standard deviations of that prediction, or more if many firms tried the model: one logit for 16% of the firms, and four for 32%. It is less if the model has only thin evidence. |
+| Thin evidence in a region: under 20 samples from 3 firms, 30 from 2, or 60 from 1, and in part up to twice that. Centroids of topics without a region do not count. | The regression without it | A small rise remains and a large one is undone, as far as the model is generally weaker than a well-observed one. |
+
+The margin also grows with the variance of the estimate. Where a model has no samples, it is at least one standard
+deviation. If a model was tried only in regions with under 2% of the
+traffic, its margin in the others equals its quality. So does that of a model whose total evidence is thin,
+or that has at most two usable and two excluded sources among 100 or more firms. A model without evidence is chosen only by exploration, or if no allowed model has evidence.
+
+Once a fifth of a region's or a model's samples are graded routed answers, most of the margin for variance and thin
+evidence is dropped. Feedback corrects an overrated model in one round, whereas an underrated one would get no traffic.
+A model's routed answers count only if they come from three firms, or from half of all firms.
+
+The margin is no confidence bound: with ample evidence it is almost 0. The table also holds each estimate's standard
+deviation as `quality_deviations`, and [`min_quality`](../docs/decisions.md) allows for two of them, and for differences among subjects and firms.
+[Policy results](../docs/policy-results.md) gives how often each holds.
+
+### Provisional models
+
+A model is *provisional* if its quality or its price rests on few firms. That is so if it has under 5 usable sources,
+unless they are half of the firms. It is also so if its sources clearly exceed one of the first two limits above, or if
+none pays a credible price.

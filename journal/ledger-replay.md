@@ -44,3 +44,16 @@ The fault now also accepts a client that has every lost acknowledged upload agai
 A later campaign with `--short-rounds` failed this fault with no upload in 150 s. The wait that expired was the one after the catch-up or the reset had succeeded, where the ledger is current and no upload is repeated.
 That run's client log is lost, but the failure recurred at a load average of about 200 on 32 cores, without any repeated upload. Attempts ended 5 to 10 s apart, and rounds are planned for 0.3 to 3 s.
 The client without a fault also missed every round for 156 s. So the cause is the [limit of that campaign](bug-eased-fault-workloads.md), not the catch-up.
+
+## The conditions of a replay
+
+With a shared firm store, give `--store-url` or `FEDROUTER_STORE_URL` to `upload`, `run`, `erase`, `holds`, `history`, `preview`,
+`confirm-ledger` and `reset-ledger`. The ledger is then in the store before anything is sent, and any machine with the log
+continues from it, on an empty or old disk. Of two clients that change it at once, one exits 75 and changes nothing. While
+the store is down, uploads wait.
+
+Without a store, restore the latest backup and run `upload`. If the backup lacks some uploads, the client computes them
+again and continues if each matches its receipt. That needs the same release, settings and embedder, no erasure, resolved
+hold or late upload since the backup, and a log that has only grown. For this, the client records its files' sizes in `.fedrouter-uploads/`
+beside them. If the log is read-only, it may only have gained files, with their modification times intact. Joined files
+must be unchanged. Otherwise:

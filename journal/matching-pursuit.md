@@ -108,3 +108,10 @@ The table grew from 0.49 to 0.78 MB, and the build by a tenth. Matching pursuit 
 - `text-features.md` says that token weights do not matter. Good ones do, but only the cooperative's word counts or scores give them.
 - Our first version did half as well as the prototype, and the cells gave it no weight. It centered the regressors with weights and solved without them, so the models' levels leaked into the atoms.
 - We wanted to subtract a linear term, so that the atoms would be independent of the regions. Scaling the table's own terms is about 1 better, and cannot subtract what the table never added.
+
+## Atoms in 0.4.0
+
+A text's vector is a sum over its phrases, and its unrelated words add noise to every linear score. So the builder takes
+up to 512 regions' centers as *atoms*. A decision finds six of them in the query by matching pursuit, and their scores
+replace up to 70% of the other terms. Atoms that occur in the same firms share their scores. A table has atoms only as far as
+the cells confirm that sharing, as on varied legal text from about 400,000 rows on, but not on RouterBench.

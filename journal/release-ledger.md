@@ -76,3 +76,43 @@ The ledger freezes disjoint groups and cells, and every transmitted value is a s
 | A ledger is lost or restored | The coordinator and the client's memory-backed storage hold its sequence number. With neither, a person must confirm it |
 | One row dominates a sum, or two models' sums differ by one prompt | A cost or an answer above 95% of its cell joins a larger one. Cells with input tokens hold the same queries or none in common, and no such prompt. Other dollar sums are rounded if two models' costs lie on a line. A cell that has sent dollars never sends tokens |
 | A floor is raised | Old groups and cells are merged until they meet it. Earlier uploads cannot be recalled |
+
+## Confirming a ledger after a restore
+
+A restored coordinator may have lost the firm's last upload, so the client also keeps the coordinator's record in
+`/dev/shm`. If a reboot or a new container has lost that too, the first upload after the restore fails with
+`ledger_unconfirmed`. Run `confirm-ledger` if the state directory was neither restored nor lost, and `reset-ledger`
+otherwise.
+
+## The ledger's rules in 0.4.0
+
+| Term | Meaning |
+|---|---|
+| Query | Rows are one query if they have the same text or declared key, if their embeddings are nearly equal (from about cosine 0.999 on), or if they share a `query_id` and are similar. Texts that differ only in removed words are distinct, and count once toward a floor. |
+| Evaluation | One query on one model. Repeats are averaged into one vote, and `counts` counts votes. |
+| Group | At least 20 queries whose embedding sum is frozen. Its mean is never within cosine 0.99 of a member: such a run takes in other queries, or waits. Members within cosine 0.985 of each other count once toward the 20, which covers copies within cosine 0.997 of one query. |
+| Cell | At least 5 evaluations of one model whose quality and cost sums are frozen. Members within about cosine 0.99 of each other count once toward the 5, and have at most two votes for each time that they count. A cost above 95% of the sum joins a larger cell or waits, which understates a very heavy tail. |
+| Cluster | The groups and cells that are added up into one centroid. There is one per 40 queries, up to 256. Clusters merge but never split, and a new topic gets a new cluster. |
+
+A query is in at most one group and an evaluation in at most one cell, forever. An upload holds only sums of whole
+groups and cells.
+
+| Change to the log | Next upload |
+|---|---|
+| New rows | They wait in their cluster until they fill a group or cell. In the first upload that holds a model, its rows that cannot fill one share a cell with the nearest clusters. |
+| New rows with a `table_version`, or any new rows once over a tenth of the ledger's rows have left the log | Those that cannot fill a cell in their cluster share one with the nearest clusters, unless their topic is new to the firm. |
+| The oldest rows rotated out of a log that has routed rows | Their sums leave `counts` and the other totals, but stay in the centroids and in `period_sums`, unless `--expired-rounds` limits that. |
+| The same texts embedded again, without `query_id` | Unchanged, [within the limits of recognition](../docs/privacy.md). |
+| A few rows deleted or edited | Unchanged. Use `erase` to remove a row's contribution. |
+| Most rows of a group or cell gone in any other way | It is left out, and its other rows are not released again. It returns if the rows do. |
+| Costs or scores corrected | A cell takes the new values if at least 5 changed, unless a factor or a new scale applies to only a part of it. Otherwise it is left out once most of its values differ. Only a change by one common factor can be repeated. Token counts are never corrected. |
+| Rows erased or excluded | Their groups and cells are left out for good. Withdrawing 3% of the rows at random leaves about 82% of the evaluations, some of them under the nearest remaining centroid (`python -m benchmarks.client.withdrawal`). |
+| Rows credited to another model, as by a new alias | A cell moves to that model whole. It is left out if only some of its rows move. |
+| A model's price changed | Unchanged, and the log is not read again. No new cell spans the change. A row's time is its `timestamp`, else its `table_version`, else between the previous upload and the run that first read it. |
+| A price change was backdated | Token sums are unchanged. The dollar sums that one upload froze are scaled together: to the firm's usual costs if the change falls within their time. |
+| A model retired | Its column is dropped, and the other evidence stays. |
+| A floor raised | Smaller groups and cells are merged within their cluster. One that cannot reach the floor waits for new ones. |
+
+A round reads only new files, new row groups, and the new lines of an uncompressed UTF-8 CSV or JSON Lines file. Any other
+changed file is read whole. A file with an unchanged inode, size and change time is not hashed again. If a file is rotated or replaced
+during a run, the client lists the log again, up to twice. [Client performance](../docs/performance/client.md) lists what costs more.

@@ -88,3 +88,13 @@ Doubling had stepped from a length that was too short to one that exceeded the l
 On 4,000 new histories, with the rules fixed beforehand, none releases a copy that 0.3.4 withheld. Copies are released in 285 of their 2,363 histories with copies, against 810. Of 441 honest sorted logs without row numbers 84 are held, none of them with a timestamp for each row, and of 643 unsorted ones none.
 
 The two that remain among the 16,000 have 6 copies each, with new IDs, beside their originals. In one they are shuffled, repriced and restamped, with binary scores, which is the case under "What nobody recorded"; 0.3.4 withheld all 300 honest new rows with them. In the other they keep their order, their date and their grades, and have rounded costs. At a chance of 1 in 1,000 for a hold, a run of grades needs 7 rows there.
+
+## The causes of a hold
+
+| `cause` | The row |
+|---|---|
+| `departed_rows` | Has no later `timestamp` or `table_version` than rows that have left the log |
+| `reused_key` | Has the `query_id` or `timestamp` of one earlier query, and either its values or no later timestamp |
+| `repeated_values` | Is among rows that repeat earlier scores or costs, as a checklist with fixed costs or a sorted export without unique keys does |
+| `replaced_model` | Replaces its query's row of another model, with other values. This also applies with a declaration, unless the row's key is new |
+| `before_upgrade` | Was withheld as a copy by an earlier release. Without timestamps, its range is that of the passes |

@@ -63,3 +63,45 @@ not find out in which scenarios. In 56 rounds of the year's benchmark (seed 306)
 | The sequential table | It is a third of the incremental code, and holds erased scores, but a fit to routed rows alone has up to three times its regret |
 
 So these changes left the package as long as it was.
+
+## The rules and tolerances in 0.4.0
+
+No firm gains influence by claiming large counts. Its weight in one region is capped, and it counts with at most four
+times the evaluations that its registered weight implies. A source outweighs the median source only
+while it agrees with the others, and one with noisy scores gets less weight.
+
+Where a model's sources disagree on its overall quality or price, the builder chooses the most probable level, and does
+not use the sources that contradict it:
+
+- **Few firms are faulty.** A quality that all but two sources agree on takes precedence. At most two sources, or a
+  tenth of them, are taken to underrate or overprice a model.
+- **Many firms may have discounts.** Costs are a mixture of noise, discounts and faults, fitted per firm and model. Three
+  firms that pay in full outweigh twenty that do not. Token sums hold no discounts.
+- **The other models decide the rest.** The line through their qualities and log costs predicts this model's quality from
+  its cost and the reverse. A list price predicts the cost too.
+
+Sources contradict each other's quality only if they share regions. Otherwise the side with fewer regions decides only
+those, unless it is one or two sources that report a success.
+
+With at least 3 firms in a round, `fedrouter admin round show` lists each flagged firm with the reason:
+
+| Fault | Treatment | The firm is flagged |
+|---|---|---|
+| A source contradicts its model's quality | Its scores of that model are not used, unless over an eighth of all firms contradict it | From about 0.15, if three sources disagree with it beyond doubt |
+| A source contradicts its model's price, or pays nothing | Its costs of that model are not used | From a factor of 5, on the same condition |
+| A firm's costs are under a quarter of the others', or over 10 times those | They are used only for a model that no other firm has costs of | From a factor of 10 |
+| A firm's scores fit the others' far better when reversed | They are reversed | Always |
+| A source's scores or costs step between two periods, unlike the other firms' | None | From 0.1 in quality or a factor of 5 in cost, beyond noise |
+
+## Prices that no upload shows
+
+Without token counts, dollars cannot tell a discount from a low price. In these cases the builder takes the higher price
+and marks the model provisional. **Enter list prices** with `model set-price`, and have the firms log tokens.
+
+| The uploads | Without list prices | With them |
+|---|---|---|
+| A few sources pay two or three times what the others do | The higher cost | The cost that suits the list price |
+| Most sources have a discount on another model, and none is known to pay in full | The cost without that discount | The same, up to what the list price implies |
+| All sources pay nothing, and are under half of all firms | The cost of the most expensive model | What the list price implies, also if they pay under a quarter of that |
+
+Give a model that is really free list prices of 0. A firm with a discount can state [its own prices](../docs/decisions.md).

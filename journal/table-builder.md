@@ -217,3 +217,40 @@ with that of each topic. Most of those cells have few samples or none, so we exp
 | An absolute tolerance of 0.005 logits | 1% less simulated regret, but 24 iterations and 0.002 less on RouterBench, where the variances keep drifting |
 | Letting smoothing move scores by 1.6 instead of 1 standard deviation | No gain on RouterBench, and 5% to 8% more regret with overlapping topics |
 | Shrinking each model's level toward the line through the costs | +0.001 on RouterBench with 500 rows per firm; not adopted |
+
+## The regions and terms in 0.4.0
+
+Weighted k-means over all centroids gives at most 1,024 regions. A firm's weight is the square root of its query count.
+Close regions merge, so the count follows the number of topics, and a small topic that k-means missed gets a region of its own.
+
+A region with centroids from fewer than 3 firms (or from not all, if fewer took part) is dissolved into its
+neighbors. If it reaches that count only through centroids far from it, all its firms weigh the same in its center.
+
+### Estimates
+
+Quality (logit link) and cost (log link) each get a mixed model of the cells, whose variances are fitted from the
+round's uploads.
+
+| Term | What it captures | Prior |
+|---|---|---|
+| Linear in the embedding | Task, subject and difficulty that vary independently, as in text | Widest along the directions in which firms' traffic differs, with a covariance across models. It stays at 0 unless the uploads support it. |
+| Region x model | Topics | A tree of regions. Each node has a difficulty, a discrimination between strong and weak models, and terms per family and model. |
+| Slopes | Variation between the queries of one topic | Per group of regions, along up to 32 directions, shrunk toward a global slope |
+| Curvature | Quality that is quadratic along up to 4 directions | Only if separate sets of firms agree on it |
+| Firm | Strict or lenient graders, and long or short answers | Student t |
+| Firm x model | Firms that a model serves better or worse | Student t |
+| Selection | Logs in which hard queries went to certain models | From how each firm's model shares vary with difficulty |
+
+The last three terms are left out of the table, which describes a typical firm. The table keeps their covariance across
+models, from which a firm's [blend](../docs/decisions.md) predicts the models that it never tried.
+
+Single queries are noisier than centroids, so slopes and the linear term are reduced in directions where centroids barely
+vary. The table stores both as at most 32 8-bit feature vectors, so a decision's products are exact integers.
+Where topics have no sharp borders, each region's qualities are averaged with its neighbors'.
+
+With list prices and token counts, the cost regression covers only the answer, and the table [prices the prompt](../docs/decisions.md).
+
+## Changes without a round
+
+A retirement, a price change, an added model and a republished table each derive a new version from an existing
+table (`policy.derivation`). Costs are stored at the price at registration and multiplied by the latest factor.

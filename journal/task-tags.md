@@ -84,3 +84,8 @@ the effects on quality, and +0.0001 from those on cost. Its embeddings already t
   0.05 too high. The order now depends on the firm too.
 - We expected that counting every tag would be an upper bound. It loses to one member's tag in a first log, because an upload merges a centroid's
   cells with equal keys, and the merged shares hardly vary.
+
+## Fitting the effects in 0.4.0
+
+A [tag's](../docs/decisions.md) effect on each model's quality and cost is fitted last, to what the table leaves unexplained.
+The table holds it only if different firms agree on it. Flagged firms are left out, and the limit for two sources applies.
