@@ -36,7 +36,10 @@ def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, 
         for decision_id in decision_ids[1:]:
             second.send_feedback(decision_id, quality=1.0, cost=0.003)
         admin.open_round()
-        result = run_command("client", "upload", log_path, *options, store_option, "--json")
+        preview = json.loads(run_command("client", "preview", log_path, *options, store_option, "--json").stdout)
+        approval = f"--approved-digest={preview['content_digest']}"
+        assert preview["statistics"]["row_count"] == 429
+        result = run_command("client", "upload", log_path, *options, store_option, approval, "--json")
         assert json.loads(result.stdout)["statistics"]["row_count"] == 429
         blend_digest = wait_until(lambda: first.get_table_info().blend_digest)
 

@@ -168,7 +168,9 @@ def preview_summary(
         raise typer.BadParameter("--embedder needs --models; with --credentials, the federation's embedder applies")
     elif credentials is not None:
         member = load_credentials(credentials)
-        preview = preview_upload(log, member, state_directory, log_config=log_config, settings=settings)
+        preview = preview_upload(
+            log, member, state_directory, log_config=log_config, settings=settings, store_url=store_url
+        )
     else:
         raise typer.BadParameter("give --credentials or --models")
     print_result(preview, as_json, format_preview(preview))

@@ -95,9 +95,13 @@ def preview_upload(
     *,
     log_config: PathLike | None = None,
     settings: ReleaseSettings = DEFAULT_SETTINGS,
+    store_url: str | None = None,
 ) -> Preview:
     """Return what `upload_log` would send for the same log, ledger and settings."""
-    with CoordinatorConnection(credentials) as connection, open_session(connection, state_directory) as session:
+    with (
+        CoordinatorConnection(credentials) as connection,
+        open_session(connection, state_directory, store_url) as session,
+    ):
         header, source = session.store.load_header(), open_source(log, log_config, session.store)
         session.check_ledger(header)
         settings = apply_federation_floors(session, settings)
