@@ -60,3 +60,23 @@ most 0.8% (seed 303). We printed the cells that lose most in four worlds, and fo
 
 **Tests.** `tests/unit/policy/test_thin_evidence.py`, `test_replay_applies_min_quality_as_the_release_that_wrote_the_record` and
 `tests/integration/test_policy_safeguards.py`.
+
+## The errors behind `cautious_quality`, and unfamiliar queries
+
+`min_quality` applies to the `cautious_quality`: the expected quality less two standard deviations in log-odds, or less the
+margin if that is larger. It concerns the mean of similar queries, not one answer, and
+[holds for most estimates](../docs/policy-results.md), not for all. Three errors add up to that deviation:
+
+| Error | It is large where |
+|---|---|
+| Of the region's mean | The model has few samples in the region. Without any, an estimate counts as at most 0.91. |
+| Among the region's subjects | The region is broad, as all are with small logs. It is assumed to be 1 in log-odds for a region that spans all queries, and 0 for a typical one with up to a third of their variance. |
+| Among firms | Firms differ, and no [blend](../docs/decisions.md) has grades of the model. |
+
+For the cooperative-wide estimates, the model's differences between regions count too.
+
+A query whose dot product is below 40% of the mean in its region is **unfamiliar**. It gets the cooperative-wide
+estimates, and the decision has `is_unfamiliar` set.
+
+The arithmetic rounds identically on every CPU and at every batch size, so an [audit](../docs/audit.md) can replay a decision
+exactly. `policy/table/reference.py` and `reference_decisions.py` specify it in NumPy.

@@ -83,3 +83,16 @@ With 24 firms and rounds of three weeks (seed 311), the move went from 51% to 13
 At first the new comparison also applied doubtful gains. One unchanged `confounded` year then had 3.5% more regret, so now it must reach the threshold. The figures above are from before that.
 After it, seed 303 made 101% of the move, and had its report after one round.
 Applying the tolerance to spans with a recorded change made its size 0.06 too large.
+
+## Grades until a change is followed
+
+After a drop of 0.2 in the most used model, 12 firms need this many grades in all until a table reports it and has moved 80% of
+its traffic (`python -m benchmarks.year.cadence --firms 12 --max-grades 2400 --seeds 301 302 303 304 305 306`). A round of 2,400 grades always suffices.
+
+| Grades per round | 12 | 60 | All in one round |
+|---|---|---|---|
+| Geometric mean (range) | 233 (132 to 324) | 232 (180 to 300) | 226 (120 to 372) |
+
+With 400 firms and daily rounds of about 7,000 grades, traffic made 99% of the ideal move in two rounds after a threefold price that
+nobody entered (seed 302). After a drop of about 0.08, it made 101% on seed 303, and 52% on seed 302
+(`python -m benchmarks.year --size hundredth --round-days 1 --rounds 6 --no-blend --events slightly-worse unentered-prices --seeds 302 303`).

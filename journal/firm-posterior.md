@@ -146,3 +146,19 @@ Each has two histories with the same bytes, which need different answers.
 **Second opinion,** from a model that did not write these arguments. Only the third is inherent, and stands in `docs/guarantees.md`: nobody has the score before the clipping.
 In the first, one answer keeps the firm level with its own router in both histories, which is no traffic before calibration. We decline it for its regret, so that is a
 trade-off. In the second, the firm knows its placeholders and can state them. In the fourth, the clients have the per-row scores that tell the histories apart.
+
+## Larger logs, other families and later rounds
+
+With those grades too, the own routers have 33.4, and 9 firms are behind. Of 99 firms with 20,000 to 200,000 rows and no grades, 2 are behind
+(`--seeds 301 302 --firms 100 --scale 0.1 --grades 0`). In the nine other [families](../docs/simulation.md), 1 of 540 is, and 4 against a router with
+the same grades (`--firms 60 --seeds 301`).
+
+With feedback, in 60 differing firms
+(`python -m benchmarks.year --baselines own --rounds 6 --seeds 302 --families heterogeneous --events unchanged one-percent-graded`):
+
+| Graded answers | Regret in rounds 1, 3 and 6 | Own router | Behind, per round |
+|---|---|---|---|
+| All | 50, 21, 14 | 117, 61, 50 | 0 to 3 |
+| 1% | 50, 45, 40 | 117, 108, 100 | 2 to 4 |
+
+A node applies a full blend in 0.3 s, or up to 1 s with 512 models (`python -m benchmarks.decisions.blend_speed`).

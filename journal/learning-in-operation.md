@@ -122,3 +122,38 @@ whose exploration cost 0.16 less, had 12.5, 11.8 and 11.3.
 The coordinator discards the previous table when a firm is removed. That also discarded the recorded changes, and a
 model that had got worse regained its estimates. The builder now fits twice in that case, and finds the changes again
 against its first fit.
+
+## When a change is reported
+
+A *period* is the time during which one table was in force. Each round compares every model's quality and cost before
+and after each recent period, overall and by topic, and shifts the older evidence to the new level where they differ.
+[Small rounds](../docs/learning.md) add up like one large round.
+
+A change is reported once its Bayes factor reaches 1,000. Before that, an improvement or a new cost applies in part. A loss
+of quality does not, because it would take away the traffic that settles it. Reports appear in
+`fedrouter admin round show`, the console and `table.header.model_changes`:
+
+From 8 firms on, a report must also hold without the two firms that deviate most, and from 4 on without one.
+
+A price that the operator [sets](../docs/operations.md) applies at once. With token counts, one that nobody enters shows in the next
+round's bills if it differs by 10%, and a cut only if fewer than three firms still pay in full. Without `output_tokens`, it
+is detected like any other change. A large cut then takes two rounds, and only a request of typical length gets the right cost.
+A retired model's changes apply again if it is added back.
+
+## Which models are explored
+
+A node offers 2% of its requests for exploration. An offered request goes to the allowed model with the highest utility
+plus *bonus*, which is often the usual choice. The table has a bonus for each region and model:
+
+| Model | Explored |
+|---|---|
+| A model without evidence | On every offered request, until the next table has its results |
+| A model whose estimate is uncertain, as in a new topic or for this firm | Where the uncertainty could make it the best choice |
+| A model with few recent evaluations, overall or in a busy practice area | Where it would win after a silent improvement of up to about 0.2 in quality |
+| Such a model, if its latest results suggest an improvement | Up to about 0.35 behind the best, in the topics concerned |
+| A model with almost no evaluations, in a cooperative with at least 125,000 graded rows per round | In a few regions, even if it is far behind |
+
+## A cause of false reports
+
+- Routed rows whose centroid mixes topics count toward no change if their firm has deleted its first logs. If they are most of
+  the routed rows, all count, and can cause a false report.

@@ -237,3 +237,22 @@ large real preference. In round 6 of that world, regret without exploration went
 table. Where firms differ, the threshold is near 1.8 and hardly ever applies.
 
 In the closed loop on RouterBench (two seeds, six rounds), the blend is between 0.3 better and 1.2 worse than the shared table.
+
+## What a blend does in 0.4.0
+
+Each model
+has an equal claim on the sample, and recent rows come first. A blend applies to every later table of the same embedding
+space, because the node measures each table's errors on those rows again.
+
+| What the rows show | What the blend does |
+|---|---|
+| A model does better or worse for this firm: everywhere, in some topics, or along a direction of the embedding | It shifts that model's quality, as far as the number of rows supports. |
+| Other firms rate two models alike, or they are of one family | It also shifts the one that the firm never tried. |
+| A model does far better for this firm than the differences among the other firms would suggest | It counts half of the excess, because the firm's grader may favor that model. |
+| The firm has few or no rows of a model, and firms differ | It adds a margin against the risk of trailing the firm's own router. Feedback lowers it. `--cost-weight` fits it to the weight of most requests, instead of 3 to 30. |
+| The grader is strict or lenient | Nothing, because that is no preference among models. |
+| The routed rows or the others have inverted scores, or hardly any but one | It reverses them, or takes from them no difference between models. The client logs a warning. Declare other [placeholders](../docs/logs.md) as `placeholder_scores`. |
+| The firm has many rows of a model that few firms or none have uploaded | It lowers that model's margin. Without evidence in the table, that needs 30 rows. |
+| The firm has longer prompts or answers, a prompt cache or a discount | It prices requests as the [firm pays](../docs/decisions.md). |
+| Rows precede a [change in a model](../docs/learning.md) or in its price | It ignores their outdated scores or costs. |
+| Costs are 0, or over 30 times higher or lower than the table's | It ignores them as unknown or in another unit. |

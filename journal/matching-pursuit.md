@@ -115,3 +115,5 @@ A text's vector is a sum over its phrases, and its unrelated words add noise to 
 up to 512 regions' centers as *atoms*. A decision finds six of them in the query by matching pursuit, and their scores
 replace up to 70% of the other terms. Atoms that occur in the same firms share their scores. A table has atoms only as far as
 the cells confirm that sharing, as on varied legal text from about 400,000 rows on, but not on RouterBench.
+
+On the reported seeds with 40, 150 and 400 firms, release 0.3.4 has regrets of 63.8, 56.8 and 53.3 thousandths on varied text, and 35.8, 25.1 and 19.9 on formulaic text (`benchmarks.policy.legal_text --release-python RELEASE/.venv/bin/python`).

@@ -169,3 +169,38 @@ Baselines know the price changes and have no privacy floor.
 | Local routers | For each firm, the best of shrunk k-means, ridge regression and their blends, fitted to its own log in bounded memory. |
 | Published method | Askin et al., "Federate the Router" (arXiv 2601.22318): k-means over the firms' centroids, then means per region in a second pass. The region count K doubles or halves until regret stops falling, from 8 to 8,192. |
 | Pooled ridge | The estimators of the local routers, fitted to the raw logs of all firms together. It is in `benchmarks/`. |
+
+## Regret by family, with the per-firm results of release 0.3.2
+
+| Family | Own router | Published method | Pooled ridge | Shared table | Firms that beat their own router | Spend saved at equal quality |
+|---|---|---|---|---|---|---|
+| `default` | 68.5 | 27.2 | 13.8 | 6.7 | 100 | 40% |
+| `flat` | 80.6 | 24.6 | 19.6 | 7.6 | 100 | 42% |
+| `nonlinear` | 113.0 | 37.2 | 30.1 | 17.0 | 100 | 41% |
+| `anisotropic` | 95.6 | 34.6 | 16.4 | 10.5 | 100 | 53% |
+| `discrete` | 85.0 | 40.9 | 17.0 | 9.0 | 100 | 59% |
+| `graders` | 77.8 | 55.6 | 38.9 | 8.6 | 100 | 48% |
+| `confounded` | 73.7 | 35.7 | 17.4 | 7.2 | 100 | 49% |
+| `rare-topics` | 82.8 | 46.4 | 25.3 | 14.5 | 100 | 45% |
+| `drift` | 99.6 | 27.0 | 12.7 | 7.9 | 100 | 63% |
+| `heterogeneous` | 103.2 | 81.4 | 64.3 | 50.8 | 80 | 0% |
+
+The last two columns were measured with release 0.3.2. Outside `heterogeneous`, every firm's gain is beyond its 95% error bar. One of the 1,000 firms is wrongly flagged.
+
+## Changes to the pool, in release 0.3.0
+
+The remaining cases were measured with release 0.3.0.
+
+| Case | Measure | Median | Range over the ten families |
+|---|---|---|---|
+| The most used model's price rises fourfold, with no new evaluation | Its share of the traffic, from 14% to 38% before | 2% | 0% to 10% |
+| A model is retired, or has no evidence | Its share without exploration | 0% | 0% |
+| The logs arrive in ten rounds instead of one | The change in regret | +15% | +2% to +33% |
+
+The last loss is the release ledger's: it freezes a row in a cluster before the later rows of its topic are known.
+
+## How coverage is measured
+
+The true mean is measured on as few as 30 queries, and the first two columns allow for its standard error. No upload
+reveals whether the average grader is too strict or too lenient. That error is common to all models and changes no
+ranking, so the second column removes it. Single queries, and subjects within a region, vary much more than the region's mean.

@@ -55,3 +55,18 @@ most of the bill, and they are the requests whose model changes.
   counted from the best one that was left. With qualities of 0.94, 0.81 and 0.68 and a limit of 0.17, the 0.68 model answered
   once the best had failed. This was first documented as intended. The gateway now applies the limit before it narrows, and a
   test requires its attempts to be in the order of the first decision's `fallback_models`.
+
+## Quality and spend by request
+
+Qualities count less their margins, so a lucky small sample excludes nothing. Excluded models still follow the others in
+`fallback_models`, best first. Exploration may try one that is within the limit after its bonus.
+
+This is the true quality of a first table's choices for 60 simulated firms, whose own prompts have heavy-tailed lengths.
+Spend is relative to `cost_weight=10`. The ranges cover three worlds, from
+`python -m benchmarks.decisions.quality_loss --seeds 301 302 303`.
+
+| Request | Bare question | Behind 100,000 tokens | Spend there | The firms' own prompts | Spend there |
+|---|---|---|---|---|---|
+| `cost_weight=10` | 0.86 to 0.87 | 0.57 to 0.67 | 1 | 0.83 to 0.85 | 1 |
+| The default | 0.86 to 0.87 | 0.85 to 0.86 | 11 to 19 | 0.86 to 0.87 | 1.5 to 1.8 |
+| `max_quality_loss=0.15` | 0.86 to 0.87 | 0.80 to 0.82 | 6 to 12 | 0.85 to 0.86 | 1.2 to 1.5 |

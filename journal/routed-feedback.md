@@ -120,3 +120,9 @@ These closed loops have 60 firms. Old firms send version 1 summaries, and neithe
 
 The two figures are for `default` and `confounded`. Regret rose only when every firm routed by length and uploaded no token
 sums, which takes new nodes and old clients in all firms. The guess concerns quality and not length, so we did not restore it.
+
+## What a routed sum states
+
+A routed model gets the queries that suit it, so each sum states how much better the table expected its queries to do, and
+the coordinator subtracts that. A rarely chosen model's rows are pooled over the nearest topics to reach the floor of 5.
+[Privacy](../docs/privacy.md) lists every field.

@@ -235,3 +235,61 @@ leaves fast networks unchanged.
 A worker also loaded its table and embedder only for its first request. Meanwhile the one worker that `/readyz` had reached took most
 connections, and stayed 97% busy beside two at 62%. Workers now load the table as soon as it exists. They then differed by less than
 10 points, and the p50 of the first 2 s fell from 97 to 15 ms.
+
+## 300,000 texts a second through a power loss, before the flush per reply
+
+Eight nodes on 24 cores answered **300,000 text queries a second, with feedback on every tenth,** while one machine lost
+power and a new table was published. None of 24 million requests failed, no answer was wrong, and all 2.4 million grades were
+stored. During that event, p99.9 was 82 ms (42 to 137), which is 1.9 times (1.3 to 2.3) that of nginx on the same machines.
+
+These runs predate the flush before each reply, which costs a quarter to a half of the nodes' rate, and the [hold](table-hold.md) with which busy nodes
+switch tables together. On three nodes of one machine, they switched a median of 17 ms apart (`python -m benchmarks.routing.publication --texts TEXTS`).
+
+### Setup
+
+Single questions go through `AsyncRouterClient` to nodes with TLS, a blend, exploration and the audit log. The table comes
+from 400 simulated firms and has 14 models. The texts are real questions, and one in 200 follows a pasted document. Arrivals
+are an open-loop Poisson process, latency counts from the scheduled time, and every answer is checked.
+
+All machines are virtual, with 8 vCPUs of an AMD EPYC (Zen 3) on shared hosts. Each node has 3 workers, and all of its
+processes are pinned to 3 vCPUs. Sixteen other machines run 4 client processes each. User-space tunnels with a round trip of
+about 2 ms connect them, and use the remaining vCPUs. Speeds vary between such machines, by up to a factor of two, and between
+runs.
+
+The control is a C load generator that sends 8,000 of the same requests a second to nginx on the surviving nodes' machines,
+during the same run. nginx returns a fixed reply over TLS, so the control shows what the network and the busy hosts cost.
+
+### Results
+
+The table gives the median and the range of four runs of 20 s. After 10 s, a different machine in each run stopped answering and
+lost its unflushed writes. The table was published a second later.
+
+| Interval | p50, ms | p99, ms | p99.9, ms | p99.9 of nginx, ms |
+| --- | --- | --- | --- | --- |
+| First 2 s, with all TLS handshakes | 15 (11 to 20) | 211 (176 to 278) | 294 (265 to 395) | 29 (20 to 36) |
+| All nodes up, 8 s | 10 (8.2 to 13) | 33 (24 to 45) | 49 (32 to 63) | 39 (19 to 129) |
+| Power loss and new table, 5 s | 14 (11 to 17) | 58 (32 to 72) | 82 (42 to 137) | 55 (18 to 79) |
+| Seven nodes, 5 s | 13 (10 to 16) | 46 (31 to 60) | 68 (42 to 83) | 44 (28 to 53) |
+
+With all nodes up, they used 20 of their 24 cores. At that load, a node needed 1.5 to 3.8 s to blend and serve the new table.
+In one run with no other load, nginx took 300,000 requests a second on this network with a p99.9 of 127 ms.
+
+## Repeating it on several machines
+
+On several machines, serve that federation and start each node with that blend and one token file. Each load machine then runs
+this command, with its own `--seed` and a common `--start-time` about 20 s ahead:
+
+```sh
+python -m benchmarks.routing.failover --urls https://HOST:PORT ... --token TOKEN --ca-certificate ca.pem \
+    --table TABLE_FILE --texts TEXTS --blend benchmark.blend --feedback-interval 10 \
+    --rate 18750 --cpus 2 3 4 5 --seconds 20 --seed 1 --start-time UNIX_TIME --output 1.npy
+```
+
+Publish with `fedrouter admin table republish`, so that the expected answers stay the same. For the control, run a second copy
+with `--control` and nginx's URLs. Then collect the outputs and the nodes' feedback files:
+
+```sh
+python -m benchmarks.routing.failover --report *.npy --split 2 10 15 --feedback-files FILE ...
+```
+
+The control needs nginx, a C compiler and libssl's headers. That run suggested one worker per 12,500 texts a second, with many clients, TLS and feedback.

@@ -69,3 +69,11 @@ third choice.
   `disable_telemetry_events()` comes too late, so the package sets `ORT_DISABLE_TELEMETRY` first.
 
 What remains is importing Numba and letting it register its implementations, about 0.4 s even with cached kernels.
+
+## The steps of a decision
+
+1. The embedding is rounded to 8-bit integers. Its region is the one with the largest dot product.
+2. Further dot products give the query's position within that region, and its [atoms](../docs/policy.md).
+3. Each model's quality and cost are the region's values, adjusted for those, the task tag and the prompt's length.
+4. The eligible model with the highest `quality - margin - cost_weight * cost` wins. The margin is larger where the
+   evidence is thinner. A tie goes to the model that comes first in the pool.

@@ -105,3 +105,32 @@ and marks the model provisional. **Enter list prices** with `model set-price`, a
 | All sources pay nothing, and are under half of all firms | The cost of the most expensive model | What the list price implies, also if they pay under a quarter of that |
 
 Give a model that is really free list prices of 0. A firm with a discount can state [its own prices](../docs/decisions.md).
+
+## False uploads, case by case
+
+One model is limited to a few of the 100 firms, and the largest of them falsify their uploads. Each row covers three families,
+each with its median and its second most used model. Cells give the median and the worst change in the other firms' regret.
+
+```sh
+python -m benchmarks.policy.run --cache-directory cache --sizes 100-firms --seeds 302 \
+  --families default,confounded,heterogeneous --experiments few-sources,few-sources-popular,discounts,bad-firms
+```
+
+| False sources | What they upload | Against true uploads | Against no uploads |
+|---|---|---|---|
+| 1 of 1 | Scores higher by 0.3 | 0%, 0% | 0%, 0% |
+| 2 of 3 | Scores higher by 0.1 | +9%, +67% | 0%, 0% |
+| 2 of 4 | Scores lower by 0.3 | +13%, +64% | 0%, 0% |
+| 2 of 5 | Perfect scores, a fifth of the cost, and 1,000 times the counts | +17%, +58% | +3%, +8% |
+| 2 of 5 | Ordinary scores for an outstanding model | +2%, +56% | -9%, -5% |
+| 2 of 6 | Three times the cost | 0%, +9% | -9%, -1% |
+| 2 of 6 | Invented cells in all busy regions | -5%, -2% | -5%, -2% |
+| 5 of 8 | Scores higher by 0.3 | +28%, +62% | +1%, +14% |
+| 7 of 8 | A tenth of the cost | +1%, +4% | -22%, -4% |
+
+Of 162 cases with one or two false firms, regret rises by over 25% in 18 against true uploads, and in none against no uploads. So
+the harm is the loss of those firms' true evidence. A truthful firm is flagged 4 times.
+
+If 60 firms pay nothing, a tenth or half for most models, the others' regret rises by under 1%. If the largest firm, or 5% of
+the firms, inverts its scores or reports 100 times its costs, it rises by at most 1.4%, and exactly those firms are flagged.
+[The policy](../docs/policy.md) lists the cases that cannot be decided.

@@ -47,3 +47,11 @@ the other 0.7 and 0.3. After the first firm's erasure, the coordinator has the s
 them apart only by sending a sum that it has withdrawn. So the prior stays or goes whole. Discarding it at each erasure would give 400 firms the regret of a fit to routed rows, 14 to 38 instead of 9 to 11, so the operator decides, with `table refit`. With the default, repeated sums, there is no prior.
 
 A second model did not accept this as inherent. The firm knows that it has erased rows and could say so, and discarding the prior is then a safe side that is not taken. It is a trade-off against regret, so the known issue stays.
+
+## What a sequential table keeps
+
+Once over a third of that evidence is gone and routed rows have replaced it, **the coordinator corrects its last fit** instead
+of making a new one, and sets `header.is_sequential`. The correction and the level of costs come from each round's uploads
+alone, so later rows leave the table when they are erased or expire. The fit keeps the rows that it was made from, the first
+results of later models and topics, and the changes of models. `fedrouter admin table refit` and the removal of a firm discard
+it, and tables are then poor until firms evaluate several models on some queries again.

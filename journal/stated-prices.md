@@ -33,3 +33,17 @@ A blend without rows leaves exploration alone. At first it also removed the tabl
 
 For a model without list prices, the prompt gets the stated price, and the answer the output tokens of the blend's rows. Without such rows, the answer keeps the table's dollars. Giving all models one answer length would let
 a discount steer at once, but would price a reasoning model's long answers like any other's, and the table cannot tell a discount from a short answer.
+
+## Regret with and without stated prices
+
+This is the first table for 100 simulated firms. Regret is the utility lost at the firm's own prices, in thousandths. Discounts are 30% to 70% on half of the models.
+Vectors have two worlds, from `python -m benchmarks.decisions.prices --firms 100 --seeds 301 302`, and legal text one, with `--kind text`.
+
+| The firms have | Regret without `prices` | With the true `prices` | Error of the expected cost | The same three on text |
+|---|---|---|---|---|
+| List prices | 11.4, 11.3 | 11.4, 11.3 | 1% | 63.9, 63.9, 1% |
+| Discounts on logged models | 10.3, 10.8 | 10.1, 10.8 | 1% | 56.1, 56.1, 1% |
+| Those and a prompt cache | 10.0, 10.9 | 9.9, 10.9 | 1% | 55.1, 55.1, 2% |
+| The same, and half log no tokens | 11.8, 11.5 | 11.4, 11.2 | 9%, 6% | 55.1, 55.1, 6% |
+| The same, and none logs tokens | 13.6, 12.3 | 11.9, 11.8 | 12% | |
+| Discounts on untried models too | 20.0, 19.8 | 10.0, 9.9 | 16%, 22% | |

@@ -118,3 +118,22 @@ Eight firms with 800 to 1,200 rows and six models, generated without the simulat
 **Second opinion,** from a model that did not write these arguments. The pairs do have equal logs, but none is inherent: the firm knows its contract, and the log's writer knew the tokens.
 One fix also only moved its error. Without list prices, a discount of all of a model's sources had passed its test, and a discount on another model had failed. The uploads are equal, and the
 two had only changed places. The builder has since returned to the first side, and `test_discount_on_another_model_counts_only_where_it_applies` keeps the other as a strict `xfail`.
+
+## What a cost comes from in 0.4.0
+
+Without `input_tokens`, a typical length applies, which leaves out firms with over 20 times the median firm's. Without `cached_tokens`, the usual share for that topic does: the firm's
+with a [blend](../docs/decisions.md), and otherwise the cooperative's. `cached_tokens` counts up to the prompt's length, and for every model.
+
+For accurate costs, the operator registers each model's list prices, and firms [log](../docs/logs.md) `input_tokens`, `cached_tokens`
+and `output_tokens`. No firm's discount or cache then enters the shared table.
+
+| What the federation has for a model | Its cost |
+|---|---|
+| List prices, and token counts from most of its firms, or from 5 with 2,000 rows | Tokens at the list prices. Dollar sums are not used |
+| List prices, and `input_tokens` | The prompt at the list price. The logged dollars show what remains for the answer |
+| List prices only | The same, with the prompt assumed to have been half of each logged cost |
+| No list price | Logged dollars, of which the prompt gets the same share as for the other models, or half for 2,000 tokens |
+
+An assumed split does not change the cost of a request without `input_tokens`. Stating lengths lowered regret by 39% in five
+simulated worlds (`python -m benchmarks.decisions.lengths --seeds 301 302 303 304 305`). They affect only the cost, because they
+[do not predict quality](prompt-length.md) on RouterBench.

@@ -130,3 +130,36 @@ The logs of a year take 0.7 GB at the default size, and would take 460 GB with 4
 In one such year (`--event better --seed 301`), the logs grew from 174 to 436 million rows. Regret was 0.0019 in round 1,
 0.0111 in the round of the improvement, and at most 0.0021 from round 6 on. By round 6, traffic had made 95% of the ideal
 move. No unchanged model was reported, and the expected cost was within 0.4% in every tenth of the prompt lengths.
+
+## A year against other routers, in release 0.3.0
+
+The next table gives fedrouter's regret over a year as a share of that of other routers, which also learn in every round. It was
+measured with release 0.3.0 (`python -m benchmarks.year --size SIZE --events unchanged --seeds 301 --baselines`).
+
+| Other router | `small` (60 firms) | `medium` (eight times the rows) | `hundredth` (400 firms) |
+|---|---|---|---|
+| Each firm's own router | 0.11 | Not run | Not run |
+| A tuned bandit with forgetting in each firm | 0.17 | 0.12 | 0.07 |
+| Ridge regression on all firms' raw logs | 0.66 | 0.38 | 0.47 |
+
+## A year on RouterBench, in release 0.3.0
+
+The same loop also runs on [RouterBench](../docs/policy-results.md), with the default embedder and 40 firms that each
+grade 200 answers per round, measured with release 0.3.0. The reference router knows each query's task and every model's current mean result on it. Cells
+are 1,000 times the utility lost against that reference in rounds 5 to 16, so a negative value beats it.
+
+```sh
+python -m benchmarks.year.routerbench routerbench.npz routerbench_text.parquet --seeds 301 302 303 --baselines own pooled
+```
+
+| Event | fedrouter | Ridge regression on all firms' raw logs |
+|---|---|---|
+| None | -3.5 (-3.7 to -2.0) | -4.5 (-5.6 to -4.5) |
+| The most used model gets worse | 1.7 (1.2 to 1.8) | 33.0 (26.8 to 46.8) |
+| A model without traffic gets better | 9.3 (3.2 to 18.4) | 19.2 (11.6 to 29.1) |
+| A good model joins | -1.7 (-1.9 to -0.8) | -3.4 (-4.6 to -1.7) |
+| New topics appear | -1.9 (-3.7 to -0.7) | -3.9 (-4.4 to -3.5) |
+
+Without an event, the firms' own routers lose 10.0 (7.6 to 14.1), and the later tables lose 0.6 to 2.7 more than the
+first. The worse model and the new one are followed in one round, and the better one in three to six. No round had a
+false report.
