@@ -66,3 +66,28 @@ Release 0.3.4 kept a snapshot of the spend in a file, so that a lone gateway cou
 
 After a disk stall of 7 s, an idle writer's log kept entries that the store already had. The refused snapshot had counted as written, so
 erased labels could also have stayed until the next call. Any write to the volatile file now makes another snapshot due.
+
+## The rules in 0.4.0, and how well they steer
+
+- **Reservations.** An open call reserves the price of its prompt and its output limit, or without a limit of 8,192 tokens or the model's dearest answer so far. While reservations cover the rest of the budget,
+  a request waits, and after 60 s gets 503 `budget_reserved`.
+- **The last call.** A call whose reservation exceeds what remains runs alone. If, at the cost of the month's dearest call, it would end over 1% above the budget, it goes to a model whose reservation fits, or else to the cheapest if the month's longest answer fits there.
+  A conversation keeps its model. So only a record cost or length can exceed that 1%, and a refusal comes over 1% early only for a call that may cost over 2% of the budget.
+- **Leases.** Each worker spends from a lease: its reservations, and its share of 1% of what remains, or of up to 10% if a minute's spend or two of the dearest calls need that. Leases never add up to more than remains.
+  While the store is down or its disk is full, a worker admits calls while its lease covers the month's dearest one, or without any their reservation, and then answers 503 `usage_failed`. A worker that starts then has no lease.
+- **A lost worker's lease** returns once its log is read. If its disk is lost too, the lease counts as spent, and the gap shows its amount.
+
+### How well it steers
+
+`python -m benchmarks.gateway.budget` simulates months with office hours and bursts, under `"cheapest"`. Strong drift changes the request rate by up to three times, and also prompt lengths and topics.
+Cells show the median and the range of 80 months, or of 800 at 3,000 requests (`--seeds 1000 1200 --requests 3000`). Quality is relative to the best fixed `cost_weight` in hindsight.
+
+| Requests per month | Drift | Share of the budget spent | Quality |
+|---|---|---|---|
+| 3,000 | None | 90.2% (79.0% to 97.6%) | 98.0% (88.7% to 99.6%) |
+| 3,000 | Strong | 90.0% (62.0% to 100.9%) | 97.9% (84.5% to 99.6%) |
+| 100,000 | None | 90.7% (84.2% to 96.1%) | 98.4% (92.6% to 99.5%) |
+| 100,000 | Strong | 91.7% (77.2% to 96.2%) | 98.2% (87.3% to 99.5%) |
+
+The tightest simulated budget reaches about 95% of that quality. At it, 11 of 7,800 months on the seeds that chose the settings ended over 0.2% above the budget, at worst by 5.9%. The default would refuse
+their last requests.

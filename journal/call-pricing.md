@@ -35,3 +35,11 @@ only where the name is unknown. The default for cached input stays unflagged, be
 **A provider's tools** were first only flagged, which left an image of 0.25 outside the budget. Each now has a price. The assumed ones are from LiteLLM's list: 0.0025 for a file search, 0.03 for a
 container, 0.25 for the dearest image, and 12 times the price of text for Gemini's image tokens (10 for one model). A reply does not show whether its container is new, so each answer that runs code counts one.
 A chat reply has no count of its searches, so `web_search_options` counts as one, and as an estimate.
+
+## Calls without usable counts
+
+Tokens that a reply's total has beyond its parts count as output, and a count of 0 beside an answer is taken as missing. A stream that breaks without counts is priced by what has arrived. The report says how many costs are estimates.
+
+A provider may also bill a call that gave no answer: one that timed out, broke off, was filtered or cancelled, lost to a hedge, or whose worker was killed. Without
+reported usage, it counts at the higher of its prompt's price and its `expected_cost`. Like a judge's call, it adds to the cost but not to
+the number of requests. A call that got an error status or no connection costs nothing, although the plug-in cannot tell whether a cancelled call had connected.

@@ -23,3 +23,22 @@ We ran both forms once against SmolLM2-135M-Instruct behind llama.cpp's `llama-s
 
 The scores ranged from 0 to 1, and nine were 0.75. This shows that the protocol works. We did not compare any judge's scores with people's, and a
 model of this size should not be used as a judge.
+
+## A calibration run's limit, resumption and scale
+
+**The limit.** `--max-spend` is in USD, for all runs on that data directory together, judge included. Before each call, the
+command sets aside the most that the call can cost, and it stops when that no longer fits. Every model therefore needs prices,
+from the pool or from its `[upstreams.NAME]`. A call that is interrupted, or whose usage is not reported, counts in full.
+If the limit is tight, cheaper models are preferred. The spend is kept in `calibration.json`, and is separate from the gateway's report and budget.
+
+**Resuming.** After an interruption, a failure or the limit, run the command again. It skips what has been graded. A model that fails five times in a row is left out for the rest of the run. An answer that reaches `--max-output-tokens`
+(4,096) gets no grade. The command rereads the erasures, `[exclude]` and the node's blocked models before each request. If any
+has changed, it sends nothing more and exits 75, and the next run applies the change.
+
+**The firm's own scale.** If the log has grades, a lenient judge would make the calibrated models look better than the others. So the
+command first runs 30 to 100 graded queries again on their logged models, and scales the judge's scores so that the two means agree.
+If fewer than 20 of those queries have a model that it can call, it refuses to run. The gateway's judge grades all models alike,
+and needs no such correction.
+
+An erased query that the ledger has read is also recognized without its label. A stored row has the embedding, and hashes of the
+query ID, client and matter in the form `fedrouter-hash:...`, by which a later exclusion or erasure finds it. `possible_labels` has such hashes of tags and user names, for exclusions. Of queries that share an ID, one is used.

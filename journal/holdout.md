@@ -67,3 +67,15 @@ database does the sums, because a year of 4,000 lawyers has over a million month
 With 1.2 million, on a heavily loaded machine, the first version took 30 CPU seconds and 643 MiB, and the page had 6 MB. It
 scanned the year once for each table, and kept each recipient's months apart. Sharing the scans and listing recipients for one
 client at a time above 500 clients gave 8 seconds, 189 MiB and 240 KB. Caching past months was rejected, because an erasure changes them.
+
+## Coverage and width of the intervals
+
+`python -m benchmarks.gateway.holdout` simulates 1,000 months of each kind, with a true saving of 45% and grades of 0 or 1. Cells show how often the interval covers the truth, and its median width.
+
+| Conversations, share, grades | Saving | Quality |
+|---|---|---|
+| 5,000, 5%, 20% | 95.9%, 10 points | 95.9%, 0.17 |
+| 100,000, 2%, 1% | 95.7%, 3 points | 97.7%, 0.26; half of the months have none |
+| 30,000, 2%, 5%; a tenth are agent loops | 94.7%, 35 points | 93.5%, 0.16 |
+| The same with very uneven prompts | 94.1%, 57 points | 93.5%, 0.16 |
+| 30,000, from 10% to 1% in mid-month, 5% | 95.4%, 4 points | 95.4%, 0.12 |

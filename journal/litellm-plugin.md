@@ -57,3 +57,25 @@ A stream that broke off after its first content had no usage record, so the repo
 estimate. For a stream that its caller closes or drops, the SDK calls no hook at all, and no hook receives the stream before it is read.
 It does release the call's logging object, so a finalizer on that object records the prompt's cost. The finalizer holds only the decision ID, because
 a reference to LiteLLM's own data could keep the object alive. It therefore also counts a stream that was cancelled before its first content.
+
+## Wrapped methods and failures in 0.4.0
+
+The plug-in wraps these four methods of each `litellm.Router` that is created with it in `plugins`. It refuses to route a call in an API that it cannot read, such as `generateContent`. A streamed call returns at its first
+content.
+
+The table does not decide the proxy's token counts. If a count names a routed group or has a restriction, the plug-in refuses to select a
+deployment, and the proxy logs that and counts locally. Any other count goes to its group's provider.
+
+- A refusal, such as status 400, leads to the next best model whatever `num_retries` is, as in a gateway with `max_attempts = 3`. To make LiteLLM retry it, the plug-in
+  changes the status of that attempt's exception to 409, and the type of a 404 or context error to `BadRequestError`, which other callbacks may see. The caller gets the real status.
+- For other failures, each of LiteLLM's retries is a new decision without the models that failed, so `num_retries` sets the
+  number of fallbacks. That includes a stream that breaks off before its first content.
+- Unless you set `allowed_fails`, `allowed_fails_policy` or another `cooldown_time`, LiteLLM starts no cooldown for a model's only deployment in the group and its `fallbacks`, because the plug-in
+  skips failing models itself. A request whose allowed models are all in a cooldown gets 503.
+- A model that hangs loses its new traffic. Calls that are already waiting for it end at LiteLLM's `timeout`, because LiteLLM
+  owns the connections.
+- `fallbacks` and `context_window_fallbacks` to a group with mapped models are routed among those, also among the ones that answered 404 in another group. A fallback to any
+  other group has no decision, so it is refused if the request has a restriction or the `Router` has `allowed_models`.
+  A spent budget refuses it too, but its cost is not recorded.
+- LiteLLM's response cache, if you turn it on, gets a namespace for each model, so a cached reply comes from the model
+  that the decision names. It gets no usage record, and `plugin.record_feedback` refuses a grade for it.

@@ -43,3 +43,25 @@ mentions it.
 
 It is the simulation's baseline, moved here so that both use one implementation. The simulation picks the best of its
 candidates on ground truth. A firm has none, so it picks by squared error on a tenth of the training queries.
+
+## The estimate and its accuracy
+
+**Logs are not randomized.** A row shows one model's result, and hard queries often went to expensive models. The
+estimate predicts each choice's outcome, and corrects the prediction with the rows where the log made the same choice,
+weighted by the inverse of that choice's estimated probability. It cannot correct for a reason that the embedding does
+not show.
+
+The estimated gain over the own router against simulated ground truth is below, for 100 firms with 600 to 60,000 rows, from
+`python -m benchmarks.logs.quality evaluate --families default confounded --seed 201 --scale 0.03`:
+
+| Logs | True gain | Bias | Mean half-width | Intervals that hold the truth |
+|---|---|---|---|---|
+| Default | 0.0224 | +0.0008 | 0.055 | 93% |
+| Hard queries went to expensive models | 0.0382 | -0.0097 | 0.078 | 96% |
+
+At that size the interval is wider than the gain, so a small log shows that the table is not much worse, and rarely
+that it is better.
+
+That shift leaves out rows from before a reported change of their model.
+A row without a timestamp may have been paid at any of its model's prices, so log timestamps. With own prices, a cost that equals
+`input_tokens` and `output_tokens` at a list price is converted, and any other counts as paid.

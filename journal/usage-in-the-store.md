@@ -43,3 +43,17 @@ A lone request on PostgreSQL pays for a whole transaction: 8 statements and a ti
 `RETURNING` was dropped in SQLite. The driver releases the interpreter's lock for each row of a result, and a busy event loop can then keep it for 5 ms.
 
 What remains is spread evenly: in a profile, no function of this path has over 3%. The target of 5,000 requests a second needs the rest of the request path to become cheaper.
+
+## Gaps in the report
+
+A worker that has been silent for 6 s is listed as a *gap*, until it is heard again or another worker reads its log. The report lacks that worker's open calls, and those that it finished while the store was down.
+
+## When a record is durable
+
+A worker logs a call's estimate in `DATA_DIRECTORY/usage/` before it sends the call, or under `/dev/shm` while that disk is full or stalled. The store counts each record once.
+
+| Store | A reply ends once its record is | Lost |
+|---|---|---|
+| SQLite | Flushed to the log | With the disk, everything |
+| Shared | Committed in the store | With a machine, its open calls |
+| Shared, but down | Flushed to the log | With a machine, also the calls since the outage began |
