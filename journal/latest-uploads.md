@@ -77,3 +77,14 @@ Cost now doubles, and quality falls to 0.139, and stays at 0.149 in the next rou
 
 The first version shifted unchanged models by 0.45 to 0.68 logits in three of four worlds. The table shrinks a thin topic toward the others, so its sources
 differ from it without any change. The table's own variance in those topics is now part of the error, and none of eight worlds is shifted.
+
+## Regret by rounds missed
+
+With unchanged logs, an absence changes nothing. In this run, 80 of 400 firms stay absent while all logs grow and the most used
+model gets worse. Cells are the rise in the absent firms' regret over a table of all firms' new uploads
+(`python -m benchmarks.year.absence --size hundredth --events worse`, one world, no blend).
+
+| Rounds missed | 1 | 2 | 3 | 6 | 6, upload expired |
+|---|---|---|---|---|---|
+| A random fifth | 1% | 7% | 2% | 5% | 13% |
+| The largest fifth | 2% | 6% | 12% | 20% | 75% |

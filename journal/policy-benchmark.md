@@ -204,3 +204,9 @@ The last loss is the release ledger's: it freezes a row in a cluster before the 
 The true mean is measured on as few as 30 queries, and the first two columns allow for its standard error. No upload
 reveals whether the average grader is too strict or too lenient. That error is common to all models and changes no
 ranking, so the second column removes it. Single queries, and subjects within a region, vary much more than the region's mean.
+
+## Further runs
+
+The cache holds summaries and baselines; delete it after a change to the client. Tune with `--seeds tuning --set NAME=VALUE`.
+`--sizes full` runs 400 firms with 20,000 to 2 million evaluations each. `benchmarks.policy.routerbench_cluster` runs
+RouterBench through a real cluster, and `benchmarks.policy.legal_rounds` runs later rounds on text.
