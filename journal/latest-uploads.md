@@ -88,3 +88,9 @@ model gets worse. Cells are the rise in the absent firms' regret over a table of
 |---|---|---|---|---|---|
 | A random fifth | 1% | 7% | 2% | 5% | 13% |
 | The largest fifth | 2% | 6% | 12% | 20% | 75% |
+
+## When an upload is not reused
+
+An upload is not reused if its firm is revoked or removed, if it has another embedding space or violates the present
+floors, if its round was cancelled, rejected, discarded by a rollback or failed to build, if a price of its time has been corrected or rolled back since,
+or after a restore of the store.
