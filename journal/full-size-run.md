@@ -74,3 +74,58 @@ benchmark sent only the upload itself, to 24 workers. A real client also asks fo
 
 The question: clients now wake within 0.2 s of each other, which made the coordinator's overload worse on one machine. Do the changes hold when 400
 real clients arrive together, and what bounds a round once a client reads only its new rows? The cluster has the same size.
+
+| Change | By itself |
+|---|---|
+| Clients wait in a long poll for the next round or table | "Asleep" fell from 29% and 35% of the later uploads to 0% |
+| A TLS handshake has the request's timeout, not the 1.5 s of a TCP connection | 400 clients at once on a loaded machine (`benchmarks.rounds.burst`) made no progress in 60 s before, and the server spent three quarters of its samples on abandoned handshakes. Afterwards all finished, at 21 ms of CPU each |
+| A client keeps the table for its next upload; an unchanged upload is a digest | One download of 1.1 to 1.6 MB fewer per round, and 372 bytes instead of 350 KB. Not timed apart |
+| [Only new rows are read](round-cost.md) | The largest firms' later blends fell from 45 CPU s to 2 |
+| Four coordinator workers; the client at niceness 10, as in its unit; a pause of 45 s instead of 100 | Settings of the run. Not timed apart |
+
+| Phase | Limit, s | Half | 90% | Last | Computing | Waiting for the core | Disk | Network | Asleep | Finished | The last machine, and its seconds in those states |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| first: upload | 6.5 | 16.8 | 75.6 | 198.2 | 32% | 4% | 0% | 1% | 0% | 63% | 1,332,892 rows, speed 0.77: 147.3/49.2/0.9/0.8/0.0 |
+| first: build |  |  |  | 10.2 | 23.8 CPU s |  |  |  |  |  |  |
+| first: table served | 5.0 | 22.6 | 25.0 | 26.5 |  |  |  |  |  |  |  |
+| first: blend | 0.0 | 5.6 | 25.3 | 149.2 | 26% | 5% | 0% | 5% | 0% | 64% | 1,332,892 rows, speed 0.77: 53.2/94.3/0.2/1.5/0.0 |
+| **first: in all** |  |  |  | **357.5** |  |  |  |  |  |  |  |
+| 1% new: upload | 0.1 | 2.9 | 5.3 | 124.8 | 21% | 10% | 1% | 24% | 0% | 44% | 1,332,892 rows, speed 0.77: 38.6/85.8/0.3/0.1/0.0 |
+| 1% new: build |  |  |  | 12.3 | 27.9 CPU s |  |  |  |  |  |  |
+| 1% new: table served | 5.2 | 4.2 | 5.3 | 11.5 |  |  |  |  |  |  |  |
+| 1% new: blend | 0.0 | 2.2 | 3.4 | 9.5 | 21% | 11% | 0% | 37% | 1% | 30% | 1,773,368 rows, speed 1.07: 1.7/6.3/0.0/1.3/0.1 |
+| **1% new: in all** |  |  |  | **146.6** |  |  |  |  |  |  |  |
+| unchanged: upload | 0.0 | 4.1 | 4.7 | 12.1 | 3% | 2% | 0% | 76% | 0% | 18% | 1,807,214 rows, speed 1.04: 4.8/5.3/0.2/1.8/0.1 |
+| unchanged: build |  |  |  | 13.8 | 30.7 CPU s |  |  |  |  |  |  |
+| unchanged: table served | 5.2 | 4.2 | 5.3 | 9.7 |  |  |  |  |  |  |  |
+| unchanged: blend | 0.0 | 2.2 | 3.1 | 5.0 | 3% | 3% | 0% | 61% | 1% | 32% | 21,234 rows, speed 1.04: 0.1/0.0/0.0/4.9/0.0 |
+| **unchanged: in all** |  |  |  | **30.9** |  |  |  |  |  |  |  |
+
+| Decisions | Count | p50, ms | p99 | p99.9 | Longest |
+| --- | --- | --- | --- | --- | --- |
+| All | 7,392,598 | 4.0 | 47.2 | 899.0 | 3298.0 |
+| Client idle | 6,875,785 | 4.0 | 45.2 | 939.0 | 3298.0 |
+| Client busy | 516,813 | 4.6 | 76.1 | 609.0 | 1024.0 |
+
+Failed requests: 0. Failed audit replays: 0. Regret x 1,000 is 19.1, against 70.6 for the own routers. 0 firms are behind, 0 significantly. Peak memory: client 1466 MiB, coordinator 3987 MiB.
+
+Regret fell from 32.2 to 19.1, most likely through [matching pursuit](matching-pursuit.md), which also made the table 45% larger. These machines were slower, with a median
+of 83 against 97 GFLOP/s. No handshake timed out, and 8 TCP connections did.
+
+With unchanged logs a round takes 31 s instead of 127, against a limit of 5.5 s. With 1% new rows, 90% of the firms upload in 5.3 s instead of 16.5. **The first round is slower,
+358 s against 257,** and so is the slowest 0.1% of the decisions.
+
+## What stands in the way
+
+| Gap | Measurement | What would close it |
+|---|---|---|
+| The first upload of a large log | 97 to 147 CPU s against 6.5 | Less work per row; nothing there has changed. More cores, which these firms lacked |
+| The first blend reads the log a second time | 53 CPU s on the last machine, and 94 s waiting for the core behind its node and the load | Fill the blend's sample during the upload's pass |
+| That blend delays the next upload | The three last uploads of the second round took 51 to 125 s, and the twelfth-last 8 s. The last machine's first blend ended 103 s after that round had opened | The same; or let an open round interrupt a blend |
+| The build | 10 to 14 s, on 2.2 of 8 cores. It is now 45% of an unchanged round | Parallel fits across models, and a warm start |
+| The coordinator's cost per firm | Unchanged clients waited on it for 76% of 4.7 s, while its machine used four cores | One connection and one status request per round, instead of two of each |
+| A node's switch to a table | 1.7 to 2.5 CPU s at the median, 6 at worst, while it answers. p99.9 is 0.9 s even with an idle client | Apply a table and its blend once; today the old blend is applied and then the new one |
+| The embedder's first download | 12 GB from one machine: 25 s | Fetch it before the first table exists |
+
+The niceness of 10 was meant to protect decisions. It did not lower their p99 (59 ms before and 76 after, with a busy client), and it made the largest clients wait for the core
+for as long as they computed. Client and node should not share one core.

@@ -65,7 +65,7 @@ def serve_coordinator(
     directory: DirectoryOption,
     host: Annotated[str, typer.Option(help="Any address but loopback needs TLS.")] = "127.0.0.1",
     port: Annotated[int, typer.Option(min=0, max=65535)] = DEFAULT_PORT,
-    workers: Annotated[int, typer.Option(min=1, max=64, help="Processes; one per 500 routing nodes.")] = 1,
+    workers: Annotated[int, typer.Option(min=1, max=64, help="Processes; one per 100 firms or 500 nodes.")] = 1,
     table_mbit_s: Annotated[
         float, typer.Option(min=1, help="Rate of sending a new table; just below the uplink's.")
     ] = 950,
