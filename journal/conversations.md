@@ -67,3 +67,16 @@ A reply now waits for both attempts of a commit, which take 6 s at the start of 
 
 After the store returns, a turn from the outage is still on the other gateway. Asking which writers are behind was tried first, but a lost machine stays behind for an hour. A miss is now repeated for 10 s.
 Only the most specific key ends the wait: the first version took the hash of the prompt, which another conversation on this machine shared, and its test got the wrong model.
+
+## The rules in 0.4.0
+
+The gateway recognizes a conversation by the text of its earlier prompts and by the IDs of tool calls and responses. The client may
+rewrite earlier answers, whitespace and metadata, or add a prefill. The gateway remembers the model that really answered, also after a fallback.
+
+- A later turn stays on that model for `cache_seconds`, unless another is better by more than the prompt cache saves. A short conversation saves little, so its model follows the questions.
+- A request that returns a tool's result, or has `previous_response_id`, `conversation` or an `item_reference`, stays on its model whatever that
+  costs. It moves only if that model fails or refuses it, or if a restriction or its context size excludes it.
+- A request's size includes the stored turns that the gateway has seen. With `truncation="auto"` or `context_management`, they exclude no model, and count toward the cost as far as they fit their own.
+
+One machine's workers share the latest million hashes, in 24 MiB under `/dev/shm`. The firm store keeps those of IDs for 31 days, so a tool exchange keeps its model after a reboot, unless its ID is a mere counter such as `call_0`.
+A shared store also keeps those of prompts for a day, so any gateway continues any conversation. In an outage, a tool result that the machine does not know waits for up to the first 30 s, and any other turn for 5 s. Then it is routed anew.

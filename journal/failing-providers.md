@@ -37,3 +37,24 @@ shares come from a profile of that version.
 
 Wrong guess: that a stall should raise the model's limit for all its calls, so that a model that has become slower can answer a
 probe. Each stalled call would then double the wait of the next. The higher limit applies only to later calls.
+
+## The tolerances in 0.4.0
+
+| Event | Result |
+|---|---|
+| Three requests fail in a row, not counting the official clients' retries; or a connection fails, or an error states a retry delay | All workers skip the model. One request probes it every 1 to 8 seconds, and a good answer restores its traffic |
+| A model answers nobody for twice its slowest recent latency, and usually at least 2 seconds | Each waiting call counts as a failure. Once the model is skipped, or outside a tool exchange after half of `timeout_seconds` and at least 300 seconds, the request also goes to the next best model. The first answer wins, and both calls are recorded |
+| A reused connection closes within 2 seconds, without a reply | The request is sent again on a new one |
+
+Requests use the first one that is not skipped, which keeps the prompt cache. After any failure or refusal but a content filter's, or in a hedge, they try
+the others before another model. The table above applies to each endpoint, and a model is skipped once all of them are. Calibration uses only the first.
+
+## Latency while the best model fails
+
+At 800 requests per second, the model with all the traffic fails for 6 seconds. Every request was answered. Each row is one run, and p99 is computed for each half second. Before a failure it was 24 to 76 ms.
+
+| The model | Median p99 | Worst p99 | Traffic returns after the repair |
+|---|---|---|---|
+| Answers 503, or 200 without a completion, or resets its connections | 32 to 51 ms | 304 ms | 1.9 s |
+| Answers 400, or 429 with `Retry-After: 5` | 37 to 53 ms | 84 ms | 4.9 s |
+| Hangs, or sends only newlines | 63 to 68 ms | 1,820 ms | 1.7 s |

@@ -46,3 +46,18 @@ needs it. The judge therefore samples at the first content. The 300 streams now 
 
 An open call counted at its expected cost, so concurrent long answers ended 14% to 18% above a small budget. It now reserves the price of its output limit. Recording that amount for a killed call too
 was rejected, because it would overstate the report many times over; the spool has both numbers. The cost is less concurrency within the last reservations of a budget.
+
+## Admission in 0.4.0
+
+A worker serves the requests in progress first, and starts new ones as its time allows. A request gets 503 with the code `overloaded` and `Retry-After`
+if it would wait for half a second, or after a recent refusal for 50 ms, or beyond `max_open_requests` or `max_request_mib`. The worker's own lag never counts toward a provider's timeout.
+
+## One worker at three times its capacity
+
+| Request | Capacity, requests/s | Share of it served | Answers, p50 and worst p99 | Refusals, p50 and worst p99 | Worker's memory |
+|---|---|---|---|---|---|
+| A prompt of 1 KB | 2,571 to 2,904 | 77% to 81% | 0.15 s, 0.86 s | 6 ms, 441 ms | 320 MiB |
+| The same, streamed | 978 to 1,248 | 94% to 117% | 0.25 s, 0.63 s | 11 ms, 72 ms | 321 MiB |
+| A prompt of 300 KB | 209 to 241 | 89% to 94% | 0.32 s, 0.91 s | 11 ms, 121 ms | 326 MiB |
+
+300 open streams with bodies of 2 MB add 2 MiB.

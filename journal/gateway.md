@@ -210,3 +210,19 @@ release 0.2.1, and 1,105 (958 to 1,135) streams against 1,788 (1,324 to 1,903). 
 | 503 for `min_table_version` | 60,494 | 605 | 631 |
 | 422 for `max_cost` | 46,106 | 605 | 612 |
 | 422 for `allowed_models`, before embedding | 58,540 | 305 | 305 |
+
+## Sizes and refusals in 0.4.0
+
+A request's size is estimated as one token per 4 bytes of text, tools and schemas, plus 1,000 per attachment. A model is excluded if four thirds of that, plus the
+output limit, exceeds its context. If none is left, the largest is tried, and more than twice its context gets 400 `context_length_exceeded`.
+
+When a model refuses a request, the next best is tried. A refusal is 501, any 4xx status that is no [failure](../docs/gateway.md), or an error event that names such a status.
+
+| Refusal | Counts toward `max_attempts` | Affects other requests |
+|---|---|---|
+| By a content filter, also as an empty answer with status 200 | Yes | No |
+| For the request's own fault: an invalid image, an unknown stored response, a size above the rate limit or the credit, no spare capacity for `service_tier="flex"` | No | No |
+| Any other | No | After three in a row that another model then answered, requests of that kind skip the model |
+
+Requests are of one kind if they have the same API, headers, parameter names, roles and types of content, and a similar size. A skipped model is tried
+again at intervals of 10 seconds to 10 minutes.
