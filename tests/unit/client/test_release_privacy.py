@@ -11,11 +11,12 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, Phase, example, given, settings
+from hypothesis import HealthCheck, Phase, example, given, reject, settings
 from hypothesis import strategies as st
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.reset import withhold_existing_queries
+from fedrouter.client.ledger.corrections import ALL_FIELDS
 from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -174,9 +175,23 @@ class History:
                 arguments = "firm", pool, self.space, self.settings, table, (), self.tasks
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
+                self._reject_copied_cells(ledger)
             self.uploads.append(content)
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
+
+    @staticmethod
+    def _reject_copied_cells(ledger):
+        """The first traceable values of two models are equal up to rounding, so the client can take them for an alias.
+
+        It then copies the first model's frozen cell, whose bits the tracer would decode as the second model's rows.
+        """
+        members = ledger.evaluations.values[ledger.evaluations.values["row_count"] > 0]
+        cells = ledger.cells.values[members["cell"]]
+        is_copy = cells["corrected_fields"] == ALL_FIELDS
+        originals = set(members[~is_copy][["query", "quality"]].tolist())
+        if originals.intersection(members[is_copy & (cells["is_erased"] == 0)][["query", "quality"]].tolist()):
+            reject()
 
     def _follow_embedding_space(self, ledger, pool):
         """Without a declaration, a log whose rows were all replaced at a change of the embedder is refused."""
