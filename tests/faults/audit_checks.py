@@ -21,7 +21,7 @@ from tests.faults.node_requests import RAW_BATCH_ROW_COUNT
 from tests.faults.replay_checks import FULL_DISK_KINDS, compare_decisions
 from tests.faults.timeline import group_by, overlaps_fault, split_streams
 
-# docs/spend.md: a power loss takes one second of unfinished calls, and those written during one flush.
+# A power loss takes one second of unfinished calls, and those written during one flush.
 _SYNC_INTERVAL_SECONDS, _FLUSH_SECONDS = 1, 0.5
 # This bound includes the time in which other faults may have stopped the node.
 _MAX_UNFLUSHED_SECONDS = 10

@@ -22,7 +22,7 @@ from tests.faults.history import (
 )
 from tests.faults.timeline import group_by
 
-# The limits of docs/gateway.md and docs/spend.md. Each gets _MARGIN_SECONDS more, for a busy machine.
+# The gateway's limits. Each gets _MARGIN_SECONDS more, for a busy machine.
 _MAX_PROBE_INTERVAL_SECONDS, _MAX_STALL_SECONDS, _BUDGET_DELAY_SECONDS = 8, 30, 2
 _MARGIN_SECONDS = 3
 _FAILURE_THRESHOLD = 3
