@@ -75,6 +75,11 @@ Those rows are now divided by the table's factor before the search. Two rounds a
 The closed-loop tests had only input tokens. Running them once with output tokens found three regressions: a wrong cost unit was no longer flagged, a retired model's
 rows were frozen as dollars, and its billed price was dropped. A fourth, in a sequential table, applied a cut twice in the round of its first token sums.
 
+Rows without `output_tokens` fit shared factors on the answer and on the input price. In the closed-loop campaign, a few cheap rows of 55 input tokens joined 1,000 without a count, and the input factor fell to its floor of 0.05.
+An 18,000-token prompt then seemed to cost 0.0008 USD instead of 0.018, and 4 follow-ups left their prompt cache for it. Both kinds of rows shared one output factor, so only the input price could explain their difference.
+Each kind now has its own, and a listed input price keeps its prior deviation of 0.3 under an assumed split, where it had 2. With that run's dollar rows and 21 of its tables, the lowest input factor rose from 0.04 to 0.58.
+We first widened the prior of the uncounted prompts' length. That fixed those rows too, but left 0.07 where the answers' costs vary enough to fix the output factor.
+
 ## Results
 
 Regret times 1,000 of the first table with the blend, for 100 firms on vectors and tuning seed 1, from `python -m benchmarks.decisions.prices --firms 100`. Each cell has the commit before this design, and then this design alone.

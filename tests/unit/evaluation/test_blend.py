@@ -134,6 +134,22 @@ def test_costs_follow_the_firms_discount_and_typical_length(blend_table):
     assert table.data.arrays.typical_input_tokens.mean() == pytest.approx(rows.input_tokens.mean(), rel=0.15)
 
 
+@pytest.mark.parametrize(
+    "arrays", [{"typical_input_tokens": 60}, {"typical_input_tokens": 240, "has_assumed_split": 1, "cost_slopes": 0}]
+)
+def test_short_answers_in_rows_with_input_tokens_do_not_lower_the_input_price(blend_table, arrays):
+    """All rows are at list prices. The 20 with `input_tokens` have answers of 40% of the others' length."""
+    data = change_table(TABLE, costs=8e-4, **arrays)
+    rows = create_rows(row_count=1020)
+    cells, has_length = (np.arange(len(rows)), np.arange(len(rows)) % 3), rows.index >= 1000
+    estimates = compute_estimates(data, np.stack(rows.embedding))
+    rows["cost"] = np.where(has_length, 0.4 * estimates.output_cost[cells] + 2e-6 * 55, estimates.cost[cells])
+    rows["cost"] *= np.random.default_rng(0).uniform(0.8, 1.2, len(rows))
+    rows["input_tokens"] = pd.Series(55, rows.index, "Int64").where(has_length)
+    # 20 noisy rows of one length leave most of the prior deviation of the input factor, which is 0.3.
+    assert_allclose(get_cost_ratios(blend_table(rows, data), 18_000, data), 1, atol=0.4)
+
+
 @pytest.mark.parametrize("factor", [0, 100])
 def test_unknown_costs_and_costs_in_cents_are_ignored(blend_table, factor):
     assert_allclose(get_cost_ratios(blend_table(create_rows().eval(f"cost = cost * {factor}")), 1000), 1, rtol=1e-5)

@@ -18,7 +18,7 @@ from fedrouter.policy.table.pricing import get_cache_savings
 
 # Prior variances of relative differences from the table: of one model's costs, and of each factor that all share.
 _MODEL_VARIANCE, _SHARED_VARIANCES = 0.03**2, np.array([0.7, 0.3, 0.7]) ** 2
-_ASSUMED_SPLIT_VARIANCES = np.array([0.5, 2.0, 0.7]) ** 2
+_ASSUMED_SPLIT_VARIANCES, _ASSUMED_PRICE_VARIANCES = np.array([[0.5, 0.3, 0.7], [0.5, 2.0, 0.7]]) ** 2
 # The prior of the models' variance counts as this many models, so enough rows can show a firm's discounts.
 _PRIOR_MODEL_COUNT = 4
 # The table's typical length, and the share of cached tokens in similar queries, weigh as much as these many rows.
@@ -162,10 +162,18 @@ def _fit_dollars(
     ]
     parts, ratios = (parts, listed) if spreads[0] * _MIN_SPREAD_RATIO < spreads[1] else (stated_parts, billed)
     is_used &= ratios[rows.models] > 0
-    variances = _ASSUMED_SPLIT_VARIANCES if arrays.has_assumed_split.all() else _SHARED_VARIANCES
-    model_factors, (output_factor, input_factor, unknown_length_factor) = _fit_factors(
-        rows.models[is_used], rows.observed_costs[is_used], parts[:, is_used], has_own_price, variances
+    variances, models = _SHARED_VARIANCES, rows.models[is_used]
+    if arrays.has_assumed_split.all():
+        # The cost of an input token is assumed only for a model without a list price.
+        is_listed = all(pool[index].input_price is not None for index in np.unique(models))
+        variances = _ASSUMED_SPLIT_VARIANCES if is_listed else _ASSUMED_PRICE_VARIANCES
+    # Rows with and without `input_tokens` get an output factor each, or `input_factor` would absorb their difference.
+    parts = np.vstack([parts[0] * (lengths > 0), parts[1:], parts[0] * (lengths == 0)])[:, is_used]
+    model_factors, (known_output_factor, input_factor, unknown_length_factor, unknown_output_factor) = _fit_factors(
+        models, rows.observed_costs[is_used], parts, has_own_price, variances[[0, 1, 2, 0]]
     )
+    known_share = np.count_nonzero(lengths[is_used]) / max(len(models), 1)
+    output_factor = known_share * known_output_factor + (1 - known_share) * unknown_output_factor
     price_factors = np.where(has_own_price, 1, model_factors * input_factor)
     return np.outer([output_factor / input_factor, 1], price_factors), unknown_length_factor / input_factor
 
