@@ -141,3 +141,9 @@ The answers' p99 fell from about 1.8 to 0.75 s.
 ## The report page
 
 It took 8 s of a worker's CPU time at 1.2 million totals, partly under the interpreter's lock. It is now built in a child process, which adds about a second of imports and makes it no cheaper. With a nice increment of 10 it timed out on a busy machine.
+
+## On an idle machine
+
+Three alternating runs of `benchmarks.gateway.overhead` at 1 KB, on one core of a machine that ran nothing else, gave 2,300, 2,351 and 1,586 requests a second. Release 0.3.4 gave 726, 810 and 793,
+and nginx 17,456 to 24,245. That is 2.9 times the release at the median, and a tenth of nginx. In the same runs, `benchmarks.routing.throughput` gave 49,599, 42,844 and 46,865 vectors a second,
+against 50,808, 45,745 and 48,710 for the release. So the node is about 4% slower than before the linear term.

@@ -142,3 +142,6 @@ and `output_tokens`. No firm's discount or cache then enters the shared table.
 An assumed split does not change the cost of a request without `input_tokens`. Stating lengths lowered regret by 39% in five
 simulated worlds (`python -m benchmarks.decisions.lengths --seeds 301 302 303 304 305`). They affect only the cost, because they
 [do not predict quality](prompt-length.md) on RouterBench.
+
+Bills with tokens count only once they are 10% of a model's rows. With 30 such rows at half price after 970 dollar rows, the blend misses the discount; that is a known issue. Dollar rows with almost no
+noise that imply a negative input price can also still reach the floor of 0.05. No log has shown that since the fix above, and it has no test.

@@ -405,3 +405,18 @@ def test_current_rules_give_the_recorded_table():
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
     assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "5493e6c93a018899"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
+def test_few_bills_with_tokens_among_many_dollar_rows_give_the_firms_prices(blend_table):
+    """The latest 90 rows have token counts, and bills at half the list prices."""
+    rows = create_rows(row_count=3000)
+    has_tokens, list_cost = rows.index >= 2910, 2e-6 * 1000 + 8e-6 * 300
+    for name, count in (("input_tokens", 1000), ("output_tokens", 300)):
+        rows[name] = pd.Series(count, rows.index, "Int64").where(has_tokens)
+    rows["timestamp"] = pd.Timestamp("2026-01-01") + pd.to_timedelta(rows.index, "h")
+    discounted, full = (
+        get_cost_ratios(blend_table(rows.assign(cost=rows.cost.mask(has_tokens, factor * list_cost))), 1000)[:3]
+        for factor in (0.5, 1)
+    )
+    assert_allclose(np.divide(discounted, full), 0.5, rtol=0.1)
