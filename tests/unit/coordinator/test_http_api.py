@@ -298,6 +298,7 @@ def test_replies_match_the_openapi_description(coordinator):
         jsonschema.validate(reply.json(), {**schema, "components": document["components"]})
     assert [reply.status_code for reply in replies] == [200, 200, 200, 401]
     assert {value.path for value in vars(api).values() if isinstance(value, api.Operation)} < set(document["paths"])
+    assert set(document["paths"]["/v1/rounds/{round_id}/upload"]) == {"put", "post"}
 
 
 def test_logs_are_json_lines(coordinator):

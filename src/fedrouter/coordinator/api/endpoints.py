@@ -46,11 +46,14 @@ def create_openapi_document(endpoints: Sequence[Endpoint]) -> dict[str, Any]:
         for message_type, schema in zip(message_types, schemas, strict=True)
     }
     contents[bytes] = {BINARY_MEDIA_TYPE: {}}
+    paths: dict[str, dict[str, Any]] = {}
+    for endpoint in endpoints:
+        paths.setdefault(endpoint.path, {})[endpoint.method.lower()] = _describe_endpoint(endpoint, contents)
     return {
         "openapi": "3.1.0",
         "info": {"title": "fedrouter coordinator", "version": version("fedrouter")},
         "security": [{"token": []}],
-        "paths": {entry.path: {entry.method.lower(): _describe_endpoint(entry, contents)} for entry in endpoints},
+        "paths": paths,
         "components": {"schemas": components, "securitySchemes": {"token": {"type": "http", "scheme": "bearer"}}},
     }
 
