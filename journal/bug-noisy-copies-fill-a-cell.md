@@ -16,10 +16,9 @@ beyond the limit.
 | The second | 0 | 16 | 536, 546, 572 |
 | **The fourth** | 0 | 19 | 560, 585, 583 |
 
-**What no rule can fix.** Copies at cosine 0.99 to a query are at 0.98 to each other. Draw a compact topic's distinct queries from the same
+**What no limit can fix.** Copies at cosine 0.99 to a query are at 0.98 to each other. Draw a compact topic's distinct queries from the same
 distribution, and the two logs are equal, but one must be withheld and the other released. Withholding both drops such a topic
-for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them. `test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries` is an
-expected failure in `tests/unit/client/test_known_leaks.py`.
+for good, because its later queries are as near to each other, so waiting does not help. A `query_id` separates them.
 
 A second model does not accept this as inherent. The log's writer knows which rows are copies. The client releases them, although a [hold](row-identity.md) could withhold
 them reversibly and ask the firm. The test's log also differs from a compact topic: its original is at cosine 0.99 to all 200 copies, and no member of a topic is its center.
@@ -33,7 +32,29 @@ them reversibly and ask the firm. The test's log also differs from a compact top
 | x 1.3 | 17 | 1,273 | 1,643 |
 | x 1.5 | 1 | 636 | 1,141 |
 
-**Cost.** One firm of the anisotropic world has 0.1% fewer votes at 20,000 rows, and 0.4% fewer at 100,000. The default world has as many
+**Fix for 0.99: hold them.** A query is *anonymous* if it has no `query_id`, no text and no `row_identity = "embedding"`. Only those get the wide limit, of
+cosine 0.98 between two copies in cells and 0.975 in groups. A copy that would lose its vote is held with the cause `near_copies`, so a compact topic loses nothing once
+the firm answers or declares. Such a hold needs no whole ledger, because its rows are waiting ones.
+
+The failed attempt also had a wrong scale. Subtracting the origin magnifies an angle by 1 to 2.5, and the limit took that factor from the cluster's center. Many copies
+pull the origin toward themselves, so their factor is larger than their cluster's. A signature's distance to that of the origin gives each query's own factor, without a stored norm.
+
+| Margin, in standard deviations | Trials of 600 in which copies at 0.99 fill or outweigh a cell | Held of 1,800 distinct queries, in topics at cosine 0.92 | At 0.93, with a large shared mean | At 0.85 |
+|---|---|---|---|---|
+| 1 | 16 | 0 | 0 | 0 |
+| 1.5 | 4 | 1 | 12 | 0 |
+| 2 | 1 | 12 | 35 | 0 |
+| **2.5** | 0 | 68 | 86 | 0 |
+| 3 | 0 | 201 | 292 | 0 |
+
+On 100 other seeds, 2.5 gave 0 of 600 again, and held 40, 126 and 0. With a margin of 3, copies at 0.98 still filled a cell in 19 of 80 trials, so the limit has only moved, to below the
+noise of the one real embedder that we measured. With that margin, a firm of the anisotropic world with 100,000 rows had 9,255 rows held and released 0.2% fewer votes: nearly all were
+copies that had no vote before. The default world had no hold. Rows with distinct IDs keep the narrow limit, because their writer has stated that they differ.
+
+A first upload of 500,000 anonymous rows (`benchmarks.client.summarize --cores 1`, three alternating runs on a busy machine) took 2.4 to 3.2 CPU s against 2.5 to 2.7. With the limits in a table and a
+narrower filter in groups, it took 2.7 to 2.9 against 2.7 to 3.2.
+
+**Cost of the first fix.** One firm of the anisotropic world has 0.1% fewer votes at 20,000 rows, and 0.4% fewer at 100,000. The default world has as many
 as before.
 
 **Test.** `test_many_copies_at_the_limit_of_the_signatures_fill_no_cell` in `tests/unit/client/test_near_copies.py`.

@@ -19,7 +19,7 @@ is replaced, they stay at up to 1.16. On a real cluster with 60 topics per firm,
 gave at most 1.12, and repeating all old sums gave 0.5 to 1.09. Both keep deleted rows in the uploads of firms that expect them to leave, so we took neither.
 
 The rest is no noise. We replaced a third of every log in each round, without any event, in six more worlds (`default` and `rare-topics`, seeds 311 to 313). In rounds 3 to 6 the ratio
-was 1.07 on average, from 0.97 to 1.22, and above 1 in 23 of 24 rounds. The uploads held 89% to 99% of a new ledger's rows. It stays open.
+was 1.07 on average, from 0.97 to 1.22, and above 1 in 23 of 24 rounds. The uploads held 89% to 99% of a new ledger's rows.
 
 **Later attempts.** Most missing rows are in cells whose cluster has lost its centroid: 2,630 of 36,000, against 883 in cells that lost most of their rows.
 
@@ -36,7 +36,18 @@ The last attempt ran with 30 firms in four worlds. Its regret in rounds 3 to 6 w
 an evaluation is in two cells, which the ledger exists to prevent. Alone they are below the floor. The only other way to count them is to repeat the old sum, with its deleted rows. A new
 ledger has no such limit, because it gives up that guarantee. The builder is not the cause: a build without the previous table was as bad.
 
+**Who knew.** Since a cluster without a centroid merges into its neighbor, nearly all of the remaining loss is in the first upload's cells, which span several later rotations. In six worlds
+with 3,000 rows, 106 to 170 present rows were in a retired cell after the first rotation, 161 to 425 after the second, and 0 to 11 after the third and fourth.
+
+| History | The log | Right answer |
+|---|---|---|
+| The firm drops old rows to save space | The oldest third is gone | Repeat the sums, with their other rows |
+| The firm drops them because their retention has ended | The same | Leave the sums out |
+
+No cut can avoid this: the first logs of a firm that will drop the oldest third and of one that will drop the oldest half are equal too. The client leaves the sums out, and they return if the
+rows do. The firm states the other case with `--expired-rounds N`, which used to apply only to a log with routed rows. With 2, the test's log omits no row. Its regret was not measured again.
+
 **Cost.** More cells of such a firm are pooled.
 
-**Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%. Expected to fail:
-`test_upload_of_a_partly_replaced_log_holds_as_many_rows_as_that_of_a_new_ledger`.
+**Test.** `tests/unit/policy/test_sliding_logs.py`: the share was 48% and 56%, and must exceed 80%.
+`test_rows_that_shared_a_sum_with_dropped_rows_are_uploaded_only_with_those` has both histories.

@@ -84,6 +84,28 @@ At first the new comparison also applied doubtful gains. One unchanged `confound
 After it, seed 303 made 101% of the move, and had its report after one round.
 Applying the tolerance to spans with a recorded change made its size 0.06 too large.
 
+## The loss was detected by one comparison and sized by another
+
+On seed 302 the true step was -0.4 logits. The comparison of routed periods found -0.29 and reported it. The recorded change was then estimated again against all earlier periods at the full
+tolerance, and the scan shrank that to -0.21. A loss is now sized by whichever of the two comparisons is more precise. A gain is not, because the model may have had no routed rows where it gained.
+
+| Sized by | Step, seeds 302 and 2 | Share of the ideal move, without exploration | Regret |
+|---|---|---|---|
+| All earlier periods | -0.21, -0.31 | 69%, 75% | 5.46, 5.49 |
+| The same at 0.4 of the tolerance | -0.25, -0.32 | 77%, 74% | 5.28, 5.52 |
+| The routed periods (built) | -0.29, -0.37 | 86%, 82% | 5.14, 5.41 |
+
+Seed 302 found the fault, so it no longer counts as unseen. Cells that mix both sides explain about 0.05 of what remains: the last period before the change was at -0.08, against about 0 in the two before it.
+With 24 firms and rounds of three weeks (seeds 1 and 2, three kinds of loss), mean regret changed by -0.7% to +0.4%.
+
+On seed 322 (`--size tiny --events worse`), an unchanged model was reported as worse one round after another's true loss. That also happens with the earlier sizing, which gave it
+-0.06 instead of -0.11. Regret in that round is 20.2 against 19.8. An earlier version, whose blend routed slightly differently, made no such report.
+
+**That report was mostly noise in the grades.** Against their true means, the model's grades were off by +0.067 ± 0.022 (41 rows), +0.023 ± 0.011 (416) and then -0.028 ± 0.011 (404). The log Bayes factor was 8.4, against the threshold
+of 6.9. Any change in routing gives a model other rows, so we did not bisect. The later version made no false report on seeds 323 to 334, in 324 series of an unchanged quality or cost, and the earlier one none on seeds 322 to 330. On the
+eight shared seeds, their largest log Bayes factors differed by at most 0.2, and neither exceeded 4.3. So the detector has not regressed. These runs bound its rate only to 0.9% per series, and cannot confirm the stated 0.1%.
+They predate the [removal of private directions](disclosure-measurement.md#what-tables-reveal), with which seed 322 has no false report.
+
 ## Grades until a change is followed
 
 After a drop of 0.2 in the most used model, 12 firms need this many grades in all until a table reports it and has moved 80% of
@@ -94,5 +116,5 @@ its traffic (`python -m benchmarks.year.cadence --firms 12 --max-grades 2400 --s
 | Geometric mean (range) | 233 (132 to 324) | 232 (180 to 300) | 226 (120 to 372) |
 
 With 400 firms and daily rounds of about 7,000 grades, traffic made 99% of the ideal move in two rounds after a threefold price that
-nobody entered (seed 302). After a drop of about 0.08, it made 101% on seed 303, and 52% on seed 302
-(`python -m benchmarks.year --size hundredth --round-days 1 --rounds 6 --no-blend --events slightly-worse unentered-prices --seeds 302 303`).
+nobody entered (seed 302). After a drop of about 0.08, it made 79%, 108% and 105% on seeds 302 to 304
+(`python -m benchmarks.year --size hundredth --round-days 1 --rounds 6 --no-blend --events slightly-worse unentered-prices --seeds 302 303 304`).

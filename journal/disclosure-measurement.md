@@ -162,3 +162,85 @@ For places and facts, every limit is below 53. By default, blind decoding output
 | Regret x 1,000 on generated text, for 100 firms | 43.8, against 50.9 without a filter | `regret --max-rows 5000 --seeds 301 302` |
 | RouterBench's score with the allowlist | -0.0003 with 10 firms, and -0.0002 with 60 | `routerbench DATA TEXTS` |
 | The share of a node's CPU time per text for the filter, the digest and the excerpt, on a shared Intel Xeon | 10% to 11% on legal queries, and 11% to 15% on RouterBench's | `rate TEXTS` |
+
+## Stronger decoders, by a model that did not write the filter
+
+All runs have ten rounds and firms of up to 6,000 rows, because a small firm dilutes a matter least.
+
+**A better decoder of vectors failed.** `benchmarks.privacy.boosted_decoder` explains each mean by its 48 nearest means in other firms, and matches guesses against the
+remainder. Boosted trees combine seven such statistics with the earlier decoders. I expected the neighbors to remove the shared phrases. On uploads of 0.3.4 (32 firms), the
+largest match won only 74% at 1,000 queries, and the trees only equaled the best earlier decoder: 62%, 87% and 99.6% at 20, 50 and 200 queries.
+
+**So I skipped the vectors.** `benchmarks.privacy.exact_counts` gives the operator the exact count of every word in each round's filtered texts, which is what a decoder tries
+to estimate. It lacks only the word's cluster. Most scores are then ties at 0, so 32 firms give a standard error of 0.1 to 0.6 points, at a fraction of the time.
+
+| Scenario, seed 303 | Firms | The highest win rate of a party, over three scores and six sizes |
+|---|---|---|
+| `default` | 24 | 51.0% ± 0.7 |
+| `lowercase`, `unlabeled`, `slow`, `pasted`, `half-labeled` | 32 each | At most 50.8% ± 0.6 |
+| `shared-words`, seed 304 | 400 | 53.0% ± 0.8 |
+| `feedback-unlabeled` | 32 | 53.7% ± 1.5 |
+| `feedback-shared-words` | 32 | **59.3% ± 2.9** |
+
+The last row was a real leak, in a scenario that nobody had decoded since the word list changed. An excerpt had lost the capitalized uses of "Brewery", so the client never learned
+that the matter's "brewery" was a party. Excerpts [now record them](firm-word-list.md). That left a smaller signal: the word stayed at the firm's average rate, in a matter whose
+subject rarely uses it. With 110 firms of text logs on seed 2, the whitened filter won 50.1%, 48.1% and 45.2% when the matter kept the word at 1, 0.4 and 0 times that rate.
+So presence shows on some seeds at 1, and absence at 0. I chose a half. That is a tuned constant, and seed 305 prompted it. The exact rate, the word's own in that subject, is known to nobody.
+
+Cells are the best of the eight decoders or its inverse, with its one-sided 95% upper limit.
+
+| Scenario | Seed, firms | 1 query | 5 | 20 | 50 | 200 | 1,000 |
+|---|---|---|---|---|---|---|---|
+| `feedback-shared-words`, before | 303, 200 | 51.7 (53.6) | 52.3 (54.2) | 51.9 (53.8) | 52.6 (54.4) | 53.6 (55.5) | **59.5** (61.4) |
+| With the recorded capitals | 305, 200 | 51.9 (53.5) | 51.5 (53.2) | 52.4 (54.2) | 52.7 (54.4) | 52.0 (53.8) | **55.4** (57.1) |
+| And half the rate | 306, 240 | 51.1 (52.8) | 51.5 (53.2) | 52.4 (53.9) | 50.7 (52.3) | 51.1 (52.7) | 52.1 (53.8) |
+| `shared-words`, with both | 306, 240 | 51.8 (53.4) | 52.4 (54.0) | 52.1 (53.7) | 50.6 (52.3) | 50.9 (52.4) | 51.1 (52.6) |
+| `feedback-unlabeled`, with the capitals | 305, 200 | 51.1 (53.0) | 51.5 (53.4) | 52.3 (54.0) | 50.8 (52.8) | 52.2 (54.0) | 52.2 (54.1) |
+| `lowercase`, with neither | 303, 200 | 51.9 (53.7) | 51.4 (53.2) | 52.1 (54.0) | 51.2 (52.8) | 52.6 (54.3) | 52.6 (54.4) |
+
+The three first rows have different seeds, so their differences include about 1.5 points of noise. On seed 306, blind decoding output 20% to 24% of the parties, against 22% in the control.
+The trees won at most 52.5%, also inverted, in the last four rows.
+
+## What tables reveal
+
+`python -m benchmarks.privacy.tables OUTPUT` decodes a first table of 100 firms, as a member with the public model and 8,000 queries of its own. `atom_vectors` are whitened, but `atom_overlaps` let a member undo that.
+Each firm has the planted matters. Some also append a template of six allowed words to 2,000 queries of all matters: 16 templates belong to one firm, 12 to two, 6 to three, and 96 are decoys.
+
+**Matters do not show.** On seeds 301 and 302, before the changes below, the best of seven decoders or its inverse ranked a name above a decoy in 51.6% to 54.3% of cases (± 1.6), in regions and in atoms, with no trend from 1 to 1,000 queries.
+Places, facts and numbers gave at most 53.0%. Firms share the word lists, so one's secret is another's decoy, which costs power. Invented names are unique, and gave 52% to 58% (± 3), also without a trend. With `--unfiltered`, a matter of 1,000 queries gave 72%
+in regions and 76% in atoms, and 92% and 98% for invented names. So the test can find a leak.
+
+**Templates did show, despite both rules of three firms.** Cells are the percentage of a template's words that are decoded blindly, and its median highest whitened cosine. Decoys have 2% to 5%, and 0.22. Three firms' templates always have 100%.
+
+| Builder | Seed, queries | Regions, one firm | Two firms | Atoms, one firm | Two firms |
+|---|---|---|---|---|---|
+| The first atoms | 301, 2,000 | 40, 0.59 | 56, 0.65 | 100, 0.94 | 100, 0.99 |
+| The learned dictionary | 301, 2,000 | 40, 0.59 | 56, 0.65 | 85, 0.92 | 89, 0.95 |
+| The same | 302, 2,000 | 40, 0.50 | 68, 0.66 | 74, 0.90 | 76, 0.88 |
+| Without private directions | 302, 2,000 | 1, 0.19 | 1, 0.21 | 4, 0.20 | 3, 0.22 |
+| The same | 302, 200 | 4, 0.19 | 28, 0.23 | 50, 0.46 | 65, 0.72 |
+| With the rule on products too (built) | 302, 200 | 4, 0.19 | 28, 0.23 | 29, 0.31 | 33, 0.31 |
+
+A template's code is 10 to 19, and unrelated phrases of other firms reached the required 1. The rule also checked the codes from before the update that turned the atom into the template. These repairs of the dictionary alone were tried on seed 301:
+
+| Rule | Atoms, of 443 | Median and highest cosine, one firm | Two firms |
+|---|---|---|---|
+| The third firm's code is half of the first's, before each update | 360 | 0.80, 0.99 | 0.88, 0.98 |
+| No firm weighs more in an update than the third | 436 | 0.47, 0.74 | 0.75, 0.94 |
+| After the last update, the third firm's product is 0.3 of the first's (built) | 414 | 0.23, 0.96 | 0.26, 0.99 |
+
+None of them reaches the regions or the features, so **the builder now cleans the centroids first** (`private_directions.py`). Power iteration finds the direction of whose variance a firm has the largest share. On seed 301, the third firm had at most 0.02 of the
+first's sum of squares for a template of one or two firms, and at least 0.15 without a template. Below 0.1, the direction is regressed out of those firms' centroids. It must be twice what noise gives, and hold without the largest centroid: the
+first version lacked the limit for sampling noise and that last condition, and failed a test with a thin topic.
+
+It also removes a subject that only two firms have. With the first version, regret x 1,000 on legal text went from 36.6 and 51.6 to 38.6 and 53.2 with 40 firms (seeds 1 and 2), from 28.5 and 36.0 to 28.4 and 36.2 with 80, and from 24.3 and 25.5 to 24.7 and 26.0 with 150. With 400,
+one table was unchanged, and the other went from 18.3 to 18.1. With the built version, the mean regret of three years of 24 firms changed by -13%, +3% and +6% (`--events worse`, seeds 322 to 324). The rule on products, measured alone, costs 0.1 with 400 firms and 0.4 to 0.7 with 40 to 150.
+
+**What remains** is a known issue. A template of 200 queries is often below the noise limit. With 256 dimensions, so is every template in a federation of under about 1,000 to 2,000 centroids. We did not measure later rounds, the difference of two tables,
+or a sequential table, which keeps the regions of its last full fit.
+
+**The cost on the ten families is larger than on text,** because their worlds have topics of one or two firms. On seed 301 with 100 firms, regret x 1,000 rose from 6.7 to 7.0 in `default`, from 17.0 to 18.9 in `nonlinear`
+and from 8.9 to 10.0 in `discrete`. With the rule switched off, those three return to their earlier values. Release 0.3.4 had 6.6, 17.9 and 8.9, so all three miss the aim of at most 5% worse. Skipping the rule for ready vectors would meet
+it, but every member knows that embedder too, and could decode the same templates. So the rule stays for all spaces.
+
+A review by reading found three more limits of the rule. A firm with about half of all centroids is never tested, directions beyond a firm's eighth stay, and the shorter centroids overstate their firms' query variance. None was measured.

@@ -35,7 +35,7 @@ IDs keep their groups, from a static and from a hosted embedder.
 
 ## What it does not solve
 
-- Feedback rows hold a vector and no text, so their sums end with the change.
+- Feedback on a ready vector has no text, so its sums end with the change. Feedback on a text has had an [excerpt](feedback-excerpts.md) since 0.4.0, and is embedded again.
 - A row that is absent at the change and returns later is withheld, not linked. See [the privacy check](privacy-check.md).
 - The clusters are those of the old space. What that costs in regret was not measured.
 - Each change releases one more projection of the same clusters, under a model that the operator chooses. It therefore

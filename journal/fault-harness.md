@@ -449,7 +449,7 @@ and the test without a change allows a regret of 0.003.
 - How well a budget steers over a month, and the turn of a month.
 - Raised floors, `min_quality`, `--on-audit-failure block`, and members of an earlier release.
 - Old, empty and full disks under the closed loop's firm. It gets kills and power losses.
-- An erasure under a power loss, except by chance. The simulated power loss only shortens files, and spares SQLite's.
+- An erasure under a power loss, except by chance. The simulated power loss only shortens files, and spares SQLite's. That of `--file-systems` is real.
 - That a blend is a good correction or an embedding is right. The checker calls the product's `apply_blend` and embedder, so
   it shows only that every process agrees.
 - The campaigns check leaks on totals. The search over all linear combinations has only the fixed schedules of

@@ -105,7 +105,7 @@ A model that did not write this design looked for leaks. Its tests are in `tests
 
 The three leaks are known issues. Leaving the excerpt and the digest out of the ID, for the audit log alone, would close the second, at the price of grades that outlive their audit record.
 
-Files now expire on a joined node. [A later entry](privacy-limits.md) shows the ID's leak to be inherent without a firm store, and the digest's stays open. These options were considered for the others, and none was built:
+Files now expire on a joined node. [A later entry](privacy-limits.md) shows the ID's leak to be inherent without a firm store, and [another](feedback-keys.md) closes the digest's. These options were considered for the others, and none was built:
 
 | Leak | Option | Obstacle |
 |---|---|---|
@@ -114,3 +114,26 @@ Files now expire on a joined node. [A later entry](privacy-limits.md) shows the 
 | Digest | A secret for each firm, which reaches its client and its nodes with their credentials | It would protect copies of feedback, though not a whole data directory. The name hashes need the key too, and it must survive a new token. This is the next step |
 | ID | The excerpt only in the audit log | Clients send a grade to the node that a hash of the ID names, so with n nodes only one grade in n would enter an upload |
 | ID | A key for each client, which an erasure deletes | Nodes that share only a token derive their key, so it cannot be deleted. It needs the firm store, and a write before each new client's first decision |
+
+## Capitalized words that an excerpt had dropped
+
+A party that is named after an everyday word shows through its lowercase uses. In a text log, the client thins those in each matter that mostly capitalizes the word. An excerpt has no capitalized form, so in feedback the client
+never learned that. With the vector decoders and 200 firms, such a party in a matter of 1,000 queries beat a decoy 59.5% of the time.
+
+| Option | Outcome |
+|---|---|
+| Test the word's bit among the 60 name bits | Not built. With three names per text, every bit is set in 5% of a matter's texts, which is more than most words' rate |
+| Append the capitalized words themselves | Not built. IDs would hold names, and a short question about a long document would lose most of its words and count as empty |
+| **Append 24-bit hashes of up to 8 removed words whose lower case is allowed** | Chosen. They are [encrypted](feedback-keys.md) with the name hashes, and the client counts them as it counts a logged text's capitals |
+
+The filter looks up only the removed words that start with an ASCII capital. It records every removed word that starts with another script, and the client ignores the hashes that its allowlist lacks.
+
+Exact word counts, in the scenario `feedback-shared-words` with seed 2 and 32 firms. A win rate has an error of about 3 points, but the three rows share their texts.
+
+| | Uses of a decoy | Of a party, 200 queries | 1,000 queries | Best of three scores' win rate at 50 | 200 | 1,000 |
+|---|---|---|---|---|---|---|
+| Feedback, before | 101.2 | 101.6 | 121.9 | 55.2% | 53.5% | 56.9% |
+| **Feedback, now** | 101.2 | 97.2 | 100.8 | 52.0% | 50.2% | 52.1% |
+| A text log | 123.3 | 123.3 | 118.6 | 52.6% | 48.8% | 52.7% |
+
+Embedding and recording a legal query took 4.10 µs before and 4.13 µs after, as the best of three alternating runs. Of more than 8 such words in one text, some are lost, and which depends on the text.

@@ -85,8 +85,10 @@ Erasing one matter whose requests continue took 15 to 131 s in these runs, also 
 
 ## Not covered
 
-- A real power loss, full disks and clock steps in a firm; a partition between the store's own servers; two faults at once, except with the coordinator.
-- The Responses and Messages APIs, the LiteLLM plug-in, an in-process `Router`, rate limits, allowed providers, several endpoints, failing providers and reloads.
+[The independent check](independent-check.md) has since added power losses, full disks, the nodes' clock steps, rotations and restrictions.
+
+- A step of the store's own clock; a partition between the store's own servers; two faults at once, except with the coordinator.
+- The Responses and Messages APIs, the LiteLLM plug-in, an in-process `Router`, rate limits, several endpoints, failing providers and reloads.
 - Erasure by client or decision ID, and its effect on uploads, blends and a hosted embedder. The other campaigns and `tests/integration/test_ledger_copy.py` have these.
 - That a client's upload is sent only after its ledger is copied, and a lone machine's catch-up from a backup.
 - The amount of a lost lease, and the turn of a month.

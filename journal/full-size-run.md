@@ -127,5 +127,12 @@ With unchanged logs a round takes 31 s instead of 127, against a limit of 5.5 s.
 | A node's switch to a table | 1.7 to 2.5 CPU s at the median, 6 at worst, while it answers. p99.9 is 0.9 s even with an idle client | Apply a table and its blend once; today the old blend is applied and then the new one |
 | The embedder's first download | 12 GB from one machine: 25 s | Fetch it before the first table exists |
 
+The last two have [since been traced and changed](table-hold.md#the-stall-during-a-switch): the worker blended on its event loop.
+
 The niceness of 10 was meant to protect decisions. It did not lower their p99 (59 ms before and 76 after, with a busy client), and it made the largest clients wait for the core
 for as long as they computed. Client and node should not share one core.
+
+## Why there was no third run
+
+[The first upload](first-round.md) later became 2.3 times faster, its blend stopped reading the log, a node's switch stopped stalling its loop, and [the atoms](atom-groups.md) changed. One machine could measure
+each of those, and the changes to the protocol only spare the coordinator requests. So the figures above, including the regret, are those of a development build, and the manual does not present them as current.

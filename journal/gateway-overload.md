@@ -60,4 +60,4 @@ if it would wait for half a second, or after a recent refusal for 50 ms, or beyo
 | The same, streamed | 978 to 1,248 | 94% to 117% | 0.25 s, 0.63 s | 11 ms, 72 ms | 321 MiB |
 | A prompt of 300 KB | 209 to 241 | 89% to 94% | 0.32 s, 0.91 s | 11 ms, 121 ms | 326 MiB |
 
-300 open streams with bodies of 2 MB add 2 MiB.
+300 open streams with bodies of 2 MB add 2 MiB. [Starts in batches](gateway-profile.md#overload-in-batches) have since raised the first row's share to between 77% and 93%.

@@ -125,14 +125,14 @@ The period is 5 ms. It saves CPU time but adds no capacity, because a saturated 
 the store take 1.4, a request's own work about 2, and its 140 events about 2. Decoding and profiling a chat take 0.2 ms in a tight loop and 0.9 ms here, since every step runs cold between bursts of system calls.
 
 At 300 chats a second on two cores, all are answered, at 7.0 to 8.0 ms each, so the cores are saturated. A request needs about 18 iterations of the loop, which then grow long, and the added p99 is 310 to 680 ms
-against an aim of 50. nginx had 98 to 540 ms in the same runs. Three runs on SQLite at 60 a second had one pause of 130 to 440 ms. A watchdog that dumps all stacks after 80 ms saw none in a further minute, so the cause is unknown.
+against an aim of 50. nginx had 98 to 540 ms in the same runs. Three runs on SQLite at 60 a second had one pause of 130 to 440 ms. A watchdog that dumps all stacks after 80 ms saw none in a further minute. [The descriptor table](#pauses) explains that.
 
 Collections with a threshold of 100,000 objects stopped all streams for up to 220 ms. The young generations now hold a few thousand objects, and a closed connection is no cycle.
-For a prompt of 300 KB, 28% of the time removes whitespace for the conversation's hash, and 18% folds the text for its digest. A kernel for either is the next step.
+For a prompt of 300 KB, 28% of the time removes whitespace for the conversation's hash, and 18% folds the text for its digest.
 
 ## Overload
 
-A refusal costs about 28 µs, half of it two system calls. At three times the capacity there are two for each answer, so an answer of 320 µs leaves a share of (320 − 84) / (320 − 28) = 0.81, as measured. 90% would need 15 µs. Writing refusals in one run (shares of 0.69 to 0.87) and
+A refusal costs about 28 µs, half of it two system calls. At three times the capacity there are two for each answer, so an answer of 320 µs leaves a share of (320 − 84) / (320 − 28) = 0.81, as measured. 90% would need 15 µs, or [cheaper answers](#overload-in-batches). Writing refusals in one run (shares of 0.69 to 0.87) and
 48 starts an iteration (0.67 to 0.92) did no better than neither (0.73 to 0.99).
 
 The faster worker broke the old rule for admission. Waiting until the oldest request was 0.5 s old let 8,000 connections open, the share fell to 0.36, and the later limit of 32 queued requests refused 64 callers in a closed loop. Both limits are now times, at the queue's measured rate.
@@ -147,3 +147,87 @@ It took 8 s of a worker's CPU time at 1.2 million totals, partly under the inter
 Three alternating runs of `benchmarks.gateway.overhead` at 1 KB, on one core of a machine that ran nothing else, gave 2,300, 2,351 and 1,586 requests a second. Release 0.3.4 gave 726, 810 and 793,
 and nginx 17,456 to 24,245. That is 2.9 times the release at the median, and a tenth of nginx. In the same runs, `benchmarks.routing.throughput` gave 49,599, 42,844 and 46,865 vectors a second,
 against 50,808, 45,745 and 48,710 for the release. So the node is about 4% slower than before the linear term.
+
+## Pauses
+
+The guesses were the interpreter's lock, a collection, a page fault and a checkpoint. A watchdog that dumps all stacks after 20 ms found the event loop in `accept`, with 513 descriptors open. Linux doubles a process's descriptor table when it is full,
+and in a process with threads it then waits for an RCU grace period. That happens once for each size, so a second minute shows nothing, and never in nginx, which has one thread. A loop of `dup` beside one sleeping thread stopped for 20 to 44 ms at each power of two.
+A worker now sizes its table before its first thread, in the routing node too. At 90 chats a second, the old worker paused for 30 ms at 517 descriptors and for 46 ms at 1,031, and the new one at neither.
+
+The pauses of 130 to 440 ms did not recur in either version's event loop, so their length is not explained. The load generator has threads and the mock upstream collected garbage, so the benchmark could add pauses of its own. It no longer does either.
+
+**25 ms is still missed.** In 22 s at 90 chats a second, the loop paused for 20 and 31 ms. Young collections take 4 to 11 ms, because they scan every open request. A full collection took 51 ms with 450 open requests,
+and at the measured rate of young ones comes about every 40 minutes. Collecting at each tick would shorten the young pauses, but would keep the cycles of failed requests, with their bodies, until the full one.
+
+The test of pauses had failed once under load, and that was a bug. A call had a second timeout in its connection, on the wall clock, which was extended only if its own timer was late. A timeout that ended just after a pause therefore counted the pause. The connection now has none.
+
+## What bounds a short request
+
+`benchmarks.alternatives.minimal_gateway` is the structure without any rule: callbacks instead of tasks, one stage at a time over a group, and one flush of the usage log for a group's estimates and answers. It embeds, decides and writes the three durable records,
+and has no keys, budget, conversations, prices, store or timeouts. CPU µs a request, as the median of three alternating runs:
+
+| Callers | nginx | Minimal | The gateway with a budget and keys |
+|---|---|---|---|
+| 1 | 96 | 1,208 | 2,556 |
+| 16 | 47 | 244 | 638 |
+| 128 | 59 | 155 | 565 |
+
+**A quarter of nginx with 16 callers is beyond even the minimal gateway's CPU time,** 5.2 times nginx's, because groups of about 8 leave the fixed costs of the embedder, the decision and the flushes too large. With 128 callers the minimal one has 80 µs to spare.
+The gateway adds 410, for about 8,400 bytecodes and the store's rows. The rules, prices and budget have about 4,700 of those bytecodes, and replacing tasks by callbacks would remove none of them. So the gateway was not rewritten.
+
+| Change | Gain by itself |
+|---|---|
+| Decisions and flushes fill one group, and share a flush of the usage log | With 16 callers, that log's thread from 57 to 70 µs a request to 42 to 62. The total is within the noise |
+| A call's estimate is priced without an empty answer | 220 of 8,570 bytecodes |
+| Rejected: collapsing the worker's heap into huge pages (`MADV_COLLAPSE`) | None: 522 against 519 µs in eight alternating runs |
+| Rejected: a branch-free kernel that removes whitespace | 498 to 280 µs for 300 KB, which is 5% of such a request. Equal at 1 KB, and slower below |
+| Rejected: a `match` statement for messages that are only a role and a text | 44 against 31 µs for a chat's messages |
+
+## What bounds a chat
+
+CPU ms a request at 80 chats a second, from `perf` with call graphs, in one run of each version:
+
+| Where | Before | After |
+|---|---|---|
+| The kernel: reading, writing and polling the sockets, nearly all for events | 3.0 | 2.8 |
+| Events in the socket's callback | 1.65 | 1.18 |
+| Writing them, and the event loop | 0.8 | 0.8 |
+| The request's task, in groups of little more than one | 2.9 | 2.9 |
+| The threads of the logs and the store | 1.4 | 1.4 |
+| Timers | 0.26 | 0.17 |
+
+A chunk with one increment now passes as the provider framed it, without the HTTP parser or a copy, and the typed decoder still checks it. The deadlines of waiting calls are checked as rarely as those of streams, and an endpoint that has just answered is not scanned for stalls.
+A chat has 51,000 bytecodes instead of 61,800, and in three pairs of runs took 8.4 to 10.1 ms against 8.8 to 10.7. Two pairs at 60 a second showed no gain.
+
+Wrong guess: that an event runs cold because system calls lie between events. Reading all sockets first, and then parsing all events in one loop, changed nothing: 14,837 samples in the interpreter against 15,066.
+
+**1.5 times nginx is missed.** nginx takes about 4 ms, which allows 6. The kernel's 2.8 and the request's own 4.3 exceed that with no cost for events at all, so matching events against a learned pattern, which could save 0.6 more, was not built.
+At 300 chats a second, one run gave 6.7 ms against 7.3, so two cores remain saturated.
+
+## Overload in batches
+
+By a profile and the measured share, a refusal cost about 42 µs: 13 in two system calls, 18 in the interpreter, and the rest in the event loop and collections. The first part alone nearly uses up the 15 that 90% allows, so the answers had to become cheaper too.
+In three alternating runs each, at three times the capacity:
+
+| Variant | Share served | Median answer |
+|---|---|---|
+| Before | 0.56, 0.63, 0.76; in another series 0.53, 0.59, 0.76 | 137 to 176 ms |
+| Rejected: 64 starts in every iteration | 0.62, 0.69, 0.85 | 422 to 458 ms |
+| A refusal is repeated without any check until the queue moves | 0.66, 0.69, 1.01 | 129 to 177 ms |
+| **That, and 64 starts in every fourth iteration** | 0.86, 0.89, 0.93 | 136 to 154 ms |
+
+A request needs about 18 iterations, so its latency follows the mean work of an iteration, while its cost follows the size of its group. Batches enlarge only the second. The runs of the last two rows also measured lower capacities, 2,164 to 2,636 against 2,554 to 3,370,
+which flatters their shares; by answers served, the last row gained 1% to 35%. In a closed loop with 64 callers, batches took 559 µs against 515, so they apply only after a refusal.
+
+Five later alternating runs of that version, which played no part in the choice, gave shares per CPU second of 0.79, 0.80, 0.85, 0.91 and 0.95, against 0.73 to 0.77 before. In the 0.95, the capacity was measured in a slow moment.
+Three more gave shares of 0.77, 0.79 and 0.93. **So 90% is still missed in most runs.** The refusals' p99 rose from 36 to 261 ms to 211 to 391 ms.
+
+## Against release 0.3.4, at the end
+
+Three alternating runs on a separate virtual machine, whose host was busy: two runs of the release lost 5 and 19 s of CPU time to it, and two of ours 3 and 7 s. The three benchmarks ran side by side on separate cores.
+
+| Per second, one core | Now | Release 0.3.4 | nginx, beside ours |
+|---|---|---|---|
+| Gateway, 1 KB | 1,899; 875; 1,871 | 654; 644; 724 | 16,652; 16,560; 19,993 |
+| Node, vectors | 36,605; 31,290; 29,269 | 40,024; 25,748; 23,795 | |
+| Node, texts | 17,628; 16,698; 15,088 | | 78,672; 72,041; 52,636 |

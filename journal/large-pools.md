@@ -143,6 +143,7 @@ The margins for variance, for busy regions, for models tried on under 2% of the 
 
 ## After matching pursuit
 
+`atom-groups.md` has later figures for varied text.
 On seed 301, varied text has 24.8, 48.3 and 60.0 with 14, 100 and 300 models, a ratio of 1.95. Vectors are unchanged, and formulaic text has 4.1 and 21.0, a ratio of 5.1.
 On seed 1, formulaic text with 100 models has 19.7. True levels save 1.0, no margins 0.8, true costs nothing, and contrasts scaled by 1.3 save 0.8. Ten of the 14 models that are
 most often best have at most 8 sources, and their estimated contrasts correlate with the true ones at 0.74 to 0.89. So the samples are the limit.

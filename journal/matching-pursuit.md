@@ -1,6 +1,7 @@
 # Scoring a text by its atoms
 
 Figures are 1,000 times the regret on varied legal text with 400 firms. Pairs are seeds 1 and 2, on which all settings were chosen.
+`atom-groups.md` later replaced the dictionary, the sharing and the gate.
 
 ## The problem
 
@@ -109,11 +110,6 @@ The table grew from 0.49 to 0.78 MB, and the build by a tenth. Matching pursuit 
 - Our first version did half as well as the prototype, and the cells gave it no weight. It centered the regressors with weights and solved without them, so the models' levels leaked into the atoms.
 - We wanted to subtract a linear term, so that the atoms would be independent of the regions. Scaling the table's own terms is about 1 better, and cannot subtract what the table never added.
 
-## Atoms in 0.4.0
-
-A text's vector is a sum over its phrases, and its unrelated words add noise to every linear score. So the builder takes
-up to 512 regions' centers as *atoms*. A decision finds six of them in the query by matching pursuit, and their scores
-replace up to 70% of the other terms. Atoms that occur in the same firms share their scores. A table has atoms only as far as
-the cells confirm that sharing, as on varied legal text from about 400,000 rows on, but not on RouterBench.
+## The earlier release
 
 On the reported seeds with 40, 150 and 400 firms, release 0.3.4 has regrets of 63.8, 56.8 and 53.3 thousandths on varied text, and 35.8, 25.1 and 19.9 on formulaic text (`benchmarks.policy.legal_text --release-python RELEASE/.venv/bin/python`).

@@ -55,6 +55,22 @@ new ones removed the whole gain after calibration, because any margin trails it.
 **The cost weight** is a fact that the firm knows. One margin for weights of 3, 10 and 30 protects each less, and the planner spreads 200 grades over
 three sets of contenders. Stating it lowered regret after calibration from 9.48 to 9.05 by itself.
 
+## One own router is enough
+
+We removed each part in turn, on 200 firms of each of two worlds of 400 (seeds 1 and 2). The calibration's grades were held fixed. Cells hold each world's regret, the firms behind, and those with any mean loss.
+
+| Rule | No grades | 200 grades, against the same grades |
+|---|---|---|
+| Two own routers | 37.9, 38.9; 2; 2 | 11.0, 9.2; 1; 4 |
+| Without the least noise loss | 38.2, 39.2; 2; 2 | 11.1, 9.2; 1; 3 |
+| Without the least penalty | 38.0, 38.9; 2; 2 | 10.9, 9.2; 3; 8 |
+| The full penalty on all risk | 39.3, 40.5; 1; 1 | 11.9, 9.8; 1; 1 |
+| Only the router with the posterior's levels | 37.9, 39.0; 2; 2 | 11.0, 9.2; 2; 6 |
+| **Only the router with the mean scores** | 38.0, 38.8; 2; 3 | 11.1, 9.2; 1; 2 |
+
+So `risk.py` now simulates only the second, with both penalties doubled to keep their sum. These counts resolve only large differences, and rounds with feedback were not run again. No variant clearly lowered the count without costing regret.
+On seeds 301 to 303, this rule has 35.9 and 3 of 1,200 behind without grades. After 200 grades it has 10.1 and 4, or 8 against the same grades.
+
 ## Why 0.1% with the same grades is out of reach
 
 After 200 grades, the difference between two contenders still has a deviation of 0.25 to 0.35 logits. The own router is the best of 63 by the truth, so it wins whenever any of them is lucky.

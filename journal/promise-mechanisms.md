@@ -105,7 +105,7 @@ which a restart keeps and a reboot loses, or else the other side of the connecti
 | The log replays after every fault | A block that never reached the disk is a gap, not damage. | `check_audit_logs_replay` |
 | No decision ID is given twice | Each process starts a new stream with a random ID. | `check_decision_ids_are_unique` |
 | A node stores acknowledged feedback exactly once | The row is synced before the reply, and a repeat finds it. | `check_feedback_is_stored_once` |
-| Any of a firm's nodes that share a token or `feedback_secret` accepts a grade, also after the audit record or the deciding node is gone | The decision ID carries its own encrypted record. | `check_feedback_is_accepted` |
+| Any of a firm's nodes that share a firm store, or without one a token or `feedback_secret`, accepts a grade, also after the audit record or the deciding node is gone | The decision ID carries its own encrypted record. | `check_feedback_is_accepted` |
 | `client erase` takes a query out of a running node's audit log, feedback and blends, and its labels out of the usage records, and changes nothing else | The erasure is logged first, and a node finishes it after a kill or a restore. | `check_erased_queries_leave_the_node`, `check_erasure_takes_exactly_the_labeled_records`, `check_decisions_are_audited` |
 
 ## The run on separate machines

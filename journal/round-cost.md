@@ -76,7 +76,8 @@ coordinator rebuilds the bytes from its copy, compares the digest, and passes th
 transaction, the manifest and the receipts are unchanged. A reference to the old row would also save the write, but retention and
 erasure would then need reference counts. The request takes 372 bytes, in place of 560 to 690 KB.
 
-**History.** The coordinator deletes rounds, manifests, receipts and tables after `history_days`. The client keeps the bytes of
+**History.** The coordinator deletes rounds, manifests, receipts and tables after `history_days`. A migrated store gets the maximum, because the
+default would delete its old rounds at the first start, before the operator could change it. The client keeps the bytes of
 its last 100 uploads and of the last 24 hours, and one record for each earlier day.
 
 ## The invariant
@@ -99,6 +100,8 @@ After the redesign, a round with few new rows was all fixed costs, and none was 
 | One listing of each directory, and one `realpath` for each file | An unchanged log of 3,000 files from 1.1 CPU s to 0.4 to 0.8 |
 
 ## What stands in the way
+
+[first-round.md](first-round.md) continues from here.
 
 - Any new text derives the word list again from 73 MB of counts, which takes 0.5 s, and changes the blend, whose 11 MB go to the
   store whole. Most words' verdicts cannot change, but each depends on the number of texts in every bucket.

@@ -66,3 +66,13 @@ Text results gave 47 to 58 uploads per second, which is below their arrival rate
 neither change is enough alone. The earlier comparison above had found no gain from binary results on one connection;
 why it differs was not examined. These are few rounds, because the lease decides which coordinator builds. What remains
 is the build, which took 3.0 to 5.8 s on these machines.
+
+## A year of 5-minute rounds
+
+`python -m benchmarks.rounds.history` runs the store's own procedures on a simulated clock, with the default retention, two firms and random tables of about 30 KB.
+The store grew until day 35, and then stayed between 336.3 and 336.7 MB. I stopped the run on day 319, after 91,900 rounds. A round took 19 ms of CPU time on the first day, and about 35 to 60 ms once the history was full, on a busy machine.
+
+## Against release 0.3.4
+
+Three alternating runs of `benchmarks.rounds.rounds --rounds 2` on an otherwise idle machine, with 400 firms of vectors. Uploads ran at 224 to 333 a second, against 269 to 330. **The build is slower:** 6.4 to 6.6 s for the
+first table and 7.8 to 8.3 s for the second, against 4.7 to 5.3 and 5.4 to 5.6 s. An upload has 292 KB instead of 355.

@@ -293,3 +293,17 @@ python -m benchmarks.routing.failover --report *.npy --split 2 10 15 --feedback-
 ```
 
 The control needs nginx, a C compiler and libssl's headers. That run suggested one worker per 12,500 texts a second, with many clients, TLS and feedback.
+
+## 300,000 decisions a second on one machine
+
+`benchmarks.routing.publication` sent texts in batches of 32 to one-core nodes with a blend, on 32 virtual CPUs that also ran the load generators. Every decision was flushed and checked.
+
+| Offered | Nodes | Served | p50, ms | p99.9, ms | Failed | Spread of a switch |
+|---|---|---|---|---|---|---|
+| 200,000, steady | 20 | 199,456 | 7.2 | 39 | 0 | |
+| The same, in three publications | 20 | 199,172 to 200,692 | 5.5 to 8.3 | 31 to 89 | 0 | 29 to 48 ms |
+| 300,000, steady | 21 | 300,392 | 5,900 | 8,600 | 3 | |
+| The same, in three publications | 21 | 276,740 to 299,684 | 4,700 to 5,900 | 7,100 to 9,800 | 233 to 5,289 | 67 to 89 ms |
+
+No decision was wrong. At 300,000 the machine is saturated, and the queue stays at several seconds. A call then took 900 µs of the generators' CPU time instead of 400, so they may be the limit.
+These are single runs. An earlier one at 300,000, beside other work, was worse: up to 13,474 failures in a publication.

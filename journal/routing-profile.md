@@ -81,7 +81,7 @@ Without a blend and an embedder, on a core that another job shared, the event lo
 | The same with `O_DIRECT` | 206 to 212 | 53 to 55 | 2.1 |
 
 Overwriting would halve a lone caller's wait for the disk. But a segment's size is what tells the uploader, an erasure and a replay where its records end, and Linux publishes that size only after
-the bytes. With zeros ahead, each reader could meet a half-written record of a running writer. That needs a durable end marker and a new format, and was not built.
+the bytes. With zeros ahead, each reader could meet a half-written record of a running writer. That seemed to need a durable end marker and a new format. [It needs neither.](#overwriting-zeros)
 
 **Python with cold caches.** The profile is flat: apart from system calls and kernels, no line has over 3%. Each request passes four Python functions between system calls, and a text adds about 25 small
 operations on strings and lists.
@@ -89,3 +89,67 @@ operations on strings and lists.
 **Long prompts** take 5 to 7 µs per KB beyond their sample. Three passes over a non-ASCII string take 39% of a prompt of 150 KB: decoding the JSON, encoding for the digest, and encoding to count bytes.
 
 **Start-up.** SQLAlchemy and the store's tables take 0.2 s to import, also on a node without a store, because 25 imports in the router name them directly.
+
+## The second pass: structure
+
+The targets were 60,000 vectors and 35,000 texts a second, against 46,900 and about 21,000 on a quiet machine. `perf` on the busy one gave these shares of the core:
+
+| | Vectors | Texts |
+|---|---|---|
+| The event loop, in the operating system | 34% | 24% |
+| Idle, waiting for a flush | 22% | 4% |
+| Python, uvloop, NumPy and the C library | 21% | 33% |
+| Compiled kernels | 9% | 27% |
+| The audit thread and the block layer | 10% | 9% |
+
+**A false gain.** uvloop holds the interpreter's lock during each `write`, so we expected `os.write` to let a flush start earlier. Seven alternating runs of 1 s gave 18% more, in every pair. The next seven, of a version that also handled partial writes, gave 5% less.
+The machine's speed changes by 20% from one second to the next. `python -m benchmarks.routing.interleaved` therefore keeps all variants under load and lets them take turns of 0.1 s on one core. Its ratios repeat within
+a few percent while the disk is calm. The variants are in `benchmarks.alternatives.audit_commit`.
+
+| Change, each by itself | Vectors, as a ratio in three runs | Texts | Kept |
+|---|---|---|---|
+| **Overwrite zeros, with `fdatasync`** | 1.19; 1.15; 1.10, and for a lone caller 1.06; 1.24; 1.20 | 1.06; 1.01; 1.10 | Yes |
+| Replies through `os.write` | 1.03; 1.00; 1.01 | 0.95; 1.01; 0.99 | No |
+| Write and flush in one call (`RWF_DSYNC`), with those replies | 1.02; 1.00; 0.97 | | No |
+| At most 64 queries in a kernel call, with those replies | 0.97; 0.97; 0.94 | | No |
+| The rows below start from the first row | | | |
+| Decide only when the flush in progress has ended | 0.99; 1.03; 1.05 | 1.01; 0.99; 0.94 | No |
+| The same, after its replies and the next reads | 0.98; 1.15; 1.07 | 1.11; 1.01; 0.94 | No: it leaves the disk idle |
+| The loop blocks during each flush | 1.01; 1.21; 1.00 | 1.05; 0.94; 0.92 | No: a slow disk would stop it |
+| No reply waits for its flush | 1.22; 1.35; 1.17 | 1.14; 1.07; 1.14 | No: a bound on all of these |
+
+In process, with 128 tasks and texts, groups of at most 96, 64 or 43 calls were meant to overlap a flush with the next group. They gave 23,400, 23,200 and 22,700 a second against 26,900. A cache of the ranked names gave 4%,
+and a shorter path for the token counts nothing. Neither was kept.
+
+### Overwriting zeros
+
+Once a segment has 1 MiB of records, its writer keeps up to 1 MiB of durable zeros after them. A group over 64 KiB gets no new zeros, because writing it twice would cost more than the journal's commit. A quiet node's small
+segments stay as they were. The zeros are cut off, durably, before the header says that the segment has ended.
+
+| How a reader finds the end | Why not, or why |
+|---|---|
+| A count in the header | A second block in each flush, and stale after a crash |
+| A byte-range lock on the zeros | A system call for each flush, and it goes with a crash too |
+| A separate ring of zeros, replayed into the segments | Every reader would need the recovery first, and an erasure a second store |
+| **The last byte that is not zero** | A write proceeds in ascending order, so only the last record can be half written. While the writer runs, that one counts only if its checksum holds |
+
+A test cuts the power of a real ext4 after 7,000 answered decisions, and finds them all; without the `fdatasync` it finds 5,700. **Costs:** such records reach the disk twice. A disk that tears a write inside a record of over
+512 bytes can leave an unanswered record that a replay calls damaged, and no longer a gap.
+
+### The table again
+
+The load average was 100 to 120, and nginx returned 83,600 replies a second (77,400 to 98,000).
+
+| Microseconds of the core per decision, median of three runs | Vectors | Texts | nginx |
+|---|---|---|---|
+| Decisions per second | 36,200 | 18,000 | 83,600 |
+| **Time per decision** | **27.6** | **55.5** | **12.0** |
+| **Limit**, counted as above | **16** | **24** | |
+| Computing, in user space | 11.0 | 36.1 | 2.4 |
+| Sending, receiving and flushing | 13.7 | 15.3 | 9.7 |
+| Idle, waiting for the disk | 1.9 | 1.6 | 0 |
+| p50 and p99, ms | 3.3 and 7.8 | 6.3 and 12.1 | 1.5 and 2.3 |
+
+**What stands in the way.** A request needs one `read` and one `write`, which are a third of a vector's time, and we counted 2.2 system calls per request. Reading all ready sockets in one compiled pass could remove the
+part of Python and uvloop that runs per request, which we estimate at 4 of 28 µs. It would need its own polling beside the event loop, and would not apply to TLS, which every address but loopback requires. We did not build it.
+A text spends 15 µs in kernels that take 10 in a loop, because the token vectors and hash tables leave the cache between groups. Those and the operating system's 15 µs alone exceed the 28.6 µs of 35,000 texts a second on this machine.

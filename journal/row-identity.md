@@ -89,12 +89,64 @@ On 4,000 new histories, with the rules fixed beforehand, none releases a copy th
 
 The two that remain among the 16,000 have 6 copies each, with new IDs, beside their originals. In one they are shuffled, repriced and restamped, with binary scores, which is the case under "What nobody recorded"; 0.3.4 withheld all 300 honest new rows with them. In the other they keep their order, their date and their grades, and have rounded costs. At a chance of 1 in 1,000 for a hold, a run of grades needs 7 rows there.
 
+## Sorted logs without keys are always held
+
+| History | The log | Right answer |
+|---|---|---|
+| A second export of new queries is appended, sorted by cost like the first | Rows whose costs rise as the earlier ones do, each close to an earlier cost | Release them |
+| Some of those rows are redacted copies, with rounded costs and new grades | The same | Withhold them |
+
+In a sorted log, the sorted column of any few rows repeats an earlier run, so it shows nothing. The search then held about half of the honest logs and missed short runs of copies, and
+each change of its lengths moved one error into the other. The search now does not run if the earlier rows are sorted and not every row has its own key: all new rows are held, and one
+declaration ends that for good. This holds the copies of the second history above, the one with a date and grades. The generator of the 16,000 histories was not kept, so they were not run again.
+
+A column is sorted if it changes 8 times as often in one direction, in parts of at least 50 rows. The second condition spares conversations, whose costs rise with each turn. A column with
+fewer than 9 values is left to the search.
+
+The first of those two histories remains, as does a single rounded copy with a new key beside any log. It is the case under "What nobody recorded": the same bytes are an ordinary
+appended row, which must need no answer. `test_one_rounded_copy_beside_its_original_is_withheld_only_if_it_keeps_its_key` has both. A [third opinion](privacy-limits.md#third-opinion) did not accept that as inherent, so it is a known issue.
+
+## A reused key always holds
+
+From 32 rows on, rows with the keys of earlier queries were released if they had later timestamps and other values, as restarted row numbers do. Regraded, repriced and restamped copies have the same
+bytes, and were released although they kept their IDs. The exemption and its comparison of rounded values are deleted. A log whose row numbers restart is now held until the firm answers or declares `timestamp`.
+
+## Held rows lost their clusters
+
+A held query kept the cluster of its first read. That cluster had no live member, so the next pass merged it, and the rows were released under another topic's centroid: after an erasure, 1,998 queries
+under one. A query that is released from a hold is now assigned again, as a new one is.
+
+## What could still be deleted
+
+The client's target was 12,037 lines, its size in 0.3.4. It has about 15,900. Vulture finds no unused function in it, and a search for repeated runs of 4 lines finds only parameter lists and declarations. Each large part
+that remains has a price:
+
+| Part | Lines, about | Without it |
+|---|---|---|
+| The partial ledger and its totals | 800 | Every round loads the whole ledger. It is no second copy of the rules: both passes run the same code |
+| The search for repeated values | 230 | Either copies beside their originals are released, or every undeclared log is held in each round |
+| The search at any distance, for a log that is embedded again | 170 | A log without keys loses its evidence to a noisy embedder, and is released twice if it also gets new timestamps |
+| Corrections | 200 | A corrected log loses its cells for good. No recorded fact replaces them, because they decide what a difference of sums reveals |
+| Renamed models | 170 | A new alias loses the model's evidence |
+| The Bloom filter of the query index | 41 | Tried: with the partial ledger's filter in its place, 20,000 new rows against 2 million took 0.15 CPU s in place of 0.023, and 200,000 took 1.0 in place of 0.2. Reverted |
+
+All of these together are 1,600 of the 3,800 lines.
+
 ## The causes of a hold
 
 | `cause` | The row |
 |---|---|
 | `departed_rows` | Has no later `timestamp` or `table_version` than rows that have left the log |
-| `reused_key` | Has the `query_id` or `timestamp` of one earlier query, and either its values or no later timestamp |
+| `reused_key` | Has the `query_id` or `timestamp` of one earlier query, or the `query_id` and the unique score of an absent one |
 | `repeated_values` | Is among rows that repeat earlier scores or costs, as a checklist with fixed costs or a sorted export without unique keys does |
+| `near_copies` | Has no ID or text, and is the third or later of queries within [about cosine 0.98](bug-noisy-copies-fill-a-cell.md) that would share a cell |
 | `replaced_model` | Replaces its query's row of another model, with other values. This also applies with a declaration, unless the row's key is new |
 | `before_upgrade` | Was withheld as a copy by an earlier release. Without timestamps, its range is that of the passes |
+
+## The tracer and copied cells
+
+The privacy test skipped a history in which the client took two models for aliases, because its tracer could not decode a copied cell. The test now states the cells of such a model to the tracer, which
+requires each sum to be one of whole cells. `TokenHistory` also replays one model's queries on another: with the rule for overlapping cells removed, 34 of 60 histories show a leak, against 1 before.
+
+Together they found a bug at once. A cell was live under two names of a model, and a raised floor merged one of the two with a cell of 7. The difference of the two models' sums was that cell, below the new floor of 8. Such
+cells no longer merge. The test runs without the rounding of costs, which the tracer cannot decode; exact sums show at least as much.

@@ -48,6 +48,9 @@ them apart only by sending a sum that it has withdrawn. So the prior stays or go
 
 A second model did not accept this as inherent. The firm knows that it has erased rows and could say so, and discarding the prior is then a safe side that is not taken. It is a trade-off against regret, so the known issue stays.
 
+An automatic refit after a stated erasure was weighed again, and not built. In the tests' closed loop, it takes every firm's regret from 0.003 to 0.056 in the next table, and to 0.0005 three rounds later. Any one member could cause that,
+and it would hide nothing, because the prior is a table that every member has received.
+
 ## What a sequential table keeps
 
 Once over a third of that evidence is gone and routed rows have replaced it, **the coordinator corrects its last fit** instead

@@ -41,9 +41,12 @@ Vectors have two worlds, from `python -m benchmarks.decisions.prices --firms 100
 
 | The firms have | Regret without `prices` | With the true `prices` | Error of the expected cost | The same three on text |
 |---|---|---|---|---|
-| List prices | 11.4, 11.3 | 11.4, 11.3 | 1% | 63.9, 63.9, 1% |
+| List prices | 11.6, 11.3 | 11.6, 11.3 | 1% | 63.9, 63.9, 1% |
 | Discounts on logged models | 10.3, 10.8 | 10.1, 10.8 | 1% | 56.1, 56.1, 1% |
-| Those and a prompt cache | 10.0, 10.9 | 9.9, 10.9 | 1% | 55.1, 55.1, 2% |
-| The same, and half log no tokens | 11.8, 11.5 | 11.4, 11.2 | 9%, 6% | 55.1, 55.1, 6% |
-| The same, and none logs tokens | 13.6, 12.3 | 11.9, 11.8 | 12% | |
-| Discounts on untried models too | 20.0, 19.8 | 10.0, 9.9 | 16%, 22% | |
+| Those and a prompt cache | 10.0, 10.8 | 9.9, 10.8 | 1% | 55.1, 55.1, 2% |
+| The same, and half log no tokens | 11.8, 11.5 | 11.3, 11.2 | 9%, 6% | 55.1, 55.1, 6% |
+| The same, and none logs tokens | 13.4, 12.5 | 11.9, 11.8 | 13%, 12% | |
+| List prices, and none logs tokens | 12.3, 11.8 | 12.3, 11.8 | 7% | |
+| Discounts on untried models too | 19.9, 20.0 | 9.9, 9.9 | 16%, 22% | |
+
+The second row and the column for text are from before the blend's [fit of each model's input price](token-sums.md#the-blends-prices-from-few-bills-and-many-dollars).

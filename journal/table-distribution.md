@@ -129,3 +129,59 @@ While a poll waits, the coordinator sends a newline every second. A node that he
 `public_key` in a credential is the federation's first key. After a rotation, each signature is followed by the chain of successor keys, each signed by the one before it. A table keeps that chain in its header.
 
 The change log has one signed entry for each command, with its version, its operator's name and its time; `fedrouter.formats.commands` defines them. The pool, the settings and the members are the result of all commands in version order. Only operators receive the entries whose key starts with `member`, and the coordinator adopts those and URLs from nobody else.
+
+## The run on 21 machines, before release 0.4.0
+
+These figures are for 4,000 firms and 8,000 routing nodes. The uploads are real summaries of simulated firms: about 256 centroids of 256 dimensions and 14 models, 348 KB each. Every receipt is verified.
+
+Three coordinators with `--workers 8` ran on their own 8-core machines, and shared one PostgreSQL server without a standby. A fourth coordinator, which no node used, ran beside that server. The firms and nodes ran on 17 more machines, with TLS, a round trip of 80 ms and each machine's uplink capped at 1 Gbit/s. All were AMD EPYC virtual machines on a tunnelled network with an MTU of 60,000 bytes and no packet loss. Their speeds can differ by a factor of 2. Each figure is the median and range of three runs.
+
+### Uploads, and seal to published
+
+| Step | Result |
+|---|---|
+| Uploads per second, 128 at a time, each on a new connection | 194 (191 to 198) |
+| Median duration of such an upload | 0.60 s (0.59 to 0.61) |
+| Seal to published | 14.5 s (14.4 to 17.0) |
+
+In one of the three rounds, 800 firms stalled. Nearly all of the time from the seal is the [build](../docs/policy.md), because each coordinator reads the uploads while the round is open.
+
+```sh
+python -m benchmarks.rounds.rounds --firms 400                                                # on one machine
+python -m benchmarks.rounds.rounds --firms 4000 --concurrency 128 --probe-rate 10 --credentials admin.json
+```
+
+### Published to served
+
+The time runs from the publishing transaction. Of the 8,000 nodes, 16 were real `Router`s, timed until their first decision with the new table. The others used the same transport and protocol on their own connections, and were timed until the table or its delta had arrived.
+
+| Publication | Median node | Last node |
+|---|---|---|
+| A price change | 0.43 s (0.34 to 0.44) | 1.0 s (0.8 to 1.2) |
+| A price change at the moment when one coordinator is paused | 0.44 s (0.39 to 0.46) | 2.7 s (2.5 to 2.9) |
+| A new table of about 510 regions, 296 to 323 KB compressed | 4.3 s (4.2 to 4.5) | 8.2 s (7.7 to 8.3) |
+| The table of 296 KB at the moment when one coordinator is paused (one run) | 5.9 s | 11.2 s |
+
+A price change, a retirement and a new model travel as a delta of about 1 KB. A new table is limited by the uplinks: 8,000 copies of 323 KB take 6.9 s on three of them. More coordinators or faster links shorten that. A node of release 0.2 downloads half as much again, and a node with a blend needs additional time to apply it.
+
+```sh
+python -m benchmarks.rounds.distribution                                                      # on one machine
+python -m benchmarks.rounds.distribution prepare --credentials admin.json --firms 4000        # or the rounds above
+python -m benchmarks.rounds.distribution follow --credentials node.json --nodes 500 --real-nodes 1 > follow-1.json   # on 16 machines
+python -m benchmarks.rounds.distribution publish --credentials admin.json --nodes 8000 --pause-pid=-PGID --upload-url URL > publish.json
+python -m benchmarks.rounds.distribution report publish.json follow-*.json
+```
+
+`PGID` is the process group of a coordinator on that machine, whose URL must not be in that `admin.json`. `URL` is that of the fourth coordinator. [Recovery times](../docs/guarantees.md#recovery-times) has the wait of uploads when a coordinator or the database primary fails.
+
+### Uploads while all nodes reconnect
+
+`publish` also makes all nodes open a new connection at once, and times uploads from beside the coordinators for 4 s before and after. No upload failed.
+
+| Upload | Median before | Median after | Longest after |
+|---|---|---|---|
+| On an open connection | 32 ms (29 to 51) | 33 ms (29 to 106) | 1.0 s (0.1 to 1.6) |
+| On a new connection | 61 ms (53 to 67) | 55 ms (50 to 169) | 1.1 s (1.1 to 1.4) |
+| On a new connection to the coordinator that no node uses | 33 ms (33 to 35) | 36 ms (36 to 37) | 59 ms (56 to 69) |
+
+The TLS handshakes occupy all cores of the nodes' coordinators for about a second. These machines' OpenSSL configuration prefers the curve P-384, which costs about six times as much as P-256. To keep uploads clear of that, run another coordinator, and list only its URL in `coordinator_urls` of the credentials that upload.

@@ -137,11 +137,55 @@ and `output_tokens`. No firm's discount or cache then enters the shared table.
 | List prices, and token counts from most of its firms, or from 5 with 2,000 rows | Tokens at the list prices. Dollar sums are not used |
 | List prices, and `input_tokens` | The prompt at the list price. The logged dollars show what remains for the answer |
 | List prices only | The same, with the prompt assumed to have been half of each logged cost |
-| No list price | Logged dollars, of which the prompt gets the same share as for the other models, or half for 2,000 tokens |
+| No list price, and `input_tokens` from 5 firms | Logged dollars, of which the prompt gets their slope on the tokens |
+| No list price | Logged dollars, of which the prompt gets the same share as for the other models. Without any, the answer costs as much as 2,000 input tokens |
 
 An assumed split does not change the cost of a request without `input_tokens`. Stating lengths lowered regret by 39% in five
 simulated worlds (`python -m benchmarks.decisions.lengths --seeds 301 302 303 304 305`). They affect only the cost, because they
 [do not predict quality](prompt-length.md) on RouterBench.
 
-Bills with tokens count only once they are 10% of a model's rows. With 30 such rows at half price after 970 dollar rows, the blend misses the discount; that is a known issue. Dollar rows with almost no
-noise that imply a negative input price can also still reach the floor of 0.05. No log has shown that since the fix above, and it has no test.
+## The blend's prices from few bills and many dollars
+
+Bills had counted only from 10% of a model's rows, so 30 bills at half price after 970 dollar rows were ignored. Three bills now give the price. The dollar rows paid either that or the list price, so they
+confine the answers' length to an interval, and the rows with tokens choose within it. The two estimates are averaged by their row counts. Costs are within 10% for 30 to 2,700 bills among 3,000 rows, whether or not the discount is new.
+
+The input price still reached its floor, for two reasons. Figures are the fitted input price over the true one.
+
+| Version | Prompts of one length, and answers that vary more or less than the table's | A model beside one with 18 cheap long prompts |
+|---|---|---|
+| One shared factor, fitted to all rows | 0.04 to 2.99 | 0.33 |
+| With a free term for the answers' variation | 0.97 to 1.05 | 0.33 |
+| And a separate factor for the most informative model | 0.84 to 1.11 | 0.62 |
+| Each model's slope is subtracted whole before the shared fit | Within 10% | 0.67 |
+| **The shared fit sees only means, and each model's slope moves cost between its prompt and its answer** | Within 10% | 1.01 |
+
+The first fit took the intercept of cost against the table's expected answer for the prompt's cost. Without noise, that outweighed any prior. Only a variation of the prompts' own lengths shows a price, and only
+that model's. The median model's step then applies to the others, as a prompt cache would. In the two middle versions, the leak was the contrast between models' levels. Weights that depended on the expected answer made costs twice too high.
+
+## The prompt's price without a list price
+
+The client had dropped the sum of input tokens, although an operator could get it by registering any price. It now sends it for the same cells. The builder takes each source's slope of cost on tokens, within
+regions and firms, and their median. That needs five sources and two standard errors, so that two false firms cannot set it. Prompts of 100 and 50,000 tokens then cost within 30% of the truth, for answers of 1 to 2,000 tokens.
+The assumed half had made the short one 5 times too dear.
+
+## Declared discounts, and why the mixture stays
+
+`paid_shares` in the log config states what share of the list price a model's logged costs are. The client divides whole dollar sums by it at each release, so it also corrects earlier sums, and can be withdrawn.
+It is separate from `prices`, because a firm with a discount may log list prices. The blend keeps the dollars as paid.
+
+With that fact available, we meant to take all other dollars for list prices, and delete the mixture of discounts.
+
+| Cost screening | Regret of the shared table, seeds 1 and 2 | With the blend |
+|---|---|---|
+| The mixture | 21.8, 16.7 | 16.8, 14.9 |
+| None | 22.5, 16.6 | 17.2, 14.9 |
+
+That is the scenario `no-tokens` with 100 firms. The gain is small, but without the mixture 20 sources of 23 that pay half and declare nothing set everyone's price. A default must be safe, so it stays.
+
+| One history | Another with equal uploads | The table takes |
+|---|---|---|
+| Two of six sources of an unlisted model overstate its cost threefold | Four pay a third | The higher price, as provisional |
+| All sources of an unlisted model pay half for another model only | They pay half for both | The higher price, as provisional |
+| All sources pay half for one model alone | Its answers are half as long | The lower price, which is a known issue. Raising each cost under 75% of what the list price implies changed no regret here, but would price a low-effort variant like its siblings |
+
+In the first, list prices decide, and in the others a declared share does.

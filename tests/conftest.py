@@ -10,6 +10,7 @@ import pytest
 
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.router.serving.warm_up import SERVER_KERNELS
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import DEFAULT_MODELS, run_cluster
 
 # No deadline: a test's first example may compile kernels.
@@ -30,6 +31,12 @@ def compile_node_kernels():
     """Without cached kernels, every node that a test starts would run interpreted and compile them again."""
     for load_kernel in SERVER_KERNELS:
         load_kernel()
+
+
+@pytest.fixture(autouse=True)
+def reset_retention_clock():
+    """After a test with a slow clock, the real time would count as an unconfirmed step, and nothing would expire."""
+    RETENTION_CLOCK.trust_wall_clock()
 
 
 @pytest.fixture

@@ -1,22 +1,29 @@
-"""Compares the node's flush of the audit log before each reply with two designs that it does not use.
+"""Compares the node's flush of the audit log before each reply with designs that it does not use.
 
 `no_flush` replies at once, so a power loss takes records. `blocking` holds the event loop during each flush, as nodes
-did up to release 0.3.4. `no_delay` starts the next group right after a slow flush.
+did up to release 0.3.4. `no_delay` starts the next group right after a slow flush. `appending` preallocates no zeros.
 `--flush-ms` simulates a slower disk. See journal/record-log.md.
 """
 
 import argparse
+import asyncio
+import functools
+import os
 import sys
 import tempfile
 import time
 from concurrent.futures import ThreadPoolExecutor
+from types import SimpleNamespace
 
 import fedrouter
 from benchmarks.routing.federation import Federation, open_federation
 from benchmarks.routing.load import BUILD_DIRECTORY, run_load
 from benchmarks.routing.suite import REQUIRED_RATE
 from benchmarks.routing.traffic import Traffic, sample_embeddings
+from fedrouter.http.server.protocol import HttpProtocol
+from fedrouter.router.audit import writer
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.serving import query_queue
 from fedrouter.router.storage import log_files, record_log
 from fedrouter.router.storage.record_log import RecordLog
 
@@ -36,7 +43,47 @@ def disable_commit_delay():
 
 def delay_flushes(seconds):
     flush_file = log_files.flush_file
-    log_files.flush_file = lambda file: (flush_file(file), time.sleep(seconds))
+    log_files.flush_file = lambda *arguments: (flush_file(*arguments), time.sleep(seconds))
+
+
+def disable_preallocation():
+    writer.PREALLOCATION_SIZE = float("inf")
+
+
+def write_to_sockets():
+    """Unlike the transport, `os.write` releases the interpreter's lock. This ignores partial writes and TLS."""
+
+    def open_connection(connection, transport):
+        connection_made(connection, transport)
+        methods = {name: getattr(transport, name) for name in dir(transport) if not name.startswith("_")}
+        write = functools.partial(os.write, transport.get_extra_info("socket").fileno())
+        connection._transport = SimpleNamespace(**methods | {"write": write})
+
+    connection_made, HttpProtocol.connection_made = HttpProtocol.connection_made, open_connection
+
+
+def halve_groups():
+    query_queue._MAX_QUEUE_LENGTH = 64
+
+
+def defer_decisions(is_after_replies):
+    """While replies wait for a flush, further requests are only collected."""
+
+    def end_iteration(queue):
+        if not queue._waiting_count:
+            queue.flush_replies()
+        queue._shedder.end_iteration()
+        queue._is_end_scheduled = False
+
+    def write_replies(queue, *arguments):
+        if is_after_replies:
+            asyncio.get_running_loop().call_soon(queue._schedule_iteration_end)
+        else:
+            queue.flush_replies()
+        original_write_replies(queue, *arguments)
+
+    original_write_replies = query_queue.QueryQueue._write_replies
+    query_queue.QueryQueue._end_iteration, query_queue.QueryQueue._write_replies = end_iteration, write_replies
 
 
 VARIANTS = {
@@ -44,6 +91,11 @@ VARIANTS = {
     "no_flush": disable_flush,
     "blocking": block_event_loop,
     "no_delay": disable_commit_delay,
+    "appending": disable_preallocation,
+    "socket_writes": write_to_sockets,
+    "small_groups": halve_groups,
+    "deferred": functools.partial(defer_decisions, False),
+    "deferred_after_replies": functools.partial(defer_decisions, True),
 }
 
 

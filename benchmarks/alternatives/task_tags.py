@@ -68,7 +68,7 @@ def measure_design(case: LegalCase, length: float, is_pure: bool, is_random: boo
         )
         clear_tasks(summary.period_sums, is_pure & (summary.period_sums["task_count"] < summary.period_sums["count"]))
         summaries.append(summary)
-    settings, embeddings = PolicySettings(atom_rank=0), case.load_embeddings("current")
+    settings, embeddings = PolicySettings(max_atom_group_count=0), case.load_embeddings("current")
     queries = [
         replace(entry, tasks=rng.integers(len(TASKS), size=len(entry.tasks))) if is_random else entry
         for entry in case.queries

@@ -16,7 +16,7 @@ from scipy.special import expit, logit, softmax
 from benchmarks.alternatives.text_features import get_embedder, normalize_rows, tokenize_questions
 from benchmarks.policy.legal_cache import LegalCase
 from fedrouter import build_table
-from fedrouter.policy.builder.atoms import _pursue_atoms
+from fedrouter.policy.builder.atoms.dictionary import pursue_atoms
 from fedrouter.simulation.legal import LegalWorld
 from fedrouter.simulation.models import POOL_SIZE
 from fedrouter.simulation.scoring import COST_WEIGHTS
@@ -59,7 +59,7 @@ def iterate_features(case: LegalCase, quality: np.ndarray) -> Iterator[tuple[str
     centers = build_table(case.load_summaries("current"), case.world.model_specs).data.arrays.region_centers
     whitened, atoms = (points - center) @ whitening, normalize_rows((centers - center) @ whitening)
     yield "With rectified products with the regions", np.hstack([points, np.maximum(whitened @ atoms.T - 2, 0)])
-    yield "Six steps of matching pursuit on the regions", _pursue_atoms(whitened, atoms, 6, 1).toarray()
+    yield "Six steps of matching pursuit on the regions", pursue_atoms(whitened, atoms, 6, 1, None).toarray()
 
     ids, lengths = tokenize_questions(get_embedder(), [text for entry in case.queries for text in entry.texts])
     ids, columns = np.unique(ids, return_inverse=True)

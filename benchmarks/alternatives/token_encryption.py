@@ -6,6 +6,7 @@ import numpy as np
 import pybase64
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM, AESOCB3, ChaCha20Poly1305
 
+from fedrouter.formats.key_tree import derive_key_tree
 from fedrouter.policy.table.routing_table import RoutingTable, create_parameters
 from fedrouter.router.audit.records import DecisionRows
 from fedrouter.router.context import pack_context
@@ -25,7 +26,7 @@ def main():
     queries, decisions = table.decide(np.random.default_rng(0).normal(size=(ROW_COUNT, 256)), parameters)
     contexts = np.frombuffer(pack_context(None, None, True, 0), np.uint8)[None]
     encoder, rows = (
-        TokenEncoder(bytes(32), "stream", table),
+        TokenEncoder(derive_key_tree(bytes(32)), "0" * 20, table),
         DecisionRows(0, 0, parameters, contexts, decisions, queries),
     )
     print_time("batched AES-OCB3", lambda: encoder.encode_tokens(rows, 0, ROW_COUNT))

@@ -7,6 +7,7 @@ from functools import partial
 from unittest import mock
 
 import numpy as np
+import pyarrow as pa
 
 from benchmarks.privacy.embedding import load_public_embedder
 from benchmarks.privacy.regret import compare_variants, create_parser, run_firm
@@ -33,7 +34,7 @@ def run_variant(variant: str, world, firm_index: int):
     with mock.patch.object(WordCounts, "create_word_list", create_changed_list):
         summary, queries, vectors = run_firm(world, firm_index)
     if "routing" in options:
-        texts = LabeledTexts(list(map(embedder.sample_text, queries.texts)), *np.zeros((2, len(vectors)), np.uint64))
+        texts = LabeledTexts(pa.array(embedder.sample_texts(queries.texts)), *np.zeros((2, len(vectors)), np.uint64))
         vectors = embedder.embed_texts(word_lists[-1].filter_texts(texts))
     return summary, queries, vectors
 

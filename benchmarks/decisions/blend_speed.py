@@ -18,7 +18,7 @@ import fedrouter
 from benchmarks.policy.cache import summarize_firm
 from benchmarks.policy.results import format_table
 from benchmarks.routing.batch_tables import replace_regions
-from fedrouter.client.evaluation.blend_sample import BLEND_ROW_COUNT
+from fedrouter.client.logs.row_sample import BLEND_ROW_COUNT
 from fedrouter.numerics.matrix_product import create_matrix_product
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails
 from fedrouter.policy.table.reference import compute_estimates, quantize_embeddings

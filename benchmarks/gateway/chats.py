@@ -34,6 +34,7 @@ from benchmarks.gateway.paced_upstream import STAMP_MARK, STAMP_SIZE, get_stamp
 from benchmarks.gateway.stores import start_gateways
 from benchmarks.gateway.traffic import create_conversations, generate_keys
 from benchmarks.pinning import pin_cpus
+from fedrouter.http.server.listeners import expand_descriptor_table
 
 _find_receipt = re.compile(rb"#([0-9]+):([0-9]+);").search
 
@@ -147,6 +148,7 @@ def main():
     arguments, cpus = parser.parse_args(), psutil.Process().cpu_affinity()
     proxy_cpus, other_cpus = cpus[-arguments.cores :], cpus[: -arguments.cores]
     resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    expand_descriptor_table(sys.stdout.fileno())
     with tempfile.TemporaryDirectory() as name, contextlib.ExitStack() as stack:
         _, federation, config = start_federation(stack, directory := Path(name), other_cpus)
         with pin_cpus(other_cpus[1:2]):

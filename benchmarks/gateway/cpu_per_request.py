@@ -16,8 +16,9 @@ from pathlib import Path
 
 import httpx
 
+from benchmarks.gateway.chats import start_server
 from benchmarks.gateway.load import Call, measure_throughput
-from benchmarks.gateway.overhead import format_samples, get_cpu_seconds, start_federation, start_nginx
+from benchmarks.gateway.overhead import format_samples, get_cpu_seconds, start_federation, start_nginx, wait_until_idle
 from benchmarks.gateway.stores import start_gateways
 from benchmarks.gateway.traffic import KEY_COUNT, create_short_requests, create_warm_up_requests
 from benchmarks.gateway.upstream import LAST_WORD
@@ -51,6 +52,7 @@ def measure_closed_loop(proxy, call, seconds, connection_count):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--other-source", type=Path, nargs="*", default=[], help="src/ of other gateways to compare.")
+    parser.add_argument("--minimal-gateway", action="store_true", help="Add one that applies no rule.")
     parser.add_argument("--workloads", nargs="*", choices=WORKLOADS, default=list(WORKLOADS))
     parser.add_argument("--seconds", type=float, default=3.0)
     parser.add_argument("--repeats", type=int, default=3)
@@ -59,9 +61,16 @@ def main():
         port, federation, config = start_federation(stack, directory := Path(name), cpus[1:-1])
         with pin_cpus(cpus[-1:]):
             proxies = {"nginx": start_nginx(stack, directory, port)}
+            if arguments.minimal_gateway:
+                module, paths = (
+                    "benchmarks.alternatives.minimal_gateway",
+                    (federation.credentials_path, directory / "minimal"),
+                )
+                proxies["minimal"] = start_server(stack, module, str(port), *paths)
         proxies |= start_gateways(stack, directory, federation, config, cpus[-1:], cpus[1:-1], arguments.other_source)
         stack.enter_context(pin_cpus(cpus[:1]))
         for proxy in proxies.values():
+            wait_until_idle(proxy.process.pid)
             warm_up_proxy(proxy)
         print("median (range)")
         for index, workload in enumerate(arguments.workloads):

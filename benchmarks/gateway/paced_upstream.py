@@ -5,6 +5,7 @@ Each answer repeats the `seed` of its request. Each part of it has the time at w
 
 import asyncio
 import collections
+import gc
 import json
 import re
 import time
@@ -107,4 +108,5 @@ async def serve_requests():
 
 
 if __name__ == "__main__":
+    gc.disable()  # A collection would pass for a delay in the proxy.
     uvloop.run(serve_requests())

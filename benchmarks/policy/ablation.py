@@ -30,7 +30,7 @@ CHANGES = {
     "No minimum penalty on the linear term": {"min_linear_penalty": 1e-9},
     "No prior against the linear term": {"linear_prior_count": 0.0},
     "No spread of queries in the links": {"has_query_variance": False},
-    "No atoms": {"atom_rank": 0},
+    "No atoms": {"max_atom_group_count": 0},
     "No curvature": {"max_curvature_count": 0},
     "Grader offset only": {"has_grader_scale": False},
     "No selection term": {"has_selection_term": False},

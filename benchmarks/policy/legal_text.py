@@ -94,9 +94,9 @@ def measure_case(
         case.fill_release_cache(arguments.release_python, firm_counts, executor)
         routers["Earlier release"] = partial(score_release, case)
         routers["Its summaries, this builder"] = partial(score_builder, case, "release", settings)
-    routers["Without atoms"] = partial(score_builder, case, "current", replace(settings, atom_rank=0))
+    routers["Without atoms"] = partial(score_builder, case, "current", replace(settings, max_atom_group_count=0))
     if arguments.baselines:
-        without_term = replace(settings, max_linear_dimension=0, atom_rank=0)
+        without_term = replace(settings, max_linear_dimension=0, max_atom_group_count=0)
         routers["Without the linear term too"] = partial(score_builder, case, "current", without_term)
     routers["Shared table"] = partial(score_builder, case, "current", settings)
     routers["With task tags"] = partial(score_builder, case, "current", settings, tasks=TASKS)

@@ -8,16 +8,16 @@ from benchmarks.privacy.decoders import DECODERS
 _FOLD_COUNT, _MIN_TRAINING_MATTER_SIZE, _RIDGE = 4, 20, 10.0
 
 
-def calibrate_scores(firms) -> list[np.ndarray]:
+def calibrate_scores(firms, decoders=DECODERS) -> list[np.ndarray]:
     """Return [word, decoder] for each firm: the normal score of a word's rank, less its mean as other firms' decoy."""
     ranks = [
-        norm.ppf(rankdata(np.column_stack([scores[name] for name in DECODERS]), axis=0) / (len(words) + 1))
+        norm.ppf(rankdata(np.column_stack([scores[name] for name in decoders]), axis=0) / (len(words) + 1))
         for words, scores in firms
     ]
     all_texts = np.concatenate([[word.text for word in words] for words, _ in firms])
     texts, indices = np.unique(all_texts, return_inverse=True)
     is_decoy = np.concatenate([[not word.matter_size for word in words] for words, _ in firms])[:, None]
-    values, sums = np.vstack(ranks), np.zeros((len(texts), len(DECODERS)))
+    values, sums = np.vstack(ranks), np.zeros((len(texts), len(decoders)))
     np.add.at(sums, indices, values * is_decoy)
     counts = np.bincount(indices, is_decoy[:, 0])[indices, None]
     # The further count shrinks the mean of a word that few firms have.

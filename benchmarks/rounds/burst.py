@@ -29,7 +29,6 @@ def join_round(directory, member):
     credentials, summary = member
     (state_directory := directory / credentials.name).mkdir(exist_ok=True)
     with CoordinatorConnection(credentials) as connection:
-        fetch_status(connection)
         connection.update_change_file(state_directory / "changes.json", 60)
         status = fetch_status(connection)
         fetch_table(connection, status, state_directory)

@@ -16,11 +16,13 @@ from benchmarks.routing.failover import Load, merge_results, print_interval, pri
 from benchmarks.routing.federation import TOKEN, open_federation
 from benchmarks.routing.load import BUILD_DIRECTORY
 from benchmarks.routing.peers import run_nginx
+from fedrouter.formats.files import write_file_atomically
 from fedrouter.router.feedback.files import list_feedback_files
 
 _START_DELAY_SECONDS = 4
 # Each event comes this long after its phase begins, so the requests that it interrupts count in that phase.
 _EVENT_DELAY_SECONDS = 0.5
+_BLEND_DELAY_SECONDS = 0.3
 
 
 def send_signal(node, number):
@@ -41,6 +43,9 @@ def measure_phases(federation, nodes, load, phases):
             phase_time += seconds
             if event == "publish":
                 federation.admin.republish_table(load.min_version)
+                if load.blend:  # As a firm's client does after each table, while the nodes still prepare that.
+                    time.sleep(_BLEND_DELAY_SECONDS)
+                    write_file_atomically(load.blend, load.blend.read_bytes())
             elif event:
                 send_signal(nodes[0], event)
         histogram, graded_ids = merge_results(results.get())

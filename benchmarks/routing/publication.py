@@ -6,6 +6,7 @@ Each node has one CPU, and the client the remaining ones. Batches let one client
 import argparse
 import contextlib
 import os
+import sys
 import tempfile
 from pathlib import Path
 
@@ -42,14 +43,16 @@ def main():
     parser.add_argument("--batch-size", type=int, default=32)
     parser.add_argument("--seconds", type=int, default=8, help="of each phase")
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--python", default=sys.executable, help="the nodes' interpreter, as of another release")
     arguments, cpus = parser.parse_args(), sorted(os.sched_getaffinity(0))
     phases = [("cold start", 2, None), ("steady", arguments.seconds, None)]
     phases += [("new table", arguments.seconds, "publish")] * arguments.repeats
     with open_federation(arguments.texts, arguments.models) as federation, contextlib.ExitStack() as stack:
         table_path = Path(stack.enter_context(tempfile.TemporaryDirectory(dir=BUILD_DIRECTORY)), "table")
         table_path.write_bytes(federation.admin.download_table(federation.get_latest_version()))
+        option = f"--blend={federation.blend_path}"
         nodes = [
-            stack.enter_context(federation.run_node(1, f"--blend={federation.blend_path}", cpus=[cpu]))
+            stack.enter_context(federation.run_node(1, option, cpus=[cpu], python=arguments.python))
             for cpu in cpus[: arguments.nodes]
         ]
         load = Load(

@@ -22,6 +22,7 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.cluster.info import ProcessInfo, load_cluster_info
+from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.cluster.processes import poll_until
@@ -29,9 +30,10 @@ from fedrouter.cluster.store.certificates import CertificateAuthority
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.formats.credentials import load_credentials
 from tests.faults.checker import find_missing_activity, print_report
-from tests.faults.client_faults import ClientFaults
+from tests.faults.client_faults import ClientFaults, IdleClientFaults
 from tests.faults.closed_loop import run_closed_loop
 from tests.faults.closed_loop_traffic import FIRM_NAME
+from tests.faults.file_systems import mount_data_directories, mount_file_system
 from tests.faults.firms import ALL_MODELS, BASE_MODELS, LARGE_POOL, MARKER, find_marker
 from tests.faults.history import load_history
 from tests.faults.node_faults import RouterFaults
@@ -149,7 +151,7 @@ def inject_faults(cluster, workload, arguments):
         stop_event.set()
 
     with ThreadPoolExecutor() as executor:
-        for injector_class in (RouterFaults, ClientFaults):
+        for injector_class in (RouterFaults, ClientFaults, IdleClientFaults):
             executor.submit(run_injector, injector_class(*options))
         run_injector(ServiceFaults(*options), arguments.faults)
 
@@ -164,7 +166,8 @@ def has_enough_activity(workload):
     return has_refused_round and find_missing_activity(history).keys() <= _FINAL_ACTIVITY_NAMES
 
 
-def run_campaign(arguments):
+def run_campaign(arguments, mounts):
+    """The file systems stay mounted until the ExitStack `mounts` closes."""
     directory = arguments.directory.resolve()
     random.seed(arguments.seed)
     os.environ.update(create_trigger_environment(directory / "triggers"))
@@ -179,6 +182,12 @@ def run_campaign(arguments):
     floor_directory = directory / "cluster" / "floors"
     settings |= {"router_arguments": ["--floor-directory", floor_directory]}
     with run_cluster(directory / "cluster", LARGE_POOL if embedders else BASE_MODELS, **settings) as cluster:
+        if arguments.file_systems:
+            stop_cluster(cluster.directory)
+            mount_data_directories(cluster, mounts)
+            for name in ("gateway", "application", *["plugin"] * bool(embedders)):
+                mounts.enter_context(mount_file_system(directory / "cluster" / name))
+            cluster = start_cluster(cluster.directory)
         nodes, control = configure_nodes(cluster, *embedders[:1]), ProcessControl(cluster.directory)
         cluster, listener = enable_tls(cluster, nodes) if arguments.tls else (cluster, None)
         admin_credentials = load_credentials(cluster.admin_credentials)
@@ -186,6 +195,9 @@ def run_campaign(arguments):
             admin_credentials, nodes, directory / "history", arguments.seed, [FIRM_NAME] * arguments.extended,
             embedders, arguments.raw_firms, arguments.extended, lambda: listener,
         )  # fmt: skip
+        if arguments.file_systems:
+            for path in [firm.state_directory for firm in workload.client_firms] + [directory / FIRM_NAME]:
+                mounts.enter_context(mount_file_system(path))
         config_path = control.directory / "gateway.toml"
         options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
         provider = create_provider(workload.queries, 0, config_path, **options)
@@ -231,15 +243,17 @@ def main():
     parser.add_argument("--text", action="store_true", help="texts, 14 models and an embedder that changes")
     parser.add_argument("--extended", action="store_true", help="--text, and a firm with a judge, budgets and erasures")
     parser.add_argument("--tls", action="store_true", help="on the coordinators, the servers and the gateway")
-    parser.add_argument("--short-rounds", action="store_true", help="from the first fault on, none waits for a client")
+    parser.add_argument("--short-rounds", action="store_true", help="none waits for a client that is fast enough")
     parser.add_argument("--raw-firms", type=int, default=RAW_FIRM_COUNT)
     parser.add_argument("--replicated", action="store_true")
     parser.add_argument("--requests-per-second", type=float, default=1000, help="upper limit per routing node")
     parser.add_argument("--packet-filter", action="store_true", help="also partition the store; needs `unshare --net`")
+    parser.add_argument("--file-systems", action="store_true", help="real power losses and full disks; needs root")
     arguments = parser.parse_args()
     if arguments.packet_filter and [name for _, name in socket.if_nameindex() if name.startswith(("e", "w"))]:
         parser.error("--packet-filter changes nftables rules, so run it in a new network namespace")
-    sys.exit(not run_campaign(arguments))
+    with contextlib.ExitStack() as mounts:
+        sys.exit(not run_campaign(arguments, mounts))
 
 
 if __name__ == "__main__":

@@ -16,6 +16,8 @@ from tests.faults.recording_proxy import LinkFault
 from tests.faults.workload import RECOVERY_TIMEOUT_SECONDS
 from tests.support.cluster import wait_until
 
+_UPLOAD_FAULT_KINDS = (*FIRM_FAULT_KINDS, "kill_at_request", "power_loss_at_request", "lose_replies")
+
 
 def _read_acknowledged_uploads(state_directory):
     return {
@@ -29,11 +31,10 @@ class ClientFaults(FaultInjector):
     """Every attempt of a client is a new process, so each fault also covers a restart."""
 
     def list_faults(self):
-        kinds = ("kill_at_request", "power_loss_at_request", "lose_replies", "erase_matter", "old_disk_after_erasure")
-        return [("client", kind) for kind in (*FIRM_FAULT_KINDS, *kinds)]
+        return [("client", kind) for kind in (*_UPLOAD_FAULT_KINDS, "erase_matter", "old_disk_after_erasure")]
 
     def choose_names(self, role):
-        self._firm = self.rng.choice(self.workload.client_firms)
+        self._firm = self.rng.choice(self.workload.growing_firms)
         return [self._firm.name]
 
     def choose_duration(self, role):
@@ -170,3 +171,14 @@ class ClientFaults(FaultInjector):
 
     def _get_proxies(self):
         return [proxy for proxy in self.workload.proxies if proxy.party_name == self._firm.name]
+
+
+class IdleClientFaults(ClientFaults):
+    """The client that uploads by digest has its own schedule, so it takes no fault from the others."""
+
+    def list_faults(self):
+        return [("idle_client", kind) for kind in _UPLOAD_FAULT_KINDS]
+
+    def choose_names(self, role):
+        self._firm = self.workload.idle_firm
+        return [self._firm.name]

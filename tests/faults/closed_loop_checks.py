@@ -6,7 +6,7 @@ from collections import Counter
 import numpy as np
 
 from tests.faults import closed_loop_traffic as traffic
-from tests.faults.closed_loop_traffic import SPENT_COST_WEIGHT
+from tests.faults.closed_loop_traffic import SPENT_COST_WEIGHT, compute_cost
 from tests.faults.decision_checks import decode_tables
 from tests.faults.firms import QUALITY_STEP
 from tests.faults.history import (
@@ -165,11 +165,6 @@ def check_budget_is_kept(history):
                     yield f"{call} has a cost_weight that its reasons do not explain"
 
 
-def compute_cost(input_price, output_price):
-    input_tokens = traffic.INPUT_TOKENS - 0.9 * traffic.CACHED_TOKENS
-    return (input_tokens * input_price + traffic.OUTPUT_TOKENS * output_price) / 1e6
-
-
 def check_usage_has_the_tokens_prices_and_labels(history):
     """The list prices are those of the deciding table, or of one that the node took up before the answer ended.
 
@@ -266,6 +261,10 @@ def count_activity(history):
         "messages_answers": sum(call.path == traffic.MESSAGES_PATH for call in answers),
         "plugin_streams": sum(call.is_stream and call.node_name == traffic.PLUGIN_NAME for call in answers),
         **{f"{reason}_answers": reasons[reason] for reason in ("budget", "held_for_cache", "skipped_failing")},
+        "holds_at_ordinary_weights": sum(
+            "held_for_cache" in call.decision.reasons and call.decision.cost_weight in traffic.COST_WEIGHTS
+            for call in answers
+        ),
         "cheapest_answers": sum(call.decision.cost_weight == SPENT_COST_WEIGHT for call in answers),
         "budget_refusals": sum(map(_is_refused, history.get_events(ModelCall))),
         "stalled_calls": len(list(_list_stalled_calls(history))),

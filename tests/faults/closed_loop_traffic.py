@@ -40,7 +40,9 @@ GRADE_STEP = 6 * QUALITY_STEP
 # Added to the grades that are excluded or will be erased.
 QUALITY_MARK = 2**-12
 CHAT_PATH, RESPONSES_PATH, MESSAGES_PATH = "/v1/chat/completions", "/v1/responses", "/v1/messages"
-_LONG_PROMPT = "Follow the house style. " * 3000
+# With its cache, CACHED_MODEL is 0.013 USD cheaper than "a" for the first, and 0.118 USD for the second. That
+# outweighs any difference in quality at HIGH_COST_WEIGHT and at COST_WEIGHTS. Without its cache, it always loses.
+_LONG_PROMPT, _LONGEST_PROMPT = ("Follow the house style. " * count for count in (3000, 26_700))
 _REQUEST_ID_PATTERN = re.compile(r"request-[0-9a-f]{12}(?:-interrupted)?")
 _TEXT_PATTERN = re.compile(r"answer of \w+ to [\w-]+")
 _LAST_EVENT_PATTERN = re.compile(r"\[DONE]|response\.completed|message_stop")
@@ -49,6 +51,11 @@ _REQUEST_TIMEOUT_SECONDS = 90
 
 def create_text(model, request_id):
     return f"answer of {model} to {request_id}"
+
+
+def compute_cost(input_price, output_price):
+    """Return the USD that the provider bills for any answer."""
+    return ((INPUT_TOKENS - 0.9 * CACHED_TOKENS) * input_price + OUTPUT_TOKENS * output_price) / 1e6
 
 
 def _create_answer(path, model, text):
@@ -166,16 +173,20 @@ class Caller:
         options |= {"client": client, "matter": f"label-{random.randrange(5)}"} if client else {}
         path = random.choice([CHAT_PATH, RESPONSES_PATH, MESSAGES_PATH]) if node["name"] == GATEWAY_NAME else CHAT_PATH
         if choice < 0.05:
-            turns = [{"role": "user", "content": _LONG_PROMPT}, {"role": "assistant", "content": "Understood."}]
-            first = self._send_request(node, path, options | {"allowed_models": [CACHED_MODEL]}, turns)
-            if first.is_complete:
-                # At this weight, the cache outweighs any difference in quality.
-                self._send_request(node, path, options | {"cost_weight": HIGH_COST_WEIGHT}, turns, first)
+            self._send_conversation(node, path, options, _LONGEST_PROMPT, options["cost_weight"])
+        elif choice > 0.98:
+            self._send_conversation(node, path, options, _LONG_PROMPT, HIGH_COST_WEIGHT)
         elif choice < 0.07:
             self._send_request(node, path, options | {"allowed_models": [INTERRUPTED_MODEL]}, [], is_interrupted=True)
         else:
             options |= {"allowed_models": random.sample([*LIST_PRICES, JUDGE_MODEL], 3)} if choice < 0.4 else {}
             self._send_request(node, path, options, [])
+
+    def _send_conversation(self, node, path, options, prompt, follow_up_cost_weight):
+        turns = [{"role": "user", "content": prompt}, {"role": "assistant", "content": "Understood."}]
+        first = self._send_request(node, path, options | {"allowed_models": [CACHED_MODEL]}, turns)
+        if first.is_complete:
+            self._send_request(node, path, options | {"cost_weight": follow_up_cost_weight}, turns, first)
 
     def _send_request(self, node, path, options, turns, previous=None, is_interrupted=False):
         """Append the question and its answer to `turns`, and return the recorded ModelCall."""
@@ -214,7 +225,9 @@ class Caller:
             return None
         quality = random.choice([1, 2]) * GRADE_STEP + (client != KEPT_CLIENT) * QUALITY_MARK
         fields = {"decision_id": decision.decision_id, "quality": quality}
-        fields |= {"cost": min(decision.expected_cost, 0.03)} if node["name"] == PLUGIN_NAME else {}
+        if node["name"] == PLUGIN_NAME:
+            fields |= {"input_tokens": INPUT_TOKENS, "cached_tokens": CACHED_TOKENS, "output_tokens": OUTPUT_TOKENS}
+            fields["cost"] = compute_cost(*(LIST_PRICES | OWN_PRICES)[decision.model])
         response = send_request(node, "POST", "/v1/feedback", None, json=fields)
         if response.status_code not in (200, STATUS_NO_REPLY, 503) and not (is_erasable and "erased" in response.text):
             self._writer.record_event(Anomaly(description=f"{node['name']} refused a grade: {response.text}"))

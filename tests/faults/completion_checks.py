@@ -2,7 +2,7 @@
 
 import math
 
-from tests.faults.completions import get_contents, is_interrupted, is_refused
+from tests.faults.completions import get_contents, is_aborted, is_interrupted, is_refused
 from tests.faults.decision_checks import HARMLESS_KINDS
 from tests.faults.history import Completion, Fault, ToolExchange
 from tests.faults.replay_checks import FULL_DISK_KINDS
@@ -26,6 +26,9 @@ def check_completions_come_from_the_named_model(history):
             yield f"{completion} should have contents={expected}"
         if not completion.has_equal_headers:
             yield f"{completion} has headers that contradict its object `fedrouter`"
+        # Every model aborts such a stream. One whose end arrives with its first chunk fails before any is relayed.
+        if is_aborted(completion.query_index) and completion.ending != "done":
+            continue
         if not all(is_refused(model, completion.query_index) for model in completion.failed_models):
             yield f"{completion} lists a failed model that would have answered"
 

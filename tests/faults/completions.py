@@ -56,6 +56,11 @@ def is_interrupted(query_index):
     return query_index % 8 == 7
 
 
+def is_aborted(query_index):
+    """Return whether the model also closes the connection of its interrupted stream."""
+    return query_index % 16 == 7
+
+
 def is_refused(model, query_index):
     """Return whether `model` replies 503. Only a request without restrictions is sure to have a fallback."""
     has_restrictions = len(ROUTE_OPTIONS[query_index % len(ROUTE_OPTIONS)]) > 1
@@ -99,7 +104,7 @@ def _generate_events(model, query_index):
         rest = event[20:]
         time.sleep(_CHUNK_INTERVAL_SECONDS)
     yield rest + (b'data: {"mod' if is_interrupted(query_index) else b"data: %b\n\n" % _DONE_DATA)
-    if is_interrupted(query_index) and query_index % 16 == 7:
+    if is_aborted(query_index):
         raise ConnectionAbortedError
 
 

@@ -2,13 +2,14 @@
 
 import contextlib
 import functools
-import itertools
 import random
+import re
 import signal
 import time
 from pathlib import Path
 
 from fedrouter.cluster.processes import send_signal
+from tests.faults.file_systems import fill_file_system, has_file_system
 from tests.faults.history import Fault
 from tests.faults.processes import ProcessControl, limit_file_size
 from tests.faults.recording_proxy import LinkFault
@@ -16,6 +17,8 @@ from tests.faults.recording_proxy import LinkFault
 # These apply to routing nodes and to clients.
 FIRM_FAULT_KINDS = ("kill", "pause", "partition", "full_disk", "old_disk", "empty_disk", "power_loss", "clock_step")
 CLOCK_OFFSETS_SECONDS = (-2 * 86400, -30, 30, 2 * 86400)
+# A data directory with its own file system cannot be renamed, so it gets no old or empty disk.
+_FILE_SYSTEM_KIND_PATTERN = re.compile("power_loss|full_disk|clock_step|rotate_")
 
 
 class FaultInjector:
@@ -35,7 +38,10 @@ class FaultInjector:
 
     def generate_schedule(self):
         """Yield (role, kind) forever, each one once in every cycle."""
-        for faults in itertools.repeat(self.list_faults()):
+        faults = self.list_faults()
+        if self.list_file_systems([info.name for info in self.cluster.processes]):
+            faults = [(role, kind) for role, kind in faults if _FILE_SYSTEM_KIND_PATTERN.match(kind)]
+        while True:
             yield from self.rng.sample(faults, len(faults))
 
     def inject_fault(self, role, kind, node_name=None):
@@ -104,11 +110,18 @@ class FaultInjector:
             for name in names:
                 self.control.apply_to_processes(name, functools.partial(limit_file_size, limit=limit))
 
-        set_limit(0)
-        try:
+        with contextlib.ExitStack() as stack:
+            if directories := self.list_file_systems(names):
+                for directory in directories:
+                    stack.enter_context(fill_file_system(directory))
+            else:
+                set_limit(0)
+                stack.callback(set_limit, "unlimited")
             yield
-        finally:
-            set_limit("unlimited")
+
+    def list_file_systems(self, names):
+        """Return those data directories of the processes that have their own file system."""
+        return sorted(filter(has_file_system, {self.control.get_info(name).data_directory for name in names}))
 
     @staticmethod
     @contextlib.contextmanager

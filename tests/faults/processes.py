@@ -21,6 +21,7 @@ from fedrouter.cluster.store.postmaster import find_server_processes
 from fedrouter.cluster.store.status import open_status_reader
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.integrations.shared_memory import find_volatile_path
+from tests.faults.file_systems import cut_power, has_file_system
 from tests.support.cluster import wait_until
 
 _WRITEBACK_SECONDS = 30
@@ -57,6 +58,9 @@ def get_synced_size(path):
 
 def discard_unsynced_writes(directory, rng):
     """Cut each recently written file below `directory` as a power loss may: at or after the end of its last fsync."""
+    if has_file_system(directory):
+        cut_power(directory)
+        return
     for path in filter(Path.is_file, Path(directory).rglob("*")):
         if ".sqlite" in path.name:  # SQLite does not sync through `os.fsync`, so its syncs are not recorded.
             continue

@@ -156,6 +156,8 @@ def check_coverage_decides_the_outcome(history):
             yield f"{read} has a table although it is not published"
         if has_coverage and (read.refusal_reason or "").startswith("coverage"):
             yield f"{read} is refused for its coverage, which suffices"
+        if (read.refusal_reason or "").startswith("the build failed"):
+            yield f"{read} has enough valid uploads, but no table"
 
 
 def check_round_states_only_advance(history):

@@ -13,6 +13,7 @@ from fedrouter.cluster.processes import poll_until, send_signal
 from fedrouter.coordinator.catch_up import get_change_copy_path
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.formats.floors import open_second_floor
+from tests.faults.file_systems import cut_power
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
 from tests.faults.node_faults import RouterFaults
@@ -43,6 +44,10 @@ class ServiceFaults(FaultInjector):
         if self.workload.embedders:
             faults += [("coordinator", "rotate_key")]
             faults += [("coordinator", "old_disk_with_nodes")] * (0 if self.cluster.settings.replicated else 2)
+        if self.list_file_systems([info.name for info in self.cluster.processes]):
+            is_replicated = self.cluster.settings.replicated
+            faults += [("machine" if is_replicated else "coordinator", "power_loss_all")] * 4
+            faults += [("machine", "power_loss")] * 2 * is_replicated
         if not self.cluster.settings.replicated:
             return faults + [("coordinator", kind) for kind in (*_DISK_KINDS, *_TRANSACTION_KINDS)]
         faults += [(role, kind) for role in ("postgres", "etcd", "machine") for kind in _STORE_KINDS]
@@ -75,6 +80,30 @@ class ServiceFaults(FaultInjector):
     def inject_kill_all(self, names, seconds):
         roles = [self.control.get_info(name).role for name in names]
         self.inject_kill([info.name for info in self.cluster.get_processes(*roles)], seconds)
+
+    def inject_power_loss(self, names, seconds):
+        def change_disks():
+            for directory in self.list_file_systems(names):
+                cut_power(directory)
+
+        self.inject_kill(names, seconds, change_disks)
+
+    def inject_power_loss_all(self, names, seconds):
+        """Each machine of the service loses its power just after a random step of a transaction."""
+        names = [info.name for info in self.cluster.get_processes("coordinator", "postgres", "etcd")]
+        with self.state_loss_lock:
+            self._fire_trigger(self.rng.choice(self.cluster.get_processes("coordinator")).name, signal.SIGKILL)
+            self.control.kill(*names)
+            self._erase_volatile_copies()
+            self.inject_power_loss(names, seconds)
+            self.wait_until_recovered(names)
+
+    def _erase_volatile_copies(self):
+        """Delete what the coordinators keep only until a reboot."""
+        directory = get_coordinator_directory(self.control.directory)
+        floor = open_second_floor(create_volatile_directory(), directory, self.workload.admin.credentials.public_key)
+        for path in (floor.path, get_change_copy_path(floor)):
+            path.unlink(missing_ok=True)
 
     def inject_partition(self, names, seconds):
         with contextlib.ExitStack() as stack:
@@ -180,8 +209,6 @@ class ServiceFaults(FaultInjector):
         options = self.cluster, self.workload, self.rng.random(), self.state_loss_lock, self.has_packet_filter
         routers, node_names = RouterFaults(*options), [node["name"] for node in self.workload.nodes]
         last_name, *restored_names = self.rng.sample(node_names, len(node_names))
-        directory = get_coordinator_directory(self.control.directory)
-        floor = open_second_floor(create_volatile_directory(), directory, self.workload.admin.credentials.public_key)
         with routers.fault_lock:
             for name in node_names:
                 routers.copy_disk(name)
@@ -189,8 +216,7 @@ class ServiceFaults(FaultInjector):
                 outages, partition = contextlib.ExitStack(), contextlib.ExitStack()
                 with outages, self._restore_store(seconds, partition.close) as coordinator_names:
                     self._restore_all_store_disks(coordinator_names, seconds)
-                    for path in (floor.path, get_change_copy_path(floor)):
-                        path.unlink(missing_ok=True)
+                    self._erase_volatile_copies()
                     if self.rng.random() < 0.5:
                         partition.enter_context(self.partition_party(last_name))
                     for name in restored_names:

@@ -132,6 +132,7 @@ VALID_CHANGES = example_closed_loop.VALID_CHANGES | {
         h.add_completion(1, "done", failed_models=("a",)),
         h.add_completion(7, "error"),
     ),
+    "fallback from an aborted stream": lambda h: h.add_completion(7, "error", failed_models=("c",)),
     "stream closed by a kill": lambda h: (h.add_fault("node-0"), h.add_completion(1, "closed", contents=("b 1 0",))),
     "table that a node returned": lambda h: h.add_adopted_table(first_read_time=32),
     "table of a discarded store": lambda h: h.add_discarded_table(),
@@ -203,6 +204,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.change_event(h.reads[0], acknowledged_weight=59),
         lambda h: h.change_event(h.reads[2], table_version=20),
         lambda h: h.change_event(h.reads[0], state="refused", table_version=None, refusal_reason="coverage is 59%"),
+        lambda h: h.change_event(h.reads[0], state="refused", table_version=None, refusal_reason="the build failed"),
     ],
     "check_round_states_only_advance": [
         lambda h: h.add_read(h.uploads[0], 200, state="sealed", table_version=None),
@@ -334,6 +336,7 @@ VIOLATIONS = example_closed_loop.VIOLATIONS | {
         lambda h: h.add_completion(1, "closed", contents=get_contents("b", 3)[:1]),
         lambda h: h.add_completion(1, "done", has_equal_headers=False),
         lambda h: h.add_completion(1, "done", failed_models=("c",)),
+        lambda h: h.add_completion(15, "error", failed_models=("c",)),
         lambda h: h.add_completion(1, "done", skipped_models=("c",)),
     ],
     "check_incomplete_streams_are_reported": [

@@ -48,9 +48,12 @@ RAW_FIRM_COUNT = 12
 # These raw firms send within RACE_SECONDS of the seal. Whether they count often decides the outcome.
 LATE_FIRM_COUNT, RACE_SECONDS = 3, 0.1
 CLIENT_FIRM_COUNT = 2
+# One more client, whose log is unchanged in most attempts.
+_IDLE_FIRM_NAME, _IDLE_APPEND_PROBABILITY = "client-idle", 1 / 3
 RECOVERY_TIMEOUT_SECONDS = 150.0
 # A client's first run compiles its kernels, which is no part of a recovery.
 _START_TIMEOUT_SECONDS = 600.0
+_ROUND_SECONDS, _EARLY_UPLOAD_TIMEOUT_SECONDS = (0.3, 1.0, 2.0, 3.0), 5
 _AUDIT_RECORD_SIZE = 348
 _EMBEDDER_CHANGE_INTERVAL_ROUNDS = 7
 _BLEND_REFRESH_INTERVAL_SECONDS = 5.0
@@ -58,6 +61,16 @@ _BLEND_REFRESH_INTERVAL_SECONDS = 5.0
 _BLEND_SWITCH_SECONDS = 1.0
 # With more raw firms than this, rounds last longer in proportion.
 _UNSCALED_FIRM_COUNT = 100
+
+
+def _set_price(admin, *arguments, **keywords):
+    """Confirm a price that seems to precede the last round, as it does after a clock step."""
+    try:
+        admin.set_model_price(*arguments, **keywords)
+    except ConflictError as error:
+        if error.code != "ambiguous_price" or "--confirm" not in str(error):
+            raise
+        admin.set_model_price(*arguments, **keywords, confirm=True)
 
 
 class Workload:
@@ -84,7 +97,7 @@ class Workload:
         self.writer = HistoryWriter(directory)
         self.nodes = nodes
         self.proxies, self._create_listener = [], create_listener
-        # Whether a round stays open for a client that has missed the last two.
+        # If false, a round stays open only for a client whose attempt takes longer than any round.
         self.waits_for_clients = True
         # True from a restore of the store until `admin recover`.
         self.is_store_restored = False
@@ -112,7 +125,7 @@ class Workload:
 
         # A raw upload summarizes 3,200 samples, so some credits are capped.
         raw_weights = {f"raw-{index}": self._rng.randint(2000, 3800) for index in range(raw_firm_count)}
-        client_weights = {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)}
+        client_weights = {f"client-{index}": 3000 for index in range(CLIENT_FIRM_COUNT)} | {_IDLE_FIRM_NAME: 1000}
         raw_weights |= {f"revocable-{model}": 3000 for model in RETIRABLE_MODELS if embedders}
         weights = raw_weights | client_weights
         credentials = {name: self.route_through_proxies(entry) for name, entry in self.admin.add_firms(weights).items()}
@@ -132,7 +145,8 @@ class Workload:
             ClientFirm(credentials[name], directory / name, log_space, MARKER, self.writer, self._rng.getrandbits(32))
             for name in client_weights
         ]
-        self.erasing_firm = self.client_firms[-1]
+        *self.growing_firms, self.idle_firm = self.client_firms
+        self.erasing_firm, self.idle_firm.append_probability = self.growing_firms[-1], _IDLE_APPEND_PROBABILITY
         self._operator = AdminClient(self.route_through_proxies(admin_credentials), retry_seconds=5)
         failover_nodes = tuple(node["name"] for node in nodes if get_node_kind(node) == "server")
         self.writer.record_event(
@@ -177,10 +191,10 @@ class Workload:
         admin.revoke_member(firm.name)
         if self.is_extended:
             self._invalidate_nodes(firm.name)
-            admin.set_model_price(repriced_model, input_price=price_factor * LIST_PRICES[repriced_model][0])
+            _set_price(admin, repriced_model, input_price=price_factor * LIST_PRICES[repriced_model][0])
             price_factor = next(model.price_factor for model in admin.list_models() if model.name == repriced_model)
         else:
-            admin.set_model_price(repriced_model, price_factor)
+            _set_price(admin, repriced_model, price_factor)
         change = PermanentChange(
             revoked_firm_id=firm.name,
             retired_model=retired_model,
@@ -230,7 +244,7 @@ class Workload:
             if "blend_path" in node and get_node_kind(node) == "server":
                 self._start_loop(lambda node=node: self._refresh_blend(node), _BLEND_REFRESH_INTERVAL_SECONDS)
         wait_for_uploads(self.client_firms, _START_TIMEOUT_SECONDS)
-        # The other client never erases, so that any two of its uploads can be compared.
+        # The other clients never erase, so that any two of their uploads can be compared.
         wait_until(self.erasing_firm.erase_matter, RECOVERY_TIMEOUT_SECONDS, 1)
         # Otherwise the first fault could take the ledger before any upload shows the erasure.
         wait_for_uploads([self.erasing_firm], RECOVERY_TIMEOUT_SECONDS)
@@ -314,7 +328,7 @@ class Workload:
             spec = self.embedders[self._round_count // interval_rounds % len(self.embedders)]
             if spec.embedding_space != status.embedding_space:
                 operator.change_embedder(NewEmbeddingSpace(spec.embedding_space, spec))
-        duration_seconds, has_short_deadline = rng.choice([0.3, 1.0, 2.0, 3.0]) * self._time_scale, rng.random() < 0.25
+        duration_seconds, has_short_deadline = rng.choice(_ROUND_SECONDS) * self._time_scale, rng.random() < 0.25
         report = operator.open_round(duration_seconds if has_short_deadline else 30 * self._time_scale)
         # A restore may have changed the space before the opening.
         space = (operator.get_status() if self.embedders else status).embedding_space
@@ -328,10 +342,8 @@ class Workload:
         early_uploads = self._submit_uploads(early_firms, report, space, duration_seconds / 2 / self._time_scale**2)
         self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
         if not has_short_deadline:
-            wait(early_uploads, timeout=5 * self._time_scale)
-        if self.waits_for_clients and not has_short_deadline:
-            # On a slow machine an attempt outlasts every round, so a round stays open for a client that keeps missing.
-            poll_until(lambda: all(firm.postponed_count < 2 for firm in self.client_firms), timeout_seconds=20)
+            wait(early_uploads, timeout=_EARLY_UPLOAD_TIMEOUT_SECONDS * self._time_scale)
+            poll_until(lambda: not any(map(self._is_client_awaited, self.client_firms)), timeout_seconds=20)
         self._submit_uploads(firms[:LATE_FIRM_COUNT], report, space, RACE_SECONDS)
         self._stop_event.wait(rng.random() * RACE_SECONDS)
         self._open_round_id = None
@@ -342,6 +354,13 @@ class Workload:
         elif any(model.name == EXTRA_MODEL for model in status.models):
             self._change_extra_model(status.models[-1])
         operator.wait_for_round(report.round_id, timeout_seconds=5)
+
+    def _is_client_awaited(self, firm):
+        """On a slow machine an attempt outlasts every round, so a round stays open for a client that keeps missing."""
+        if self.waits_for_clients:
+            return firm.postponed_count >= 2
+        max_round_seconds = (max(_ROUND_SECONDS) + _EARLY_UPLOAD_TIMEOUT_SECONDS) * self._time_scale
+        return firm.postponed_count >= 4 and firm.last_attempt_seconds > max_round_seconds
 
     def _decide_hold(self, round_id):
         """Approve every other hold, unless revocations have left too little coverage."""
@@ -383,7 +402,7 @@ class Workload:
     def _change_extra_model(self, model):
         """A context of one token excludes the model on a gateway."""
         if self._round_count % 3 == 1 and model.context_tokens != 1:
-            self._operator.set_model_price(model.name, self._rng.uniform(0.5, 2))
+            _set_price(self._operator, model.name, self._rng.uniform(0.5, 2))
         else:
             self._operator.set_model_context(model.name, 1_000_000 if model.context_tokens == 1 else 1)
 

@@ -66,9 +66,10 @@ def test_tables_and_receipts_of_a_superseded_key_are_refused(federation, tmp_pat
             (state / "latest.table").write_bytes(old_table)
         send_request = connection.send_request
 
-        def replace_table(method, path, *arguments):
-            is_table = path.startswith("/v1/tables/")
-            return httpx.Response(200, content=old_table) if is_table else send_request(method, path, *arguments)
+        def replace_table(method, path, *arguments, **options):
+            if path.startswith("/v1/tables/"):
+                return httpx.Response(200, content=old_table)
+            return send_request(method, path, *arguments, **options)
 
         with (
             mock.patch.object(connection, "send_request", replace_table),

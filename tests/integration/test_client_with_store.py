@@ -32,6 +32,7 @@ def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, 
         ):
             admin.wait_for_round(admin.open_round().round_id)
             wait_until(lambda: all(node.route(embeddings[0]).blend_digest for node in (first, second)))
+        first_digest = first.get_table_info().blend_digest
         decision_ids = [first.route(embedding, client="Roe").decision_id for embedding in embeddings]
         for decision_id in decision_ids[1:]:
             second.send_feedback(decision_id, quality=1.0, cost=0.003)
@@ -41,7 +42,9 @@ def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, 
         assert preview["statistics"]["row_count"] == 429
         result = run_command("client", "upload", log_path, *options, store_option, approval, "--json")
         assert json.loads(result.stdout)["statistics"]["row_count"] == 429
-        blend_digest = wait_until(lambda: first.get_table_info().blend_digest)
+        # The erasure can restore the first blend's bytes, so the node must have left that one.
+        wait_until(lambda: first.get_table_info().blend_digest not in (None, first_digest))
+        blend_digest = first.get_table_info().blend_digest
 
         result = run_command("client", "erase", *options, store_option, "--client=Roe", "--unattributed=keep", "--json")
         report = json.loads(result.stdout)

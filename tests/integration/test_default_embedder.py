@@ -36,6 +36,9 @@ def create_rows(seed):
 
 def test_question_decides_beside_text_that_no_log_held(create_cluster, tmp_path):
     cluster = create_cluster(("small", "large"), embedder="default")
+    node = cluster.routers[0]
+    # The node fetches the tokenizer, the weights and the allowlist before a table exists.
+    wait_until(lambda: len(list(tmp_path.glob(f"**/{node.name}/embedders/{'[0-9a-f]' * 64}"))) == 3)
     with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
         credentials = admin.add_firms(dict.fromkeys(("a", "b", "c"), 300))
         admin.open_round()
@@ -43,7 +46,7 @@ def test_question_decides_beside_text_that_no_log_held(create_cluster, tmp_path)
             write_json_lines(tmp_path / f"{name}.jsonl", create_rows(seed))
             upload_log(tmp_path / f"{name}.jsonl", credentials[name], tmp_path / name)
         assert admin.close_round().state == "published"
-    node, document = cluster.routers[0], create_document("judgment")
+    document = create_document("judgment")
     wait_until(lambda: httpx.get(f"{node.url}/readyz", trust_env=False).is_success)
     questions = {
         "large": "Is a tenant liable for damages after a breach?",

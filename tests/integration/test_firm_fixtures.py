@@ -17,6 +17,7 @@ from sqlalchemy import inspect
 from fedrouter import firm_store as firm_store_package
 from fedrouter.firm_store import controls, files, grades
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.decision_keys import load_decision_keys
 from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.firm_store.topic import Topic
 from fedrouter.formats.credentials import Credentials
@@ -24,9 +25,12 @@ from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.identifiers import parse_labels
 from fedrouter.policy.table.blend import load_blend
 from fedrouter.router.audit.segments import list_segments, read_header
+from fedrouter.router.erasure.records import FeedbackStore, GradeStore
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from tests.support.cluster import run_command
 from tests.support.firm_fixtures import CLIENTS, FIXTURE_DIRECTORY, REQUEST_COUNT
 from tests.support.firm_store import run_statement
+from tests.support.routing import list_readable_ids
 
 KEPT_COUNT = (len(CLIENTS) - 1) * REQUEST_COUNT
 
@@ -58,6 +62,15 @@ def test_decisions_replay_and_usage_and_keys_are_listed(firm, tmp_path):
     assert (counts, report["total"]["cost"]) == (dict.fromkeys((*CLIENTS[:-1], ""), REQUEST_COUNT), firm.cost)
     (key,) = firm.run("gateway", "key", "list")
     assert (key["user"], key["team"], key["monthly_budget"]) == ("ann", "tax", 5)
+
+
+def test_stored_keys_decrypt_the_decision_ids_and_the_digests(firm, tmp_path):
+    """A lone gateway derives its key from its token, so the erased client's ID still decrypts."""
+    ids, is_shared = list(firm.decision_ids.values()), firm.store.is_shared
+    keys = firm.store.run(load_decision_keys) if is_shared else KeyDirectory(tmp_path / "data").load_keys()
+    assert list_readable_ids(keys, ids) == (ids[:-1] if is_shared else ids)
+    chunks = (GradeStore(firm.store) if is_shared else FeedbackStore(tmp_path / "data")).read_chunks(None)
+    assert sum(int(chunk.text_digests.astype(bool).sum()) for chunk in chunks) == KEPT_COUNT
 
 
 def test_stored_tables_have_the_columns_that_this_release_uses(firm):

@@ -366,5 +366,10 @@ def test_compact_topics_of_a_small_log_are_released_separately(tmp_path, dimensi
     )
     frame = pd.DataFrame({"embedding": embeddings.tolist(), "model": "cheap", "quality": 0.5, "cost": 0.01})
     frame.to_parquet(tmp_path / "log.parquet")
-    summary = fedrouter.summarize_log(tmp_path / "log.parquet", firm_id="f", models=MODELS, state_directory=tmp_path)
+    options = {"firm_id": "f", "models": MODELS, "state_directory": tmp_path}
+    # Without IDs, only the firm knows that they are no noisy copies of four queries.
+    with pytest.raises(fedrouter.errors.InvalidLogError, match="evaluations are held"):
+        fedrouter.summarize_log(tmp_path / "log.parquet", **options)
+    (config := tmp_path / "log.toml").write_text('row_identity = "embedding"')
+    summary = fedrouter.summarize_log(tmp_path / "log.parquet", log_config=config, **options)
     assert summary.sizes.sum() >= 300 and set(summary.centroids.argmax(axis=1)) == {0, 1, 2, 3}

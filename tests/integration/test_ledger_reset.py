@@ -15,7 +15,7 @@ from tests.support.cluster import run_cluster, run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.logs import create_frame, create_text_frame, serve_embeddings, write_config
 
-FRAME = create_text_frame(300).assign(client="Acme", cost=np.linspace(0.01, 0.02, 300))
+FRAME = create_text_frame(300).assign(client="Acme", cost=np.random.default_rng(0).uniform(0.01, 0.02, 300))
 
 
 class Firm:

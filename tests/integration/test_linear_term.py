@@ -10,7 +10,8 @@ from tests.unit.policy.test_linear_term import build_table, summarize_rows
 
 def test_node_routes_with_the_linear_term_and_its_decisions_replay(tmp_path):
     logs, data_directory = [create_log(firm) for firm in range(20)], tmp_path / "node"
-    without_term = build_table(list(map(summarize_rows, range(len(logs)), logs)), max_linear_dimension=0)
+    summaries = list(map(summarize_rows, range(len(logs)), logs))
+    without_term = build_table(summaries, max_linear_dimension=0, max_atom_group_count=0)
     with run_federation(tmp_path, MODELS, EmbeddingSpace(dimension=DIMENSION), len(logs)) as federation:
         federation.run_round(logs)
         with Router(federation.credentials_path, data_directory, floor_directory=tmp_path / "floor") as router:

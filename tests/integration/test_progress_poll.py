@@ -31,12 +31,14 @@ def test_poll_returns_the_known_progress_after_its_timeout_and_other_progress_at
 
 
 def test_running_client_joins_each_round_and_blends_each_table_without_its_poll_interval(tmp_path, monkeypatch):
-    stop_event, refresh_calls, polls = threading.Event(), [], []
+    stop_event, refresh_calls, polls, requests = threading.Event(), [], [], []
     upload = partial(upload_log, create_rows(600, models=MODELS), state_directory=tmp_path / "state")
     send_request = CoordinatorConnection.send_request
 
     def record_poll(connection, method, path, body=None, **keywords):
         response = send_request(connection, method, path, body, **keywords)
+        if connection.credentials.role == "firm":
+            requests.append((connection, path))
         if isinstance(body, ProgressPoll):
             polls.append(body)
         return response
@@ -57,3 +59,8 @@ def test_running_client_joins_each_round_and_blends_each_table_without_its_poll_
         assert future.result() == [report.round_id for report in reports]
     # A poll that returned without progress would be repeated thousands of times.
     assert 0 < len(polls) < 20
+    connections, paths = zip(*requests, strict=True)
+    assert len(set(connections)) == 1
+    # The poll that reports the second round leads straight to the upload, which asks for the status once.
+    earlier_paths = paths[: paths.index(f"/v1/rounds/{reports[1].round_id}/upload")][::-1]
+    assert earlier_paths[: earlier_paths.index("/v1/progress")].count("/v1/federation") == 1

@@ -31,7 +31,18 @@ FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/firm-v1"
 # The last one is erased. Each asks REQUEST_COUNT times, and grades each answer.
 CLIENTS, REQUEST_COUNT = ("Acme", "Acme; Gamma", "Beta"), 4
 _POOL = [ModelSpec("a", None, (), 1, 4), ModelSpec("b", None, (), 2, 8), ModelSpec("c")]
-_STORED_NAMES = ("audit", "blends", "tables", "feedback", "usage", "firm.blend", "firm.sqlite", "erasures.json")
+_STORED_NAMES = (
+    "audit",
+    "blends",
+    "tables",
+    "feedback",
+    "feedback-keys",
+    "decision-keys",
+    "usage",
+    "firm.blend",
+    "firm.sqlite",
+    "erasures.json",
+)
 
 
 def write_log(directory):
@@ -78,8 +89,10 @@ def run_firm(directory, embeddings, upstream, store_url):
             wait_until(
                 lambda: gateway.http.get("/v1/models", headers={"authorization": f"Bearer {key['key']}"}).is_success
             )
+            decision_ids = {}
             for index, client in enumerate(CLIENTS * REQUEST_COUNT):
-                grade = {"decision_id": send_request(index, client)["decision_id"], "quality": 0.75}
+                decision_ids[client] = send_request(index, client)["decision_id"]
+                grade = {"decision_id": decision_ids[client], "quality": 0.75}
                 gateway.http.post("/v1/feedback", json=grade).raise_for_status()
             run_command("router", "block", "b", store_option)
             run_command(
@@ -88,7 +101,7 @@ def run_firm(directory, embeddings, upstream, store_url):
         report = json.loads(run_command("gateway", "report", store_option, "--json").stdout)
     return {
         "public_key": load_credentials(federation.credentials_path).public_key, "table_version": table_version,
-        "month": get_month(time.time()), "cost": report["total"]["cost"],
+        "month": get_month(time.time()), "cost": report["total"]["cost"], "decision_ids": decision_ids,
     }  # fmt: skip
 
 

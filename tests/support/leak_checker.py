@@ -5,6 +5,7 @@ of two. So every transmitted sum decodes to the exact set that it covers, one ro
 a nonzero vector in that matrix's row space that involves too few queries.
 """
 
+import itertools
 from collections import defaultdict
 from typing import NamedTuple
 
@@ -43,7 +44,21 @@ class TraceableRows:
     """Creates rows and remembers which query each power of two belongs to."""
 
     def __init__(self):
-        self._queries_by_bit = defaultdict(list)
+        self._queries_by_bit, self._stated_cells = defaultdict(list), defaultdict(set)
+
+    def state_cell(self, content, model, queries, quality, cost):
+        """State a cell of an upload whose `model` has cells with the values of another, as after a renaming.
+
+        The bytes alone do not show whose bits those are. Each sum of that model must then be one of whole stated cells.
+        """
+        for values, unit in ((quality, _QUALITY_UNIT), (cost, _COST_UNIT)):
+            pairs = zip(queries, np.log2(values / unit).astype(int).tolist(), strict=False)
+            if variables := frozenset(self._find_variable(query, model, bit) for query, bit in pairs):
+                self._stated_cells[Summary.from_bytes(content).to_bytes(), model].add(variables)
+
+    def _find_variable(self, query, model, bit):
+        names = (name for name in (model, *TRACEABLE_MODELS) if self._queries_by_bit[name][bit : bit + 1] == [query])
+        return query, next(names), bit
 
     def has_free_value(self, model):
         return len(self._queries_by_bit[model]) < _BIT_COUNT
@@ -133,6 +148,8 @@ class TraceableRows:
         variables = {
             (query, model, bit) for bit, query in enumerate(self._queries_by_bit[model]) if int(bits) >> bit & 1
         }
+        if self._stated_cells and (cells := self._stated_cells.get((summary.to_bytes(), model))):
+            variables = _find_whole_cells(cells, model, int(bits), entry["count"])
         assert len({variable[0] for variable in variables}) == len(variables) == entry["count"]
         return variables
 
@@ -168,6 +185,20 @@ class TraceableRows:
             for field, floor in floors.items()
             if (queries := find_isolated_queries([entry for sums in decoded for entry in sums[field]], floor))
         ]
+
+
+def _find_whole_cells(cells, model, bits, count):
+    """Return the `count` variables of those `cells` whose values add up to `bits`."""
+    totals = {cell: sum(1 << bit for *_, bit in cell) for cell in cells}
+    copies = sorted((cell for cell in cells if any(name != model for _, name, _ in cell)), key=sorted)
+    for size in range(len(copies) + 1):
+        for selection in itertools.combinations(copies, size):
+            rest = bits - sum(map(totals.get, selection))
+            own_cells = [cell for cell in cells.difference(copies) if totals[cell] & rest == totals[cell]]
+            variables = set().union(*selection, *own_cells)
+            if len(variables) == count and sum(1 << bit for *_, bit in variables) == bits:
+                return variables
+    raise AssertionError(f"a sum of model={model!r} is not one of whole cells")
 
 
 def find_isolated_queries(sums, floor):

@@ -6,6 +6,7 @@ Ledgers summarize the logs, the builder fits the summaries, and a store publishe
 from dataclasses import dataclass
 from unittest.mock import patch
 
+import msgspec
 import numpy as np
 
 from fedrouter.client.ledger.state import Ledger
@@ -13,7 +14,7 @@ from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
 from fedrouter.coordinator.settings import initialize_coordinator
-from fedrouter.coordinator.store import builds, recovery, tables
+from fedrouter.coordinator.store import builds, price_review, recovery, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
@@ -90,20 +91,25 @@ class PriceFederation:
         self._since_ms, self._length_ratios, self.refused_models = np.inf, (1, 1), set()
 
     def run_history(self, later_round_count=0):
-        """Return the ratio of each model's cost to its true cost, `later_round_count` rounds after the entries."""
+        """Return each model's cost over its true cost [1 + later_round_count, M], from the entries on."""
+        ratios = []
         with (
             patch("fedrouter.client.ledger.state.get_time_ms", lambda: self._driver.now_ms),
             patch("fedrouter.client.summarize.summarizer.get_time_ms", lambda: self._driver.now_ms),
         ):
             for period in range(2 + self._history.late_round_count + later_round_count):
                 self._run_period(period)
-        table = self.read_latest_table()
+                ratios.append(self._compute_cost_ratios())
         self._driver.store.close()
+        return np.array(ratios[-1 - later_round_count :])
+
+    def _compute_cost_ratios(self):
+        table = self.read_latest_table()
         costs, token_costs = table.compute_current_costs()
         lengths = np.multiply(self._history.token_counts, self._length_ratios)
         input_tokens = lengths[0] if table.arrays.has_measured_lengths() else table.arrays.typical_input_tokens[-1]
         true_costs = [self._get_prices(name, True) @ lengths for name in self._names]
-        return dict(zip(self._names, ((costs[-1] + input_tokens * token_costs) / true_costs).tolist(), strict=True))
+        return (costs[-1] + input_tokens * token_costs) / true_costs
 
     def read_latest_table(self):
         records = self._driver.list_tables()
@@ -185,9 +191,10 @@ class PriceFederation:
                 prices = error_factor * np.multiply(LIST_PRICES[name], self._history.price_ratios[name])
                 request = api.NewPrice(name, None, self._since_ms, *prices.tolist())
             try:
-                self._driver.run(tables.set_price, request)
+                self._driver.run(price_review.set_price, request)
             except ConflictError:
                 self.refused_models.add(name)
+                self._driver.run(price_review.set_price, msgspec.structs.replace(request, confirm=True))
 
     def _restore_backup(self):
         version = self._driver.list_tables()[0].version

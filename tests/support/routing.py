@@ -19,12 +19,17 @@ import numpy as np
 import psutil
 
 from fedrouter.embedders import fetch_embedder_files
+from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
+from fedrouter.errors import NotFoundError
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.key_files import load_keys
 from fedrouter.formats.messages import TablePoll
 from fedrouter.formats.signatures import derive_public_key, generate_private_key
 from fedrouter.policy.table.blend import Blend, BlendHeader
 from fedrouter.policy.table.reference import quantize_embeddings
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.reader import parse_decision_id
+from fedrouter.router.feedback.decision_ids import decrypt_token
 from tests.support.cluster import wait_until
 from tests.support.samples import add_input_costs, add_tasks, change_table, create_table_data
 
@@ -50,6 +55,22 @@ def fail_writing(*arguments):
 def read_feedback_rows(data_directory):
     paths = sorted((data_directory / "feedback").glob("*.jsonl"))
     return [json.loads(line) for path in paths for line in path.read_bytes().splitlines() if line.strip()]
+
+
+def decrypt_text_records(data_directory, rows):
+    """Return the text digest and the whole excerpt of each feedback row."""
+    decryptor = DigestDecryptor(load_keys(get_key_directory(data_directory)))
+    values = (decryptor.decrypt_digests(row["encrypted_digests"] or "") for row in rows)
+    return [(digest, (row["excerpt"] or "") + names) for row, (digest, names) in zip(rows, values, strict=True)]
+
+
+def list_readable_ids(keys, decision_ids):
+    """Return those of `decision_ids` that one of `keys` decrypts."""
+    readable_ids = []
+    for decision_id in decision_ids:
+        with contextlib.suppress(NotFoundError):
+            readable_ids += [decision_id] * bool(decrypt_token(keys, *parse_decision_id(decision_id)))
+    return readable_ids
 
 
 class TablePublisher:

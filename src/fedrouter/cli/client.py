@@ -1,11 +1,13 @@
 """`fedrouter client`: the commands that a firm runs on its own log. Heavy modules are imported per command."""
 
+import contextlib
 import dataclasses
 import signal
 import sys
 import threading
 import time
 from dataclasses import replace
+from functools import partial
 from pathlib import Path
 from typing import Annotated
 
@@ -27,9 +29,9 @@ from fedrouter.cli.output import (
     print_result,
 )
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.errors import InvalidInputError
+from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.changes import load_change_log
-from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.http.transport import record_url_commands
 from fedrouter.logging_setup import configure_logging
@@ -45,7 +47,7 @@ CellFloorOption = Annotated[
     int, typer.Option("--min-cell-size", min=MIN_CELL_SIZE, help="Distinct queries per quality or cost sum.")
 ]
 ExpiredRoundsOption = Annotated[
-    int | None, typer.Option("--expired-rounds", min=0, help="Limit the uploads that repeat a sum of rotated rows.")
+    int | None, typer.Option("--expired-rounds", min=0, help="Number of uploads that repeat a sum of rotated rows.")
 ]
 RetryOption = Annotated[float, typer.Option("--retry-seconds", min=0, help="How long to retry one request.")]
 
@@ -114,18 +116,23 @@ def upload_summary(
         cost_weight, member, store_url,
     )  # fmt: skip
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
-    result = upload_log(
-        log,
-        member,
-        state_directory,
-        log_config=log_config,
-        settings=replace(settings, accepted_embedding_space=accept_embedding_space),
-        approved_digest=approved_digest,
-        retry_seconds=retry_seconds,
-        store_url=store_url,
-    )
-    if refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None:
-        with CoordinatorConnection(member, retry_seconds) as connection:
+    if node_urls:
+        with contextlib.suppress(FedRouterError, OSError):  # For the feedback keys. The second call reports an error.
+            erasure_sender.send_erasures()
+    has_blend = bool(refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None)
+    with CoordinatorConnection(member, retry_seconds) as connection:
+        result = upload_log(
+            log,
+            connection,
+            state_directory,
+            log_config=log_config,
+            settings=replace(settings, accepted_embedding_space=accept_embedding_space),
+            approved_digest=approved_digest,
+            retry_seconds=retry_seconds,
+            store_url=store_url,
+            prepare_blend=has_blend,
+        )
+        if has_blend:
             try:
                 erasure_sender.send_erasures()
             finally:
@@ -202,7 +209,7 @@ def run_client(
     HTTPS_PROXY, NO_PROXY and SSL_CERT_FILE are honored.
     """
     from fedrouter.client.upload.participant import join_rounds
-    from fedrouter.client.uploader import UploadResult, upload_log
+    from fedrouter.client.uploader import upload_log
 
     configure_logging()
     stop_event = threading.Event()
@@ -222,17 +229,10 @@ def run_client(
         signal.signal(signal_number, signal.SIG_DFL)
         stop_event.set()
 
-    def upload(member: Credentials) -> UploadResult:
-        return upload_log(
-            log,
-            member,
-            state_directory,
-            log_config=log_config,
-            settings=settings,
-            retry_seconds=10,
-            store_url=store_url,
-        )
-
+    upload = partial(
+        upload_log, log, state_directory=state_directory, log_config=log_config, settings=settings, retry_seconds=10,
+        store_url=store_url, prepare_blend=True,
+    )  # fmt: skip
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
     record_url_commands(load_credentials(credentials).public_key, load_change_log(state_directory / "changes.json"))

@@ -1,4 +1,7 @@
-"""Delivers the client's erasures to the firm's nodes, which lack them after a restore or on a new disk."""
+"""Delivers the client's erasures to the firm's nodes, which lack them after a restore or on a new disk.
+
+A node on another machine replies with the keys of its feedback.
+"""
 
 import contextlib
 import functools
@@ -8,9 +11,11 @@ from collections.abc import Callable, Iterator, Sequence
 from pathlib import Path
 
 from fedrouter.client.logs.recipients import send_recipients
+from fedrouter.embedders.text_encryption import get_key_directory
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
 from fedrouter.firm_store.erasures import add_erasures, find_missing_ids
+from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
 from fedrouter.router.client import RouterClient
 from fedrouter.router.erasure.delivery import ErasureInbox
@@ -93,4 +98,5 @@ class ErasureSender:
     def _send_to_urls(self) -> None:
         if self._open_client is not None:
             with self._open_client() as client:
-                client.send_erasures(self._cache[1], self._public_key)
+                save_key = functools.partial(key_files.save_key, get_key_directory(self._state_directory))
+                client.send_erasures(self._cache[1], self._public_key, save_key)

@@ -54,6 +54,7 @@ from fedrouter.router.erasure.records import (
 )
 from fedrouter.router.erasure.stored import finish_store_erasures, list_stored_records
 from fedrouter.router.erasure.unattributed import UnattributedRecords, find_candidates, find_unattributed_records
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.shared_store.audit_erasure import StoredAuditStore
 from fedrouter.router.state.release_lock import check_release
 
@@ -222,7 +223,12 @@ class FirmErasure:
         select_more = select_calibration_rows if erase_unattributed else None
         blend_stores = {path: BlendStore(path, blend_filter) for path in self.data_directories}
         other_stores: dict[Path, list[ErasableStore]] = {
-            path: [FeedbackStore(path, select_more), AuditStore(path), UsageFiles(self._open_store(path), path)]
+            path: [
+                FeedbackStore(path, select_more),
+                AuditStore(path),
+                UsageFiles(self._open_store(path), path),
+                KeyDirectory(path),
+            ]
             for path in blend_stores
         }
         matches = [(store.name, store.find_records(entry)) for stores in other_stores.values() for store in stores]

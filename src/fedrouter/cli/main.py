@@ -1,5 +1,7 @@
 """Entry point. Only the module of the requested command group is imported, which keeps start-up short."""
 
+import atexit
+import gc
 import importlib
 import io
 import sys
@@ -11,6 +13,8 @@ from fedrouter.cli.output import JsonOption, print_progress, print_result
 from fedrouter.errors import FedRouterError, convert_os_errors
 
 # Command group -> help. The module `fedrouter.cli.<group>` defines the Typer application `app`.
+# Python's default costs an upload of a small log 0.5 s. The servers set their own.
+_CLIENT_GC_THRESHOLD = 50_000
 COMMAND_GROUPS = {
     "demo": "Run a simulated cooperative on a real local cluster and write a report.",
     "cluster": "Start and stop a cluster of local processes, or one node of a replicated store.",
@@ -87,6 +91,10 @@ def main() -> None:
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(encoding="utf-8")
     arguments = sys.argv[1:]
+    # The interpreter's last garbage collections would take over 1 s for the objects of the imports and the kernels.
+    atexit.register(gc.freeze)
+    if arguments[:1] == ["client"]:
+        gc.set_threshold(_CLIENT_GC_THRESHOLD)
     try:
         with convert_os_errors():
             _run_command(arguments)

@@ -5,9 +5,11 @@ from pathlib import Path
 
 import msgspec
 
+from fedrouter.embedders.text_encryption import get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.formats.files import create_private_directory, lock_directory, write_file_atomically
+from fedrouter.formats.key_files import save_key
 
 _REVISIONS_NAME = "revisions.v1.json"
 
@@ -52,5 +54,7 @@ def _fetch_chunks(store: FirmStore, directory: Path) -> None:
             )
     for path in existing_paths.difference(paths.values()):
         path.unlink()
+    for key in store.run(grades.load_feedback_keys):
+        save_key(get_key_directory(directory), key)
     if revisions != old_revisions or not revisions:
         write_file_atomically(directory / _REVISIONS_NAME, msgspec.json.encode(revisions))

@@ -120,6 +120,10 @@ class DescribedLogSource(LogSource, Protocol):
         """Return the declared space, or else the default name with the dimension of the first usable row."""
         ...
 
+    def get_paid_shares(self) -> Mapping[str, float]:
+        """Return, by model, the share of the list price that the firm has declared its logged costs to be."""
+        ...
+
     def get_row_identity(self) -> RowIdentity | None:
         """Return the column that the firm has declared to identify each row."""
         ...
@@ -154,6 +158,8 @@ class DescribedLogSource(LogSource, Protocol):
 @runtime_checkable
 class FileLogSource(LogSource, Protocol):
     """A log whose cells can be ambiguous: a cost of 0 may be unknown, and a last row may be cut."""
+
+    fills_sample: bool  # Whether a pass of the ledger over the whole log spares the first blend its own.
 
     def set_model_pool(self, pool: Sequence[ModelSpec]) -> None:
         """Accept a cost of 0 for each model that has ever had list prices of 0."""

@@ -25,9 +25,9 @@ class ReleaseSettings:
     has the same effect, and a default would silently drop an archive. Set it for a log that is never rotated. See
     journal/release-ledger.md.
 
-    `expired_round_count` limits the uploads that repeat a released sum after a log with routed rows has dropped its
-    rows by rotation. It is off by default because routed rows cannot replace those sums. Set it if a retention rule
-    also covers aggregates. See journal/expiring-logs.md.
+    `expired_round_count` is the number of uploads that repeat a released sum after a rotation has dropped its rows. By
+    default, a log with routed rows has no limit, because they cannot replace those sums, and any other log has 0. See
+    journal/expiring-logs.md.
 
     `accepted_embedding_space` is the firm's consent to the federation's new embedder: the name of its space. Only the
     first upload after a change needs it.

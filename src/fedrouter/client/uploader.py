@@ -13,7 +13,7 @@ import msgspec
 
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
-from fedrouter.client.log_source import LogSource, set_default_embedder
+from fedrouter.client.log_source import FileLogSource, LogSource, set_default_embedder
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.segments import is_log_unchanged
 from fedrouter.client.summarize.space_change import follow_embedding_space
@@ -78,7 +78,7 @@ class UploadResult(msgspec.Struct, frozen=True):
 
 def upload_log(
     log: PathLike | LogSource,
-    credentials: Credentials,
+    credentials: Credentials | CoordinatorConnection,
     state_directory: PathLike,
     *,
     log_config: PathLike | None = None,
@@ -86,26 +86,32 @@ def upload_log(
     approved_digest: str | None = None,
     retry_seconds: float = DEFAULT_RETRY_SECONDS,
     store_url: str | None = None,
+    prepare_blend: bool = False,
 ) -> UploadResult:
     """Take part in the open round. An upload that misses its round moves on to the next one if that is open.
 
     With `approved_digest`, the `content_digest` of a preview, other content is refused. Raises RetryLaterError if no
     round is open or the outcome is unknown; calling again is always safe. With `store_url`, the ledger is in that
     shared firm store before anything is sent, and a lost or old `state_directory` continues from it.
+    `credentials` may be an open connection. With `prepare_blend`, a pass over the whole log fills the blend's sample.
     """
     with (
-        CoordinatorConnection(credentials, retry_seconds) as connection,
+        credentials.use_retry_time(retry_seconds)
+        if isinstance(credentials, CoordinatorConnection)
+        else CoordinatorConnection(credentials, retry_seconds) as connection,
         open_session(connection, state_directory, store_url) as session,
     ):
         _catch_up_ledger(session, log, log_config, settings)
         source = open_source(log, log_config, session.store)
+        if isinstance(source, FileLogSource):
+            source.fills_sample = prepare_blend
         for _ in range(_MAX_ATTEMPT_COUNT):
             header = session.store.load_header()
             session.check_ledger(header)
             is_recovered = _recover_receipt(session, header)
             receipt, open_round = session.status.latest_receipt, session.status.open_round
             if receipt and (receipt.round_id == open_round.round_id if open_round else is_recovered):
-                _verify_receipt(receipt, credentials, session.store, receipt.round_id, receipt.upload_digest)
+                _verify_receipt(receipt, connection.credentials, session.store, receipt.round_id, receipt.upload_digest)
                 return UploadResult(receipt.round_id, receipt, was_sent=False)
             prepared = _prepare_upload(session, header, log, source, settings, approved_digest)
             try:

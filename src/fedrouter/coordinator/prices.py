@@ -70,9 +70,7 @@ def _create_change(
     return PriceChange(time_ms, min(max(factor, _MIN_FACTOR), _MAX_FACTOR), input_price, output_price)
 
 
-def list_price_corrections(
-    old: ModelSpec, new: ModelSpec, end_time_ms: int, has_token_counts: bool = True
-) -> list[tuple[int, float]]:
+def list_price_corrections(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> list[tuple[int, float]]:
     """Return each time before `end_time_ms` at which a price of `new` and `old` differs, with the ratio.
 
     No ratio relates a registered price of 0 to its replacement; see `raise_free_costs`.
@@ -83,21 +81,25 @@ def list_price_corrections(
     return [
         (time_ms, new_price / old_price)
         for time_ms in times
-        for old_price, new_price in zip(
-            _get_prices(old, time_ms, has_token_counts), _get_prices(new, time_ms, has_token_counts), strict=True
-        )
+        for old_price, new_price in zip(_get_prices(old, time_ms), _get_prices(new, time_ms), strict=True)
         if time_ms < end_time_ms and old_price and new_price and not math.isclose(old_price, new_price)
     ]
+
+
+def compute_ratio_range(old: ModelSpec, new: ModelSpec, end_time_ms: int) -> tuple[float, float]:
+    """Return the least and the greatest ratio of what a row before `end_time_ms` has paid to its price under `old`."""
+    ratios = [1.0, *(ratio for _, ratio in list_price_corrections(old, new, end_time_ms))]
+    return min(ratios), max(ratios)
 
 
 def _find_change(model: ModelSpec, time_ms: int) -> PriceChange | None:
     return next((change for change in reversed(model.price_changes) if change.effective_time_ms <= time_ms), None)
 
 
-def _get_prices(model: ModelSpec, time_ms: int, has_token_counts: bool) -> tuple[float | None, ...]:
-    """Return what clients divide by: the factor for a typical request, and with token counts the list prices."""
+def _get_prices(model: ModelSpec, time_ms: int) -> tuple[float | None, ...]:
+    """Return the factor for a typical request, which clients divide by, and the list prices."""
     change = _find_change(model, time_ms)
-    return 1.0 if change is None else change.factor, *(model.get_list_prices(change) if has_token_counts else ())
+    return 1.0 if change is None else change.factor, *model.get_list_prices(change)
 
 
 def _compute_typical_price(input_price: float | None, output_price: float | None) -> float:

@@ -19,9 +19,12 @@ BARRIER_SLOT_COUNT = 256
 Statement = tuple[str, tuple[object, ...]]
 
 
-def format_assertion(condition: str) -> str:
-    """Return an expression for PostgreSQL that fails its transaction unless `condition` holds."""
-    return f"1 / CAST({condition} AS INTEGER)"
+def format_assertion(condition: str, reason: str) -> str:
+    """Return an expression for PostgreSQL that fails its transaction unless `condition` holds.
+
+    Only a stored function can raise an error of its own, but a failed cast quotes `reason` in the server's log.
+    """
+    return f"CAST(CASE WHEN {condition} THEN '1' ELSE 'fedrouter repeats this transaction: {reason}' END AS INTEGER)"
 
 
 def define_barrier_table(metadata: MetaData) -> Table:

@@ -87,7 +87,7 @@ def _enclose_script(
     """Three statements come before `statements`. The barrier fails where `_write_barrier` would raise."""
     settings = _get_settings(timeout_seconds)
     clause = "RETURNING false" if lock == "read" else _ASYNCHRONOUS_STANDBY_CLAUSE
-    assertion = format_assertion("count(*) FILTER (WHERE is_unsafe IS NOT TRUE) = 1")
+    assertion = format_assertion("count(*) FILTER (WHERE is_unsafe IS NOT TRUE) = 1", "its commit would not be safe")
     barrier = f"WITH barrier (is_unsafe) AS ({_BARRIER_STATEMENT} {clause}) SELECT {assertion} FROM barrier"
     return [
         ("BEGIN ISOLATION LEVEL READ COMMITTED", ()),

@@ -9,9 +9,10 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.messages import LAST_USER_RULE, extract_query_text, extract_question_text
-from fedrouter.embedders.question import sample_text
+from fedrouter.embedders.question import sample_texts
 from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, read_allowlist
+from fedrouter.embedders.words import FilteredTexts
 from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.embedder import create_embedding_space, create_filtered_space
 from fedrouter.formats.federation import EmbeddingSpace
@@ -65,9 +66,9 @@ class Embedder(abc.ABC):
         """Return the text to embed for a decoded request or its messages, by the rule of this embedding space."""
         return extract_question_text(request)
 
-    def sample_text(self, text: str) -> str:
-        """Return the parts of `text` that can affect its vector."""
-        return sample_text(text)
+    def sample_texts(self, texts: Sequence[str]) -> list[str]:
+        """Return the parts of each text that can affect its vector."""
+        return sample_texts(texts)
 
     @abc.abstractmethod
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
@@ -78,6 +79,10 @@ class Embedder(abc.ABC):
         vectors = self._allocate_vectors(texts)
         self.embed_into(texts, vectors)
         return vectors
+
+    def embed_filtered_texts(self, texts: FilteredTexts) -> NDArray[np.float32]:
+        """Return [n, dimension] for samples that have passed `word_filter`."""
+        return self.embed_texts(texts.decode())
 
     async def embed_texts_async(self, texts: Sequence[str]) -> NDArray[np.float32]:
         return self.embed_texts(texts) if self.is_inline else await asyncio.to_thread(self.embed_texts, texts)
@@ -115,8 +120,8 @@ class ConfiguredEmbedder(Embedder):
     def extract_text(self, request: object) -> str:
         return extract_query_text(request)
 
-    def sample_text(self, text: str) -> str:
-        return text[: _MAX_FILTERED_SIZE_FACTOR * self._max_bytes]
+    def sample_texts(self, texts: Sequence[str]) -> list[str]:
+        return [text[: _MAX_FILTERED_SIZE_FACTOR * self._max_bytes] for text in texts]
 
     def embed_into(self, texts: Sequence[str], vectors: NDArray[np.float32]) -> list[int]:
         normalize_into(self._compute_vectors(self._truncate_texts(texts)), vectors)
@@ -128,7 +133,7 @@ class ConfiguredEmbedder(Embedder):
     def _truncate_texts(self, texts: Sequence[str]) -> list[str]:
         limit = self._max_bytes
         if word_filter := self.word_filter:
-            texts = [word_filter.filter_text(self.sample_text(text)) for text in texts]
+            texts = list(map(word_filter.filter_text, self.sample_texts(texts)))
         # Endpoints refuse an empty input, which a request with only an image gives.
         return [text[:limit].encode(errors="replace")[:limit].decode(errors="ignore").strip() or "?" for text in texts]
 

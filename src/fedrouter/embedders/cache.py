@@ -18,6 +18,7 @@ from fedrouter.embedders.word_filter import fold_word, split_words
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory, inherit_owner
+from fedrouter.numerics.hashing import HASH_FACTOR
 
 FILE_NAME = "embeddings.sqlite3"
 FORMAT_VERSION = 2
@@ -25,7 +26,7 @@ FORMAT_VERSION = 2
 _COMMIT_TEXT_COUNT = 2048
 _LOOKUP_KEY_COUNT = 500
 # A query ID is recorded as its digest xor this, so that it differs from an untyped digest of a label.
-QUERY_ID_MASK = 0x9E3779B97F4A7C15
+QUERY_ID_MASK = HASH_FACTOR
 # `secure_delete` overwrites deleted content, which SQLite would otherwise leave in free pages.
 _SETUP_SCRIPT = """
     PRAGMA secure_delete = ON;

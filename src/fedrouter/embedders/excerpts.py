@@ -10,22 +10,36 @@ import numpy as np
 
 from fedrouter.embedders.question import MAX_UNSAMPLED_LENGTH, join_samples, sample_texts, search_samples
 from fedrouter.embedders.word_filter import WordFilter
-from fedrouter.embedders.words import FilteredTexts, copy_bytes, split_texts
+from fedrouter.embedders.words import (
+    FIRST_FORM_COLUMN,
+    FORM_COLUMN_COUNT,
+    FORM_HASH_BIT_COUNT,
+    NOTE_COUNT,
+    FilteredTexts,
+    copy_bytes,
+    split_texts,
+)
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 
-MAX_EXCERPT_SIZE = 1024
 # The excerpt of a text of which the allowlist keeps too little. It has no word, so it is embedded as an empty text.
 _EMPTY_EXCERPT = ord("?")
 # A last word, which no allowlist has, holds the short hashes of a text's names. They link a matter's unlabeled queries.
-_NAMES_PREFIX, _HASH_DIGIT_COUNT, _BITS_DIGIT_COUNT = np.frombuffer(b" names", np.uint8), 2, 15
-_NAMES_PATTERN = re.compile(f" names([0-9a-f]{{{_HASH_DIGIT_COUNT}}})([0-9a-f]{{{_BITS_DIGIT_COUNT}}})")
-_NAMES_SIZE = len(_NAMES_PREFIX) + _HASH_DIGIT_COUNT + _BITS_DIGIT_COUNT
+# If the text capitalizes allowed words, that word starts with "x" and their hashes.
+_NAMES_PREFIX, _HASH_DIGIT_COUNT, _BITS_DIGIT_COUNT = np.frombuffer(b"names", np.uint8), 2, 15
+_FORMS_PREFIX, _FORM_DIGIT_COUNT = ord("x"), FORM_HASH_BIT_COUNT // 4
+_NAMES_PATTERN = re.compile(
+    f" (?:x((?:[0-9a-f]{{{_FORM_DIGIT_COUNT}}})+))?"
+    rf"names([0-9a-f]{{{_HASH_DIGIT_COUNT}}})([0-9a-f]{{{_BITS_DIGIT_COUNT}}})\Z"
+)
+_TAIL_SIZE = len(_NAMES_PREFIX) + _HASH_DIGIT_COUNT + _BITS_DIGIT_COUNT
+NAMES_SIZE = 2 + FORM_COLUMN_COUNT * _FORM_DIGIT_COUNT + _TAIL_SIZE
 # Mathematical operators pass the filter. One stands for the fingerprint of the text around a question.
 _SYMBOL_COUNT = 256
 _SYMBOLS = np.frombuffer("".join(f" {chr(0x2200 + index)}" for index in range(_SYMBOL_COUNT)).encode(), np.uint8)
 _SYMBOL_SIZE = len(_SYMBOLS) // _SYMBOL_COUNT
-_MAX_QUESTION_SIZE = MAX_EXCERPT_SIZE - _NAMES_SIZE - _SYMBOL_SIZE
+_MAX_QUESTION_SIZE = 997
+MAX_EXCERPT_SIZE = _MAX_QUESTION_SIZE + _SYMBOL_SIZE + NAMES_SIZE
 _IS_WORD_BYTE = np.array([byte > 127 or chr(byte).isalnum() for byte in range(256)])
 _HEX_DIGITS = np.frombuffer(b"0123456789abcdef", np.uint8)
 _SPACE = ord(" ")
@@ -51,11 +65,29 @@ def find_questions_and_excerpts(
     return questions, excerpts
 
 
-def restore_name_hashes(texts: Sequence[str], notes: Array) -> None:
-    """Give each excerpt among `texts` the name hashes of its original, in `notes` of their FilteredTexts."""
-    for row, text in enumerate(texts):
-        if match := _NAMES_PATTERN.fullmatch(text[-_NAMES_SIZE:]):
-            notes[row, 1:] = int(match[1], 16), int(match[2], 16)
+def split_name_hashes(excerpt: str) -> tuple[str, str]:
+    """Return the words of `excerpt`, and the rest, which is empty for a text without names."""
+    match = _NAMES_PATTERN.search(excerpt, max(len(excerpt) - NAMES_SIZE, 0))
+    end = match.start() if match else len(excerpt)
+    return excerpt[:end], excerpt[end:]
+
+
+def restore_name_hashes(content: bytes, sizes: Array, notes: Array) -> tuple[list[int], list[int]]:
+    """Give each excerpt among the joined texts the name hashes of its original, in `notes` of their Occurrences.
+
+    Return the row and the `hash_form` of each capitalized word that they record.
+    """
+    rows, form_rows, form_hashes = np.flatnonzero(sizes > _TAIL_SIZE), list[int](), list[int]()
+    starts = sizes.cumsum()[rows] - _TAIL_SIZE
+    has_prefix = (np.frombuffer(content, np.uint8)[starts[:, None] + range(len(_NAMES_PREFIX))] == _NAMES_PREFIX).all(1)
+    for row, start in zip(rows[has_prefix].tolist(), starts[has_prefix].tolist(), strict=True):
+        end = start + _TAIL_SIZE
+        if match := _NAMES_PATTERN.search(content[end - min(NAMES_SIZE, sizes[row]) : end].decode(errors="replace")):
+            notes[row, 1:], digits = (int(match[2], 16), int(match[3], 16)), match[1] or ""
+            for offset in range(0, len(digits), _FORM_DIGIT_COUNT):
+                form_rows.append(row)
+                form_hashes.append(int(digits[offset : offset + _FORM_DIGIT_COUNT], 16))
+    return form_rows, form_hashes
 
 
 def _search_and_format(
@@ -134,6 +166,11 @@ def load_excerpt_kernel(
         if is_long:
             position = _write_symbol(output, position, remainders, row)
         if has_words and notes[row, 1]:
+            output[position], output[position + 1] = _SPACE, _FORMS_PREFIX
+            position += 2 if notes[row, FIRST_FORM_COLUMN] else 1
+            for column in range(FIRST_FORM_COLUMN, NOTE_COUNT):
+                if notes[row, column]:
+                    position = write_hex_digits(output, position, notes[row, column], _FORM_DIGIT_COUNT)
             position = copy_bytes(output, position, _NAMES_PREFIX, 0, len(_NAMES_PREFIX))
             position = write_hex_digits(output, position, notes[row, 1], _HASH_DIGIT_COUNT)
             position = write_hex_digits(output, position, notes[row, 2], _BITS_DIGIT_COUNT)

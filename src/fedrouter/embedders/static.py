@@ -21,11 +21,12 @@ from fedrouter.embedders.question import (
     MAX_QUESTION_SIZE,
     find_questions,
     load_question_kernel,
+    search_samples,
 )
 from fedrouter.embedders.text_digest import load_folding_kernel
 from fedrouter.embedders.word_filter import WordFilter
 from fedrouter.embedders.wordpiece import UNKNOWN_ID_COUNT, StaticTokenizer, load_token_kernel
-from fedrouter.embedders.words import load_filter_kernel, load_slot_kernel
+from fedrouter.embedders.words import FilteredTexts, load_filter_kernel, load_slot_kernel
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import allocate_arrays, compile_inline, define_kernel, is_compiling
@@ -68,13 +69,22 @@ class StaticEmbedder(Embedder):
         if row < len(texts):
             if row or not questions:
                 questions = find_questions(texts[row:], dimension, self.word_filter)
-            content, ranges, fingerprints = questions
-            token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
-            sums, ids = np.empty((3, dimension), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
-            _load_pooling_kernel()(
-                token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, ids, vectors[row:]
-            )
+            self._pool_tokens(*questions, vectors[row:])
         return list(map(estimate_token_count, texts))
+
+    def embed_filtered_texts(self, texts: FilteredTexts) -> NDArray[np.float32]:
+        if not self.is_inline:
+            return super().embed_filtered_texts(texts)
+        vectors = np.empty((len(texts.sizes), dimension := self.embedding_space.dimension), np.float32)
+        ranges, _, fingerprints = search_samples(texts.content, texts.sizes, 0, dimension)
+        self._pool_tokens(texts.content, ranges, fingerprints, vectors)
+        return vectors
+
+    def _pool_tokens(self, content: bytes, ranges: Array, fingerprints: Array, vectors: Array) -> None:
+        token_ids, starts = self._tokenizer.tokenize_ranges(content, ranges, MAX_QUESTION_SIZE)
+        sums, ids = np.empty((3, vectors.shape[1]), np.int32), np.empty(_ROWS_PER_STEP, np.uint32)
+        kernel = _load_pooling_kernel()
+        kernel(token_ids, starts, self._token_vectors, self._empty_norm, fingerprints, sums, ids, vectors)
 
     def compute_reference_vector(self, text: str) -> NDArray[np.float32]:
         """Return the vector of `embed_into` from the library's tokens and NumPy."""

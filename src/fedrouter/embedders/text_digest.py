@@ -8,13 +8,13 @@ from collections.abc import Sequence
 import numpy as np
 import xxhash
 
-from fedrouter.embedders.words import join_texts, split_texts
+from fedrouter.embedders.words import join_texts
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, is_compiling
 
 _ERROR_HANDLER_NAME = "fedrouter.text_digest"
 _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)).lower()
-_SPACE = ord(" ")
+_SPACE, _NEWLINE = b" \n"
 # Below this many characters, calling the kernel costs more than it saves.
 _MIN_KERNEL_LENGTH = 500
 
@@ -49,18 +49,22 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
     if sum(map(len, contents)) < _MIN_KERNEL_LENGTH or is_compiling():
         contents = [b" ".join(content.translate(_FOLDED_BYTES).split()) for content in contents]
     else:
-        content, ends = join_texts(contents)
-        load_folding_kernel()(content, ends, _FOLDED_BYTES, output := np.empty(len(content), np.uint8))
-        contents = split_texts(output, ends)
+        contents = fold_ascii_texts(*join_texts(contents))
     return [
         xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
         for content, text in zip(contents, texts, strict=True)
     ]
 
 
+def fold_ascii_texts(content: bytes, sizes: Array) -> list[bytes]:
+    """Return what the digest hashes of each joined text, if that text is ASCII and has a word."""
+    output = np.empty(len(content) + len(sizes), np.uint8)
+    return output[: load_folding_kernel()(content, sizes, _FOLDED_BYTES, output)].tobytes().split(b"\n")[:-1]
+
+
 @define_kernel(bytes, (np.int64, 1), bytes, (np.uint8, 1), nogil=True)
-def load_folding_kernel(content: bytes, sizes: Array, folded_bytes: bytes, output: Array) -> None:
-    """Write each text's folded words to `output` with single spaces between them, and its end there to `sizes`."""
+def load_folding_kernel(content: bytes, sizes: Array, folded_bytes: bytes, output: Array) -> int:
+    """Write a line to `output` for each text: its folded words with single spaces between them. Return the size."""
     start = position = 0
     for row in range(len(sizes)):
         first_position, was_word = position, False
@@ -69,4 +73,6 @@ def load_folding_kernel(content: bytes, sizes: Array, folded_bytes: bytes, outpu
             position += (byte != _SPACE) | was_word
             was_word = byte != _SPACE
         position -= position > first_position and not was_word
-        start, sizes[row] = start + sizes[row], position
+        output[position] = _NEWLINE
+        start, position = start + sizes[row], position + 1
+    return position

@@ -15,13 +15,17 @@ from fedrouter.embedders.words import (
     DIGIT_SEPARATORS,
     MAX_NAME_HASH,
     NAME_BIT_COUNT,
+    NOTE_COUNT,
     NUMBER_PLACEHOLDER,
     WORD_PATTERN,
     FilteredTexts,
     WordTable,
+    hash_form,
     join_texts,
+    note_form,
 )
 from fedrouter.errors import InvalidInputError
+from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import is_compiling
 
@@ -38,7 +42,7 @@ class WordFilter:
 
     def __init__(self, allowed_words: frozenset[str], unspaced_words: frozenset[str] = frozenset()) -> None:
         """`unspaced_words` are the list's words in scripts without spaces, by which such text is split."""
-        self.allowed_words, self._unspaced_words = allowed_words, unspaced_words
+        self.allowed_words, self.unspaced_words = allowed_words, unspaced_words
 
     @cached_property
     def forms_by_word(self) -> dict[str, list[str]]:
@@ -53,7 +57,7 @@ class WordFilter:
 
         A text without an allowed word becomes empty. Its punctuation would let it fill a floor as a distinct query.
         """
-        text, parts, end, number_end = self._prepare_text(text), list[str](), 0, -2
+        text, parts, end, number_end = self.prepare_text(text), list[str](), 0, -2
         for match in _SPACED_WORD_PATTERN.finditer(text):
             if match[1] in self.allowed_words:
                 continue
@@ -66,38 +70,45 @@ class WordFilter:
 
     def list_removed_words(self, text: str) -> list[str]:
         """Return the words that `filter_text` removes or replaces, in the order of the text."""
-        return [word for word in split_words(self._prepare_text(text)) if word not in self.allowed_words]
+        return [word for word in split_words(self.prepare_text(text)) if word not in self.allowed_words]
 
     def filter_into_bytes(self, texts: Sequence[str]) -> FilteredTexts:
         """Return each text's `filter_text`."""
         if is_compiling():
             content, sizes = join_texts([self.filter_text(text).encode("utf-8", "replace") for text in texts])
-            return FilteredTexts(content, sizes, np.array(list(map(self._compute_notes, texts))).reshape(-1, 3))
-        return self.table.filter_texts(self.encode_texts(texts))
+            return FilteredTexts(
+                content, sizes, np.array(list(map(self._compute_notes, texts))).reshape(-1, NOTE_COUNT)
+            )
+        return self.table.filter_texts(*self.encode_texts(texts))
 
-    def _compute_notes(self, text: str) -> tuple[int, int, int]:
-        """Return a row of `FilteredTexts.notes`, with another hash than the kernel's."""
+    def _compute_notes(self, text: str) -> Array:
+        """Return a row of `FilteredTexts.notes`. A sentence's first word counts, and the bits differ."""
         removed_words = self.list_removed_words(text)
         hashes = [zlib.crc32(word.encode()) for word in removed_words if not "0" <= word[0] <= "9"]
-        known_count = len(split_words(self._prepare_text(text))) - len(removed_words)
+        known_count = len(split_words(self.prepare_text(text))) - len(removed_words)
         name_bits = sum({1 << value % NAME_BIT_COUNT for value in hashes})
-        return known_count - len(hashes), max(hashes) % MAX_NAME_HASH + 1 if hashes else 0, name_bits
+        notes = np.zeros(NOTE_COUNT, np.int64)
+        notes[:3] = known_count - len(hashes), max(hashes) % MAX_NAME_HASH + 1 if hashes else 0, name_bits
+        for word in dict.fromkeys(removed_words):
+            if word[0].lower() + word[1:] in self.allowed_words:
+                note_form(notes, compute_form_hash(word))
+        return notes
 
-    def encode_texts(self, texts: Sequence[str]) -> list[bytes]:
-        """Return `texts` in the form that a `WordTable` reads."""
-        return [self._prepare_text(text).encode("utf-8", "replace") for text in texts]
+    def encode_texts(self, texts: Sequence[str]) -> tuple[bytes, Array]:
+        """Return the joined `texts` and their sizes, as a `WordTable` reads them."""
+        return join_texts([self.prepare_text(text).encode("utf-8", "replace") for text in texts])
 
-    def _prepare_text(self, text: str) -> str:
+    def prepare_text(self, text: str) -> str:
         """In a text without lower case, capitals mark no name."""
         text = text.lower() if text.isupper() else text
-        return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self._unspaced_words else text
+        return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self.unspaced_words else text
 
     def _insert_spaces(self, match: re.Match[str]) -> str:
         """Split a run of characters into the longest listed words, from the left, and single other characters."""
         run, words, start = match[0], [], 0
         while start < len(run):
             candidates = (run[start : start + length] for length in range(_MAX_UNSPACED_WORD_LENGTH, 1, -1))
-            words.append(next(filter(self._unspaced_words.__contains__, candidates), run[start]))
+            words.append(next(filter(self.unspaced_words.__contains__, candidates), run[start]))
             start += len(words[-1])
         return f" {' '.join(words)} "
 
@@ -121,6 +132,11 @@ def read_allowlist(path: Path) -> WordFilter:
     cased_entries = [entry for entry in entries if not entry.islower()]
     entries.update(*(map(convert, cased_entries) for convert in (str.lower, str.upper, str.capitalize)))
     return WordFilter(frozenset(entries), frozenset(filter(_UNSPACED_PATTERN.fullmatch, entries)))
+
+
+def compute_form_hash(word: str) -> int:
+    with np.errstate(over="ignore"):
+        return hash_form(content := word.encode(), 0, len(content))
 
 
 def split_words(text: str) -> list[str]:

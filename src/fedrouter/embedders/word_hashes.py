@@ -11,8 +11,8 @@ from numpy import uint64
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline
+from fedrouter.numerics.hashing import HASH_FACTOR
 
-HASH_FACTOR = 0x9E3779B97F4A7C15
 _SECOND_FACTOR = 0xC2B2AE3D27D4EB4F
 BLOCK_SIZE = 16
 # A masked copy is followed by this many zeros.

@@ -14,7 +14,6 @@ from tokenizers import Tokenizer, models, normalizers, pre_tokenizers
 
 from fedrouter.embedders.word_hashes import (
     BLOCK_SIZE,
-    HASH_FACTOR,
     PADDING_SIZE,
     hash_short_words,
     hash_word,
@@ -24,6 +23,7 @@ from fedrouter.embedders.word_hashes import (
 from fedrouter.embedders.words import read_code_point
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
+from fedrouter.numerics.hashing import HASH_FACTOR
 
 # A word outside the vocabulary gets one of this many further IDs. With one ID, all Thai texts would be one query.
 UNKNOWN_ID_COUNT = 2048

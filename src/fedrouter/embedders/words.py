@@ -12,10 +12,10 @@ from typing import Any, NamedTuple
 import numpy as np
 from numpy import uint64
 
-from fedrouter.embedders.word_hashes import HASH_FACTOR, PADDING_SIZE, hash_word, is_alphanumeric, list_word_starts
+from fedrouter.embedders.word_hashes import PADDING_SIZE, hash_word, is_alphanumeric, list_word_starts
 from fedrouter.numerics.arrays import Array
-from fedrouter.numerics.caching import cached_property
 from fedrouter.numerics.compilation import compile_inline, define_kernel
+from fedrouter.numerics.hashing import HASH_FACTOR
 
 # Spaces, punctuation, currency signs and mathematical operators. An invisible character is part of its word.
 # A lone surrogate is encoded as a question mark.
@@ -38,28 +38,40 @@ for _first, _last in _SEPARATOR_RANGES:
     _IS_WORD_CHARACTER[_first : _last + 1] = 0
 _IS_SENTENCE_END = np.isin(np.arange(256), list(b".?!:\n"))
 MAX_NAME_HASH, NAME_BIT_COUNT = 255, 60
+# The columns of `FilteredTexts.notes` for capitalized words.
+FIRST_FORM_COLUMN, FORM_COLUMN_COUNT, FORM_HASH_BIT_COUNT = 3, 8, 24
+NOTE_COUNT = FIRST_FORM_COLUMN + FORM_COLUMN_COUNT
 _NO_FLAGS = np.zeros(0, np.bool_)
 
 
 class Occurrences(NamedTuple):
-    """One entry per occurrence of a word. `word_indices` is -1 outside the table."""
+    """The words of n texts. Those of a text begin at its entry of `starts`.
 
-    text_indices: Array
+    `word_indices` is -1 outside the table. `notes` has the first three columns of that of FilteredTexts.
+    """
+
+    starts: Array
     word_indices: Array
     opens_sentence: Array
+    notes: Array
 
 
 class FilteredTexts(NamedTuple):
-    """The joined UTF-8 of n texts, and the size of each. `notes` [n, 3] has three values for each text.
+    """The joined UTF-8 of n texts, and the size of each. `notes` [n, NOTE_COUNT] describes each text.
 
-    The first is the count of its words in the table, less that of its other words except numbers. The second is 0, or
-    a hash of its names up to MAX_NAME_HASH, which texts with mostly the same names often share. The third has
-    one of NAME_BIT_COUNT bits set for each name.
+    The first value is the count of its words in the table, less that of its other words except numbers. The second is
+    0, or a hash of its names up to MAX_NAME_HASH, which texts with mostly the same names often share. The third
+    has one of NAME_BIT_COUNT bits set for each name. The others are `hash_form` of some distinct names that may be the
+    capitalized form of a word in the table, such as "Target", and then zeros.
     """
 
     content: bytes
     sizes: Array
     notes: Array
+
+    def decode(self) -> list[str]:
+        offsets = [0, *self.sizes.cumsum().tolist()]
+        return [self.content[start:end].decode() for start, end in itertools.pairwise(offsets)]
 
 
 class WordTable:
@@ -68,36 +80,31 @@ class WordTable:
     def __init__(self, words: Sequence[str]) -> None:
         """Earlier `words` get their own slots, so the frequent ones should be first."""
         self._slots = np.zeros(1 << (2 * len(words) + 1).bit_length(), np.uint32)
-        self._word_slots = self._find_slots([" ".join(words).encode()], is_inserting=True)[0] >> 1
+        self._slot_words = np.full(len(self._slots), -1, np.int32)
+        self.find_words(*join_texts([" ".join(words).encode()]), len(words), is_inserting=True)
 
-    def filter_texts(self, texts: Sequence[bytes], is_removed: Array = _NO_FLAGS) -> FilteredTexts:
-        """Remove the words outside the table. `is_removed` may have a flag for each occurrence of the other words."""
-        content, sizes = join_texts(texts)
-        output, notes = np.empty(len(content), np.uint8), np.empty((len(texts), 3), np.int64)
-        size = load_filter_kernel()(content, sizes, self._slots, is_removed, *_allocate_scratch(texts), output, notes)
+    def filter_texts(self, content: bytes, sizes: Array, is_removed: Array = _NO_FLAGS) -> FilteredTexts:
+        """Remove the words outside the table. `is_removed` may have a flag for each word that `find_words` gives."""
+        output, sizes = np.empty(len(content), np.uint8), sizes.copy()
+        notes = np.zeros((len(sizes), NOTE_COUNT), np.int64)
+        size = load_filter_kernel()(content, sizes, self._slots, is_removed, *_allocate_scratch(sizes), output, notes)
         return FilteredTexts(output[:size].tobytes(), sizes, notes)
 
-    def find_words(self, texts: Sequence[bytes]) -> Occurrences:
-        """Return the words of `texts` that are no numbers."""
-        entries, counts = self._find_slots(texts, is_inserting=False)
-        return Occurrences(np.repeat(np.arange(len(texts)), counts), self._word_indices[entries >> 1], entries & 1 == 1)
-
-    @cached_property
-    def _word_indices(self) -> Array:
-        indices = np.full(len(self._slots), -1, np.int32)
-        indices[self._word_slots] = np.arange(len(self._word_slots))
-        return indices
-
-    def _find_slots(self, texts: Sequence[bytes], is_inserting: bool) -> tuple[Array, Array]:
-        content, sizes = join_texts(texts)
-        output = np.empty(len(content) // 2 + len(texts), np.uint32)
-        count = load_slot_kernel()(content, sizes, self._slots, is_inserting, *_allocate_scratch(texts), output)
-        return output[:count].copy(), sizes
+    def find_words(self, content: bytes, sizes: Array, allowed_count: int, is_inserting: bool = False) -> Occurrences:
+        """The `notes` are those of a table with only the first `allowed_count` words."""
+        capacity = len(content) // 2 + len(sizes)
+        result = Occurrences(
+            np.zeros(len(sizes) + 1, np.int64), np.empty(capacity, np.int32), np.empty(capacity, np.bool_),
+            np.empty((len(sizes), 3), np.int64),
+        )  # fmt: skip
+        tables = self._slots, self._slot_words, allowed_count, is_inserting
+        load_slot_kernel()(content, sizes, *tables, *_allocate_scratch(sizes), *result)
+        return result._replace(word_indices=result.word_indices[: result.starts[-1]])
 
 
-def _allocate_scratch(texts: Sequence[bytes]) -> tuple[Array, Array, Array]:
+def _allocate_scratch(sizes: Array) -> tuple[Array, Array, Array]:
     """Return the kernels' `is_word_character`, `text_rows` and `word_rows`."""
-    size = max(map(len, texts), default=0)
+    size = int(sizes[sizes.argmax()]) if len(sizes) else 0
     return _IS_WORD_CHARACTER, np.empty((2, size + PADDING_SIZE), np.uint8), np.empty((3, size // 2 + 2), np.uint64)
 
 
@@ -185,35 +192,92 @@ def _hash_name(content: bytes, index: int, end: int) -> int:
 
 @compile_inline
 def _opens_sentence(content: bytes, word_start: int, text_start: int) -> bool:
-    previous = word_start - 1
-    previous -= previous >= text_start and content[previous] == _SPACE
-    return previous < text_start or _IS_SENTENCE_END[content[previous]]
+    previous = word_start - 1 - (content[uint64(max(word_start - 1, text_start))] == _SPACE)
+    return bool((previous < text_start) | _IS_SENTENCE_END[uint64(content[uint64(max(previous, text_start))])])
+
+
+@compile_inline
+def _note_unknown_word(content: bytes, start: int, end: int, text_start: int, notes: Array, row: int) -> None:
+    notes[row, 0] -= 1
+    if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
+        word_hash = _hash_name(content, start, end)
+        notes[row, 1] = max(notes[row, 1], word_hash)
+        notes[row, 2] |= 1 << (word_hash >> 1) % NAME_BIT_COUNT
+
+
+@compile_inline
+def hash_form(content: bytes, start: int, end: int) -> int:
+    return max(_hash_name(content, start, end) >> 32 - FORM_HASH_BIT_COUNT, 1)
+
+
+@compile_inline
+def note_form(text_notes: Array, form_hash: int) -> None:
+    """Once the columns are full, the text's names so far choose one, so that no name is dropped from every text."""
+    for column in range(FIRST_FORM_COLUMN, NOTE_COUNT):
+        if text_notes[column] == 0 or text_notes[column] == form_hash:
+            text_notes[column] = form_hash
+            return
+    text_notes[FIRST_FORM_COLUMN + (form_hash + text_notes[2] % 251) % FORM_COLUMN_COUNT] = form_hash
+
+
+@compile_inline
+def _finish_notes(known_count: int, notes: Array, row: int) -> None:
+    notes[row, 0] += known_count
+    notes[row, 1] = notes[row, 1] % MAX_NAME_HASH + 1 if notes[row, 1] else 0
+
+
+@compile_inline
+def _find_word_end(masked: Array, offset: int) -> int:
+    while masked[uint64(offset)]:
+        offset += 1
+    return offset
+
+
+@compile_inline
+def _is_flagged(flags: Array, index: int) -> bool:
+    return index < len(flags) and flags[uint64(index)]
 
 
 _SCRATCH_TYPES = (np.uint8, 1), (np.uint8, 2), (np.uint64, 2)
 
 
-@define_kernel(bytes, (np.int64, 1), (np.uint32, 1), int, *_SCRATCH_TYPES, (np.uint32, 1), nogil=True)
+@define_kernel(
+    bytes, (np.int64, 1), (np.uint32, 1), (np.int32, 1), int, int, *_SCRATCH_TYPES, (np.int64, 1), (np.int32, 1),
+    (np.bool_, 1), (np.int64, 2), nogil=True,
+)  # fmt: skip
 def load_slot_kernel(
-    content: bytes, sizes: Array, slots: Array, is_inserting: int, is_word_character: Array, text_rows: Array,
-    word_rows: Array, output: Array,
-) -> int:  # fmt: skip
-    """Write an entry for each word but the unknown numbers, and each text's count to `sizes`. Return the sum.
-
-    An entry is twice the word's slot, which may be empty, plus 1 if the word opens a sentence.
-    """
-    masked, starts, end, count = text_rows[0], word_rows[0], 0, 0
+    content: bytes, sizes: Array, slots: Array, slot_words: Array, allowed_count: int, is_inserting: int,
+    is_word_character: Array, text_rows: Array, word_rows: Array, text_starts: Array, word_indices: Array,
+    opens_sentence: Array, notes: Array,
+) -> None:  # fmt: skip
+    """Fill the arrays of Occurrences."""
+    masked, starts, hashes, first_entries, end, count = text_rows[0], word_rows[0], word_rows[1], word_rows[2], 0, 0
     for row in range(len(sizes)):
-        start, end, first_count = end, end + sizes[row], count
-        for word in range(_split_words(content, start, end, is_word_character, masked, text_rows[1], starts)):
-            slot, entry = _find_slot(slots, hash_word(masked, starts[word], starts[uint64(word + 1)]))
-            if is_inserting:
-                slots[slot] = entry
-            word_start = start + int(np.int64(starts[word]))
-            output[count] = 2 * np.int64(slot) + _opens_sentence(content, word_start, start)
-            count += slots[slot] != 0 or not _ZERO <= content[word_start] <= _NINE
-        sizes[row] = count - first_count
-    return count
+        text_start, end, known_count = end, end + sizes[row], 0
+        notes[row, 0] = notes[row, 1] = notes[row, 2] = 0
+        word_count = _split_words(content, text_start, end, is_word_character, masked, text_rows[1], starts)
+        for word in range(word_count):
+            hashes[word] = hash_word(masked, starts[word], starts[uint64(word + 1)])
+        for word in range(word_count):  # In this short loop without a branch, the cache misses overlap.
+            slot, entry = _split_hash(slots, hashes[word])
+            first_entries[word] = uint64(slots[slot] ^ entry) << uint64(32) | uint64(np.uint32(slot_words[slot]))
+        for word in range(word_count):
+            index, offset = np.int64(first_entries[word]), int(np.int64(starts[word]))
+            start = text_start + offset
+            if first_entries[word] >= uint64(allowed_count):
+                slot, entry = _find_slot(slots, hashes[word])
+                if is_inserting:
+                    slots[slot], slot_words[slot] = entry, word
+                index = slot_words[slot]
+                known_count -= not 0 <= index < allowed_count
+                if index >= allowed_count or (index < 0 and not _ZERO <= content[start] <= _NINE):
+                    word_end = text_start + _find_word_end(masked, offset)
+                    _note_unknown_word(content, start, word_end, text_start, notes, row)
+            word_indices[uint64(count)] = index
+            opens_sentence[uint64(count)] = _opens_sentence(content, start, text_start)
+            count, known_count = count + 1, known_count + 1
+        text_starts[row + 1] = count
+        _finish_notes(known_count, notes, row)
 
 
 @define_kernel(
@@ -225,35 +289,37 @@ def load_filter_kernel(
 ) -> int:  # fmt: skip
     """Write the filtered texts to `output` and their sizes to `sizes`, and return the total size."""
     masked, starts, hashes, candidates = text_rows[0], word_rows[0], word_rows[1], word_rows[2]
-    end, position, flag_index = 0, 0, 0
+    end, position, next_flag = 0, 0, 0
     for row in range(len(sizes)):
         text_start, end, pending, first_position, number_end = end, end + sizes[row], end, position, -2
         kept_count = known_count = _split_words(content, pending, end, is_word_character, masked, text_rows[1], starts)
-        candidate_count = unknown_count = name_hash = name_bits = 0
+        first_flag, next_flag = next_flag, next_flag + known_count
+        candidate_count = 0
         for word in range(known_count):
             hashes[word] = hash_word(masked, starts[word], starts[uint64(word + 1)])
         # Most words are in their first slot and stay. In this short loop without a branch, the cache misses overlap.
         for word in range(known_count):
             slot, entry = _split_hash(slots, hashes[word])
             candidates[uint64(candidate_count)] = word
-            candidate_count += (slots[slot] != entry) | (len(is_removed) > 0)
+            candidate_count += (slots[slot] != entry) | _is_flagged(is_removed, first_flag + word)
         for candidate in range(candidate_count):
             word = int(np.int64(candidates[candidate]))
             slot, _ = _find_slot(slots, hashes[word])
-            if slots[slot]:
-                flag_index += 1
-                if flag_index > len(is_removed) or not is_removed[flag_index - 1]:
-                    continue
-            start = word_end = text_start + int(np.int64(starts[word]))
-            while masked[uint64(word_end - text_start)]:
-                word_end += 1
+            if slots[slot] and not _is_flagged(is_removed, first_flag + word):
+                continue
+            start = text_start + int(np.int64(starts[word]))
+            word_end = text_start + _find_word_end(masked, start - text_start)
             is_number = _ZERO <= content[start] <= _NINE
             kept_count, known_count = kept_count - 1, known_count - (slots[slot] == 0)
             if not (slots[slot] or is_number):
-                unknown_count += 1
-                if not (_CAPITAL_A <= content[start] <= _CAPITAL_Z and _opens_sentence(content, start, text_start)):
-                    word_hash = _hash_name(content, start, word_end)
-                    name_hash, name_bits = max(name_hash, word_hash), name_bits | 1 << (word_hash >> 1) % NAME_BIT_COUNT
+                _note_unknown_word(content, start, word_end, text_start, notes, row)
+                is_form = content[start] >= 0x80  # Only an ASCII letter is lowered here.
+                if _CAPITAL_A <= content[start] <= _CAPITAL_Z:
+                    masked[start - text_start] |= 0x20
+                    slot, _ = _find_slot(slots, hash_word(masked, starts[word], starts[uint64(word + 1)]))
+                    is_form = slots[slot] != 0
+                if is_form and not _opens_sentence(content, start, text_start):
+                    note_form(notes[row], hash_form(content, start, word_end))
             if is_number and start == number_end + 1 and content[number_end] in (_COMMA, _PERIOD):
                 position -= 1
             else:
@@ -265,6 +331,6 @@ def load_filter_kernel(
             elif pending < end and content[pending] == _SPACE:
                 pending += position == first_position or output[position - 1] <= _SPACE
         position = copy_bytes(output, position, content, pending, end) if kept_count else first_position
-        sizes[row], notes[row, 0] = position - first_position, known_count - unknown_count
-        notes[row, 1], notes[row, 2] = name_hash % MAX_NAME_HASH + 1 if name_hash else 0, name_bits
+        sizes[row] = position - first_position
+        _finish_notes(known_count, notes, row)
     return position

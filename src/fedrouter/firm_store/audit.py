@@ -4,8 +4,9 @@ Each chunk has *index keys*, such as its labels, by which an erasure finds it.
 """
 
 import bisect
-from collections.abc import Callable, Collection, Iterable, Mapping
-from typing import NamedTuple
+import itertools
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from typing import Any, NamedTuple
 
 import msgspec
 import numpy as np
@@ -13,18 +14,22 @@ from sqlalchemy import (
     BigInteger,
     Boolean,
     Column,
+    ColumnElement,
     Connection,
     LargeBinary,
     Table,
     Text,
+    case,
     delete,
     func,
     insert,
+    or_,
     select,
     update,
 )
 
 from fedrouter.firm_store import bulk, erasures
+from fedrouter.firm_store.controls import get_store_time_ms
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
 
 TOPIC = Topic("audit", dependencies=(erasures.TOPIC,))
@@ -94,8 +99,15 @@ def append_chunk(
     if content:
         connection.execute(insert(_chunks), {"name": name, "start": start, "content": content})
         bulk.insert_rows(connection, _keys, [(name, start, key) for key in bulk.convert_to_signed(keys)], "")
-    connection.execute(update(_segments).where(is_named).values(**status._asdict(), expiry_ms=expiry_ms))
+    # A clock that was set back must not shorten the retention of the earlier records.
+    latest_expiry_ms = case((_segments.c.expiry_ms > expiry_ms, _segments.c.expiry_ms), else_=expiry_ms)
+    connection.execute(update(_segments).where(is_named).values(**status._asdict(), expiry_ms=latest_expiry_ms))
     return status
+
+
+@TOPIC.procedure("read")
+def get_server_time_ms(connection: Connection) -> int:
+    return get_store_time_ms(connection)
 
 
 @TOPIC.procedure("read")
@@ -136,23 +148,40 @@ def find_chunks(connection: Connection, keys: Iterable[int]) -> dict[str, set[in
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def locate_offsets(connection: Connection, name: str, offsets: Iterable[int]) -> set[int]:
-    """Return the starts of the chunks that hold `offsets`."""
-    starts = connection.scalars(select(_chunks.c.start).where(_chunks.c.name == name).order_by(_chunks.c.start)).all()
-    return {starts[bisect.bisect(starts, offset) - 1] for offset in offsets} if starts else set()
+def locate_offsets(connection: Connection, offsets_by_name: Mapping[str, Iterable[int]]) -> dict[str, set[int]]:
+    """Return the starts of the chunks that hold the offsets, by segment."""
+    starts_by_name: dict[str, list[int]] = {}
+    is_selected = bulk.is_in_index(connection, _chunks.c.name, offsets_by_name)
+    for name, start in sorted(connection.execute(select(_chunks.c.name, _chunks.c.start).where(is_selected)).all()):
+        starts_by_name.setdefault(name, []).append(start)
+    return {
+        name: {starts[bisect.bisect(starts, offset) - 1] for offset in offsets_by_name[name]}
+        for name, starts in starts_by_name.items()
+    }
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def load_chunks(connection: Connection, name: str, starts: Collection[int], max_size: int) -> dict[int, bytes]:
-    """Return the first chunks of `starts`, in order, until they have `max_size` bytes."""
-    is_selected = (_chunks.c.name == name) & bulk.is_in_index(connection, _chunks.c.start, starts)
-    statement = select(_chunks.c.start, func.length(_chunks.c.content)).where(is_selected).order_by(_chunks.c.start)
-    for start, size in connection.execute(statement).all():
-        if (max_size := max_size - size) <= 0:
-            is_selected &= _chunks.c.start <= start
-            break
-    rows = connection.execute(select(_chunks.c.start, _chunks.c.content).where(is_selected).order_by(_chunks.c.start))
-    return {row[0]: row[1] for row in rows.all()}
+def load_chunks(connection: Connection, locations: Sequence[tuple[str, int]], max_size: int) -> list[bytes | None]:
+    """Return the chunks of the first `locations`, until they have `max_size` bytes. A deleted chunk is None.
+
+    A location is a segment's name and a chunk's start.
+    """
+    sizes, chunk_count = _select_chunk_values(connection, locations, func.length(_chunks.c.content)), 0
+    while chunk_count < len(locations) and max_size > 0:
+        max_size, chunk_count = max_size - sizes.get(locations[chunk_count], 0), chunk_count + 1
+    contents = _select_chunk_values(connection, locations[:chunk_count], _chunks.c.content)
+    return [contents.get(location) for location in locations[:chunk_count]]
+
+
+def _select_chunk_values(
+    connection: Connection, locations: Sequence[tuple[str, int]], column: ColumnElement[Any]
+) -> dict[tuple[str, int], Any]:
+    conditions = (
+        (_chunks.c.name == name) & bulk.is_in_index(connection, _chunks.c.start, [start for _, start in group])
+        for name, group in itertools.groupby(locations, lambda location: location[0])
+    )
+    rows = connection.execute(select(_chunks.c.name, _chunks.c.start, column).where(or_(*conditions))).all()
+    return {(name, start): value for name, start, value in rows}
 
 
 @TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)

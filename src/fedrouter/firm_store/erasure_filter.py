@@ -25,4 +25,5 @@ def get_erased_set(connection: Connection) -> ErasedSet:
 def assume_erased_set(engine: Engine) -> tuple[ErasedSet, Statement]:
     """Return the last result of `get_erased_set`, and a statement for a script that fails unless that is current."""
     count, erased_set = _cache.get(engine, _NO_ERASURES)
-    return erased_set, (f"SELECT {format_assertion('count(*) = %s')} FROM erasures", (count,))
+    assertion = format_assertion("count(*) = %s", "there is a new erasure, and no action is needed")
+    return erased_set, (f"SELECT {assertion} FROM erasures", (count,))

@@ -1,4 +1,4 @@
-"""Grades, as rows of the feedback log, and the keys of decision IDs. Only a shared store holds them.
+"""Grades, as rows of the feedback log, and the keys of their digests. Only a shared store holds them.
 
 Rows are appended in *chunks*. A chunk gets a new random revision with each change, so a reader fetches only those.
 """
@@ -15,6 +15,7 @@ from fedrouter.firm_store.erasure_filter import get_erased_set
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
 from fedrouter.formats.erasure_log import ErasedSet, RecordSelection
 from fedrouter.formats.identifiers import hash_identifier, hash_short_decision_ids, parse_labels
+from fedrouter.formats.key_files import KEY_SIZE
 
 TOPIC = Topic("grades", dependencies=(erasures.TOPIC,))
 CHUNK_ROW_COUNT = 1024
@@ -39,7 +40,7 @@ _chunks = Table(
     Column("size", BigInteger, nullable=False),
     Column("revision", Text, nullable=False),
 )
-_keys = Table("decision_keys", TOPIC.metadata, Column("key", Text, primary_key=True))
+_feedback_keys = Table("feedback_keys", TOPIC.metadata, Column("key", Text, primary_key=True))
 _LAST_CHUNK = select(_chunks.c.chunk, _chunks.c.size).order_by(_chunks.c.chunk.desc()).limit(1)
 _SET_CHUNK = bulk.format_upsert(_chunks, bulk.format_replacements(("size", "revision")))
 
@@ -54,13 +55,23 @@ class _Identifiers(msgspec.Struct):
 def add_grades(
     connection: Connection,
     keys: Collection[str],
-    select_rows: Callable[[Mapping[str, str], ErasedSet], Mapping[str, str]],
+    select_rows: Callable[[Mapping[str, str], ErasedSet, Callable[[], bytes]], Mapping[str, str]],
     write_time: float | None = None,
 ) -> None:
-    """`select_rows` gets the stored rows with `keys` and the erasures. It returns the rows to add, by key."""
+    """`select_rows` gets the stored rows with `keys` and the erasures. It returns the rows to add, by key.
+
+    Its last argument returns a feedback key. That is read in this transaction, so no restore leaves a row without it.
+    """
+
+    def get_feedback_key() -> bytes:
+        if key := connection.exec_driver_sql("SELECT min(key) FROM feedback_keys").scalar():
+            return bytes.fromhex(key)
+        add_feedback_keys(connection, [new_key := secrets.token_bytes(KEY_SIZE)])
+        return new_key
+
     statement = select(_grades.c.key, _grades.c.content).where(bulk.is_in(connection, _grades.c.key, keys))
     if new_rows := select_rows(
-        {row[0]: row[1] for row in connection.execute(statement).all()}, get_erased_set(connection)
+        {row[0]: row[1] for row in connection.execute(statement).all()}, get_erased_set(connection), get_feedback_key
     ):
         chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
         chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
@@ -125,13 +136,13 @@ def delete_expired_grades(connection: Connection, expiry_time: float) -> int:
 
 
 @TOPIC.procedure("shared")
-def add_decision_keys(connection: Connection, keys: Collection[bytes]) -> None:
-    bulk.insert_rows(connection, _keys, sorted([key.hex()] for key in keys), "ON CONFLICT DO NOTHING")
+def add_feedback_keys(connection: Connection, keys: Collection[bytes]) -> None:
+    bulk.insert_rows(connection, _feedback_keys, sorted([key.hex()] for key in keys), "ON CONFLICT DO NOTHING")
 
 
 @TOPIC.procedure("read")
-def load_decision_keys(connection: Connection) -> list[bytes]:
-    return [bytes.fromhex(key) for key in connection.scalars(select(_keys))]
+def load_feedback_keys(connection: Connection) -> list[bytes]:
+    return [bytes.fromhex(key) for key in connection.scalars(select(_feedback_keys))]
 
 
 def _compute_digests(content: str) -> list[int]:

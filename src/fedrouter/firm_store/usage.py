@@ -281,6 +281,17 @@ def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list
 
 
 @TOPIC.procedure("read")
+def get_store_time(connection: Connection) -> float:
+    return float(connection.execute(select(extract("epoch", func.now()))).scalar_one())
+
+
+@TOPIC.procedure("read")
+def get_latest_record_time(connection: Connection) -> int:
+    """Return 0 if the store has no record."""
+    return connection.scalar(select(func.max(records.c.time))) or 0
+
+
+@TOPIC.procedure("read")
 def get_writer_state(connection: Connection, writer_id: str) -> tuple[int, bool]:
     """Return its `sequence`, and whether it is closed."""
     row = connection.execute(select(writers).where(writers.c.writer_id == writer_id)).first()

@@ -27,6 +27,7 @@ DEFAULT_DEADLINE_SECONDS = 3600.0
 DEFAULT_GRACE_SECONDS = 7 * 86400.0
 MAX_SAMPLE_WEIGHT = 10**11
 MAX_MEMBER_COUNT = 50_000
+MAX_HISTORY_DAYS = 36_500
 
 SampleWeight = Annotated[int, msgspec.Meta(ge=1, le=MAX_SAMPLE_WEIGHT)]
 Seconds = Annotated[float, msgspec.Meta(gt=0, le=366 * 86400)]
@@ -179,7 +180,7 @@ class SettingsChange(Request, frozen=True):
     retained_round_count: Annotated[int, msgspec.Meta(ge=0, le=10**6)] | None = None
     rubric: Annotated[str, msgspec.Meta(min_length=1, max_length=8000)] | None = None
     tasks: TaskList | None = None
-    history_days: Annotated[int, msgspec.Meta(ge=1, le=36_500)] | None = None
+    history_days: Annotated[int, msgspec.Meta(ge=1, le=MAX_HISTORY_DAYS)] | None = None
 
 
 class UrlChange(Request, frozen=True):

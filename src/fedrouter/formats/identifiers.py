@@ -90,12 +90,9 @@ def normalize_label(value: object) -> str:
 
     Case, spacing, Unicode form, leading zeros, invisible characters and the style of quotes and dashes are ignored.
     """
-    characters = (
-        character
-        for character in str(value).translate(PLAIN_PUNCTUATION)
-        if character.isspace() or unicodedata.category(character) not in ("Cc", "Cf")
-    )
-    return _fold_label("".join(characters))
+    text = str(value).translate(PLAIN_PUNCTUATION)
+    characters = (entry for entry in text if entry.isspace() or unicodedata.category(entry) not in ("Cc", "Cf"))
+    return _fold_label(text if text.isprintable() else "".join(characters))
 
 
 def _fold_label(text: str) -> str:

@@ -27,8 +27,8 @@ MAX_OFFSET = 8.0
 
 # Each is NaN unless it is known for every evaluation of the entry. An entry with `output_tokens` states its cost in
 # tokens, and its `cost` follows from those. Any other entry can have `net_cost`, the cost less the list price of the
-# input. An offset is the prediction for the queries minus that for their centroid: in logits for quality, and as a
-# logarithm for the cost of the answer.
+# input, or without that price `input_tokens`. An offset is the prediction for the queries minus that for their
+# centroid: in logits for quality, and as a logarithm for the cost of the answer.
 TOKEN_FIELDS = ("input_tokens", "cached_tokens", "output_tokens")
 OPTIONAL_SUM_FIELDS = ("net_cost", "quality_offset", "cost_offset", *TOKEN_FIELDS)
 # Of the evaluations of an entry with a `task`, `task_count` have that tag. The two offsets are what the table in force

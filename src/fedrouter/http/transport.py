@@ -241,6 +241,15 @@ class CoordinatorConnection:
         self._silence_seconds = self._backoff_end_time = self._next_return_time = 0.0
         self._mutex, self._request_count, self._is_closed = threading.Lock(), 0, False
 
+    @contextmanager
+    def use_retry_time(self, retry_seconds: float) -> Iterator[Self]:
+        """Give the requests in the block this default for `retry_seconds`."""
+        old_seconds, self._retry_seconds = self._retry_seconds, retry_seconds
+        try:
+            yield self
+        finally:
+            self._retry_seconds = old_seconds
+
     def list_urls(self) -> list[str]:
         """Return the credential's URLs, with those that the operators have added and without those removed."""
         urls = list(dict.fromkeys(map(parse_coordinator_url, self.credentials.coordinator_urls)))

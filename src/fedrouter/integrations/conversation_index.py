@@ -54,16 +54,17 @@ class ConversationIndex:
 
     def record_turn(self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0) -> None:
         """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
-        uptime, now, logged_turns, other_turns = time.monotonic(), time.time(), [], []
+        uptime, model_bits = time.monotonic(), self._hashes_by_model[model] << 32
+        logged_turns, other_turns = [], []
         for key, token_count in token_counts.items():
             token_count = min(token_count, _HALF_WORD_MASK)
             if tag:
                 self._entries.set_value(key ^ _TAG_KEY_MASK, tag, uptime)
-            self._entries.set_value(key, self._hashes_by_model[model] << 32 | token_count, uptime)
+            self._entries.set_value(key, model_bits | token_count, uptime)
             if key in id_keys:
-                logged_turns.append(Turn(_to_signed(key), model, token_count, tag, now, int(now) + RETENTION_SECONDS))
+                logged_turns.append(self._create_turn(key, model, token_count, tag, RETENTION_SECONDS))
             elif self._store.is_shared:
-                other_turns.append(Turn(_to_signed(key), model, token_count, tag, now, int(now) + _PROMPT_KEY_SECONDS))
+                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS))
         if logged_turns or other_turns:
             self._usage.append_turns(logged_turns, other_turns)
 
@@ -85,7 +86,7 @@ class ConversationIndex:
         for key in keys:
             turn = self._find_local_turn(key)
             if (stored := stored_turns.get(_to_signed(key))) and stored.model in self._hashes_by_model:
-                age_seconds = time.time() - stored.time
+                age_seconds = self._usage.get_time() - stored.time
                 if turn is None or age_seconds < turn.age_seconds:
                     return PreviousTurn(stored.model, stored.token_count, age_seconds, stored.tag)
             if turn is not None:
@@ -102,6 +103,10 @@ class ConversationIndex:
     def close(self) -> None:
         self._lookup.close()
         self._entries.close()
+
+    def _create_turn(self, key: int, model: str, token_count: int, tag: int, retention_seconds: int) -> Turn:
+        now = self._usage.get_time()
+        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds)
 
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
         if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):

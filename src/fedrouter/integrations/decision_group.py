@@ -50,8 +50,8 @@ async def decide_group(node: Router, circuits: Circuits, usage: UsageRecorder, g
                     decisions.append(outcome)
             except Exception as error:
                 future.set_exception(error)
+    usage.start_logging()
     if decisions:
-        usage.start_logging()
         await node.flush_decisions_async(decisions)
         await usage.wait_until_logged()
 

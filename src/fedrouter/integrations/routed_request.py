@@ -30,7 +30,7 @@ from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
-from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.costs import Tariff, compute_usage, estimate_usage
 from fedrouter.integrations.usage.leases import Reservation
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError
 from fedrouter.policy.decision import Decision, apply_defaults, find_models_beyond_limit
@@ -189,9 +189,7 @@ class RoutedRequest(ModelChoice):
             self.query.embedding is not None, endpoint.provider, self._options.task,
         )  # fmt: skip
         failed_models[model], tariff = False, self._pool.tariffs.get(model)
-        estimate = self._create_record(report, Answer(self._api), tariff)
-        if estimate.cost < (expected_cost := profile.answer_count * report.expected_cost):
-            estimate = replace(estimate, cost=expected_cost)
+        estimate = self._create_record(report, None, tariff)
         reservation, self._reservation = self._reservation, None
         owner.usage.start_call(estimate, reservation, self._compute_reservation(model) if reservation else 0.0)
         self._attempt = report, probed_scopes, estimate, tariff, endpoint
@@ -275,7 +273,9 @@ class RoutedRequest(ModelChoice):
     async def _record_embedding(self, provider: str) -> None:
         """A hosted embedder receives the text before there is a decision."""
         record = create_free_record("embedding", "", provider, self._options.client or "", self._options.matter or "")
-        self._owner.usage.append_record(replace(record, **self.caller._asdict()))
+        self._owner.usage.append_record(
+            replace(record, time=int(self._owner.usage.get_time()), **self.caller._asdict())
+        )
         await self._owner.usage.wait_until_logged()
 
     def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:
@@ -339,18 +339,26 @@ class RoutedRequest(ModelChoice):
             prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, 0)
         return prompt_tokens + answer_tokens
 
-    def _create_record(self, decision: DecisionReport, answer: Answer, tariff: Tariff | None) -> UsageRecord:
-        client, matter = self._options.client or "", self._options.matter or ""
-        has_other_model = answer.usage.model is not None or answer.usage.iterations
-        other_tariffs = self._owner.get_tariffs_by_provider_name() if has_other_model else {}
-        if "web_search_options" in self.profile.features:
-            answer.usage.expect_web_search()
-        usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
+    def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
+        """Without `answer`, it is the call's estimate."""
+        client, matter, profile = self._options.client or "", self._options.matter or "", self.profile
+        has_search = "web_search_options" in profile.features
+        if answer is None:
+            usage = estimate_usage(
+                tariff, decision.input_tokens, profile.answer_count * decision.expected_cost, has_search
+            )
+        else:
+            has_other_model = answer.usage.model is not None or answer.usage.iterations
+            other_tariffs = self._owner.get_tariffs_by_provider_name() if has_other_model else {}
+            if has_search:
+                answer.usage.expect_web_search()
+            usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
+        now = int(self._owner.usage.get_time())
         record = UsageRecord(
-            decision.decision_id.partition(".")[0], int(time.time()), decision.model, client, matter, *usage,
+            decision.decision_id.partition(".")[0], now, decision.model, client, matter, *usage,
             "answer", *self.caller, decision.provider or "", decision.expected_cost, decision.expected_quality,
         )  # fmt: skip
-        if self.profile.answer_count > 1:
+        if profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.
             record = replace(record, decision_id=f"{record.decision_id}-all")
         return record

@@ -77,7 +77,7 @@ class HoldoutRequest(RoutedRequest):
             return [Preference((self._baseline_model,), (), DecisionReason.HOLDOUT), *preferences]
         return preferences
 
-    def _create_record(self, decision: DecisionReport, answer: Answer, tariff: Tariff | None) -> UsageRecord:
+    def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
         record = super()._create_record(decision, answer, tariff)
         if not self.conversation_tag:
             return record
@@ -128,12 +128,12 @@ class ShadowRequest(RoutedRequest):
                 continue
         return None
 
-    def _create_record(self, decision: DecisionReport, answer: Answer, tariff: Tariff | None) -> UsageRecord:
+    def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
         record, routed = super()._create_record(decision, answer, tariff), self._routed
         assert routed is not None
         cost = record.cost if routed.model == record.model else self.profile.answer_count * routed.expected_cost
         if routed.model != record.model and (routed_tariff := self._owner.tariffs.get(routed.model)) is not None:
-            tokens = answer.usage.count_tokens(record.input_tokens, record.output_tokens)
+            tokens = (answer or Answer(self._api)).usage.count_tokens(record.input_tokens, record.output_tokens)
             cost = compute_call_cost(
                 tokens if self._keeps_cache else replace(tokens, cached_tokens=0), routed_tariff.prices
             ).amount

@@ -1,8 +1,7 @@
 """New versions of a table without new evaluations: republishing, retirement, price changes and added models."""
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import replace
-from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -24,14 +23,6 @@ from fedrouter.policy.table.pricing import complete_input_costs
 
 # The lengths of a prompt, and of an answer relative to it, if no model's costs show them.
 _DEFAULT_INPUT_TOKENS, _DEFAULT_OUTPUT_RATIO = 2000.0, 1 / 3
-
-
-class PriceCorrection(NamedTuple):
-    """From `time_ms` on, uploaded costs were paid at `min_ratio` to `max_ratio` times the price that clients knew."""
-
-    time_ms: int
-    min_ratio: float
-    max_ratio: float
 
 
 def select_models(source: TableData, models: Sequence[ModelSpec]) -> TableArrays:
@@ -153,80 +144,13 @@ def _compute_list_costs(table: TableData, model: ModelSpec) -> tuple[float, NDAr
     return has_split * input_price / TOKENS_PER_PRICE_UNIT, np.minimum(costs, MAX_MAGNITUDE, dtype=np.float64)
 
 
-def estimate_cost_scale(
-    source: TableData,
-    earlier: TableData,
-    name: str,
-    corrections: Mapping[str, PriceCorrection],
-    applied_corrections: Mapping[str, PriceCorrection],
-) -> float:
-    """Return the scale that removes a late price from the costs of the model `name`, so that it can be applied to them.
-
-    An unknown share of the uploaded costs is at the new price. So the model's level comes from `earlier`, a table from
-    before the change, as far as the price can explain the difference. Both tables must have a level for it.
-    `source` was already scaled for `applied_corrections`, without knowledge of `corrections`.
-    """
-    levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
-    # That scaling may have been too large or too small.
-    applied = {
-        model: entry._replace(min_ratio=entry.min_ratio / entry.max_ratio, max_ratio=entry.max_ratio / entry.min_ratio)
-        for model, entry in applied_corrections.items()
-    }
-    bounds = {**applied, **corrections}
-    ratio = levels[name] / old_levels[name] if name in corrections else _estimate_growth(source, earlier, applied)
-    learned_ratio = ratio / _estimate_growth(source, earlier, bounds)
-    return 1 / min(max(learned_ratio, bounds[name].min_ratio), bounds[name].max_ratio)
-
-
-def _estimate_growth(source: TableData, earlier: TableData, corrections: Mapping[str, PriceCorrection]) -> float:
-    """Return the factor by which longer or shorter requests have changed all costs since `earlier`.
-
-    Each model confines it to an interval, which is one value unless the model has a correction. Any value between the
-    two middle bounds is nearest to all intervals, and the length of the prompts selects one.
-    """
-    levels, old_levels = get_cost_levels(source), get_cost_levels(earlier)
-    names, version = levels.keys() & old_levels.keys(), earlier.header.version
-    changes = [entry for entry in source.header.model_changes if not 0 < entry.detected_version <= version]
-    changed_names = {entry.model for entry in changes if entry.metric == "cost"}
-    # A change that only some of the other models have is theirs, such as a price that nobody has entered yet.
-    if names - corrections.keys() - changed_names:
-        names -= changed_names - corrections.keys()
-    bounds = [
-        levels[name] / old_levels[name] / ratio
-        for name in names
-        for ratio in ((corrections[name].min_ratio, corrections[name].max_ratio) if name in corrections else (1, 1))
-    ]
-    interval, arrays = np.sort(bounds)[len(names) - 1 : len(names) + 1], earlier.arrays
-    growth = 1.0
-    if all(entry.has_measured_lengths() and entry.typical_input_tokens[-1] for entry in (source.arrays, arrays)):
-        # Answers have either kept their length or followed the prompts. A bound means that all rows have one price.
-        prompt_growth = source.arrays.typical_input_tokens[-1] / arrays.typical_input_tokens[-1]
-        answer_share = arrays.costs[-1].sum() / arrays.compute_typical_costs()[-1].sum()
-        candidates = answer_share + (1 - answer_share) * prompt_growth, prompt_growth
-        growth = min(candidates, key=lambda candidate: np.abs(np.log(interval / candidate)).min())
-    return float(np.clip(growth, *interval))
-
-
-def scale_costs(source: TableData, name: str, scale: float) -> TableData:
-    """Return `source` with the typical costs of the model `name` multiplied by `scale`."""
-    arrays, index = source.arrays, [entry.name for entry in source.header.models].index(name)
-    model, totals = source.header.models[index], arrays.compute_typical_costs().astype(np.float64)
-    costs, token_costs = arrays.costs.copy(), arrays.input_token_costs.copy()
+def scale_costs(source: TableData, scales: Sequence[float]) -> TableData:
+    """Return `source` with each model's typical costs multiplied by its entry of `scales`."""
+    arrays, scaled_costs = source.arrays, source.arrays.input_token_costs * scales
     # A cost per token that is the list price does not come from the uploads.
-    list_cost = (model.input_price or np.inf) / TOKENS_PER_PRICE_UNIT
-    if not np.isclose(token_costs[index] / list_cost, 1, rtol=0.01):
-        token_costs[index] = min(scale * token_costs[index], list_cost)
-    costs[:, index] = np.clip(
-        scale * totals[:, index] - arrays.typical_input_tokens * token_costs[index], 0, MAX_MAGNITUDE
-    )
+    list_costs = np.array([model.input_price or np.inf for model in source.header.models]) / TOKENS_PER_PRICE_UNIT
+    is_kept = np.isclose(arrays.input_token_costs / list_costs, 1, rtol=0.01) | np.equal(scales, 1)
+    token_costs = np.where(is_kept, arrays.input_token_costs, np.minimum(scaled_costs, list_costs))
+    costs = arrays.costs * scales + np.outer(arrays.typical_input_tokens, scaled_costs - token_costs)
+    costs, token_costs = (np.clip(values, 0, MAX_MAGNITUDE).astype(np.float32) for values in (costs, token_costs))
     return TableData(source.header, replace(arrays, costs=costs, input_token_costs=token_costs))
-
-
-def get_cost_levels(table: TableData | None) -> dict[str, float]:
-    """Return the cost of a typical query at the registered price, for each model that has evidence and a cost."""
-    if table is None:
-        return {}
-    entries = zip(
-        table.header.models, table.arrays.compute_typical_costs()[-1], table.arrays.sample_counts[-1], strict=True
-    )
-    return {model.name: float(cost) for model, cost, sample_count in entries if cost and sample_count}

@@ -27,14 +27,15 @@ from fedrouter.router.context import MAX_CONTEXT_SIZE, pack_context, set_token_c
 from fedrouter.router.exploration import ExplorationSchedule
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEncoder
 from fedrouter.router.feedback.files import has_recent_feedback
-from fedrouter.router.feedback.keys import KeyWriter, choose_key
-from fedrouter.router.messages import TableInfo
+from fedrouter.router.feedback.keys import KeyProvider
+from fedrouter.router.messages import PREPARED_VERSION_HEADER, TableInfo
 from fedrouter.router.options import SharedOptions
 from fedrouter.router.queries import Outcome, Query
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import (
     AUDIT_FAILURE_COUNT,
+    PREPARED_VERSION,
     REFUSAL_END_NS,
     REQUESTED_VERSION,
     assign_model_counters,
@@ -66,7 +67,7 @@ _logger = logging.getLogger(__name__)
 
 
 class _Controls(NamedTuple):
-    """What the node's files say. `outdated_table` is the table in force if its blend has changed."""
+    """What the node's files say. `outdated_table` is the table in force if its blend or its key has changed."""
 
     blocked_models: frozenset[str]
     has_feedback: bool
@@ -94,8 +95,7 @@ class DecisionEngine:
         self.embedder: Embedder | None = None
         self.excluded_models: frozenset[str] = frozenset()
         self.table_event = threading.Event()  # Set once a table is loaded.
-        self._key = choose_key(settings)
-        self._key_writer = KeyWriter(settings.data_directory, self._key)
+        self._key_provider = KeyProvider(settings)
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
         self._load_retry_time = self._feedback_time = 0.0
@@ -152,11 +152,19 @@ class DecisionEngine:
 
     def check_version(self, table: RoutingTable, options: SharedOptions) -> None:
         """Call this before any other check against the table, whose error would end the call of a failover client."""
-        if (version := options.min_table_version or 0) > int(self._counters[REQUESTED_VERSION]):
-            self._counters[REQUESTED_VERSION] = min(version, table.version + 1)
-        if table.version < version:
+        if table.version < (version := options.min_table_version or 0):
+            self.request_version(table.version + 1)
             message = f"table_version={table.version} is below min_table_version={version}"
             raise RetryLaterError(message, "table_too_old")
+
+    def request_version(self, version: int) -> None:
+        """Ask the follower to activate `version` as soon as it is prepared."""
+        self._counters[REQUESTED_VERSION] = max(version, self._counters[REQUESTED_VERSION])
+
+    def get_reply_headers(self, table_version: int) -> bytes:
+        """Return the header line that announces a later table than that of a reply, or nothing."""
+        version = self._counters.data[PREPARED_VERSION]
+        return b"%b: %d\r\n" % (PREPARED_VERSION_HEADER, version) if version > table_version else b""
 
     def check_vector_options(self, options: SharedOptions) -> None:
         """Call this for a request with vectors that the caller has computed."""
@@ -281,7 +289,7 @@ class DecisionEngine:
 
     def close(self) -> None:
         self.audit_writer.close()
-        self._key_writer.close()
+        self._key_provider.close()
         self._watcher.close()
 
     def _write_query(self, table: RoutingTable, query: Query, row: int) -> None:
@@ -326,11 +334,9 @@ class DecisionEngine:
     def _read_controls(self) -> _Controls:
         """This runs in the watcher's thread."""
         table = self._table
-        return _Controls(
-            self._block_list.read_models(),
-            has_recent_feedback(self._settings.data_directory),
-            table if table is not None and self._loader.has_new_blend(table.version) else None,
-        )
+        if table is not None and not (self._loader.has_new_blend(table.version) or self._key_provider.has_new_key()):
+            table = None
+        return _Controls(self._block_list.read_models(), has_recent_feedback(self._settings.data_directory), table)
 
     def _apply_controls(self, snapshot: Snapshot[_Controls]) -> None:
         if isinstance(controls := snapshot.value, Exception):
@@ -359,8 +365,8 @@ class DecisionEngine:
 
     def _switch_table(self, table: RoutingTable) -> RoutingTable:
         self.embedder = self._loader.embedders.get_embedder(table.header)
-        self.token_encoder = TokenEncoder(self._key, self.audit_writer.stream_id, table)
-        self._parameters_by_key, self._counters[REQUESTED_VERSION] = {}, 0
+        self.token_encoder = TokenEncoder(self._key_provider.provide_key(), self.audit_writer.stream_id, table)
+        self._parameters_by_key = {}
         self._node_mask = table.get_allowed_mask(self._settings.allowed_models)
         self._retired_mask = self._state.get_retired_mask(table.version)
         self._node_mask &= ~(table.get_allowed_mask(self._blocked_models) | self._retired_mask)

@@ -1,4 +1,4 @@
-"""JSON messages of a routing node, besides decisions."""
+"""The headers and JSON messages of a routing node, besides decisions."""
 
 import hmac
 from typing import Annotated, TypedDict
@@ -13,6 +13,16 @@ from fedrouter.formats.pricing import CostSource
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
+
+# In a reply, the table version that the node has prepared. In a request, that which all of a client's nodes have.
+PREPARED_VERSION_HEADER = b"fedrouter-prepared-version"
+_MAX_VERSION_DIGIT_COUNT = 18
+
+
+def parse_prepared_version(headers: dict[bytes, bytes]) -> int:
+    """Return 0 for a missing or invalid header, which only affects the time of a switch of tables."""
+    value = headers.get(PREPARED_VERSION_HEADER, b"")
+    return int(value) if value.isdigit() and len(value) <= _MAX_VERSION_DIGIT_COUNT else 0
 
 
 class TableInfo(msgspec.Struct, frozen=True):
@@ -82,9 +92,13 @@ class ErasureDelivery(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 
 class ErasureReceipt(msgspec.Struct, frozen=True):
-    """Reply to `POST /v1/erasures`: the entries are durable, and the node still lacks those of `missing_ids`."""
+    """Reply to `POST /v1/erasures`: the entries are durable, and the node still lacks those of `missing_ids`.
+
+    The client needs `feedback_keys` to read a copy of the node's feedback.
+    """
 
     missing_ids: list[str]
+    feedback_keys: list[bytes] = []
 
 
 def sign_erasures(erasure_ids: list[str], public_key: str) -> str:

@@ -24,6 +24,10 @@ from tests.faults.history import HistoryWriter
 MATTERS = tuple(f"matter-{index:03}-label" for index in range(60))
 # These are never erased, and get half of the requests.
 KEPT_MATTERS = MATTERS[-10:]
+# This user's key is replaced again and again. The file, beside the history, lists its keys so far.
+ROTATING_USER, ROTATED_KEYS_FILE_NAME = "rotating", "rotated-keys.json"
+# This client may use only the provider of the first stable model.
+RESTRICTED_CLIENT = "restricted-client"
 MIN_PROMPT_SIZE = 6000
 _TIMEOUT_SECONDS = 120
 _CALLS_PER_SESSION = 1.8
@@ -35,10 +39,14 @@ class Key(msgspec.Struct):
     user: str
     team: str
     key: str
+    key_id: str
 
 
 class LoadSettings(msgspec.Struct, kw_only=True):
-    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent."""
+    """The rates are those of one process. `limited_keys` are used in order, each until its budget is spent.
+
+    `restricted_key` may use only the last stable model.
+    """
 
     history_directory: str
     seed: int
@@ -50,6 +58,7 @@ class LoadSettings(msgspec.Struct, kw_only=True):
     keys: list[Key]
     limited_keys: list[Key]
     revocable_keys: list[Key]
+    restricted_key: Key
     requests_per_second: float
     stream_seconds: float
     max_prompt_size: int
@@ -66,12 +75,12 @@ class Callers:
     async def run_sessions(self, stop_event):
         due_time = time.monotonic()
         sessions = self._run_chat, self._run_conversation, self._run_tool_exchange, self._spend_budget
-        sessions += self._probe_block, self._probe_key
+        sessions += self._probe_block, self._probe_key, self._probe_rotated_key, self._probe_restriction
         async with asyncio.TaskGroup() as tasks:
             while not stop_event.is_set():
                 due_time += self._rng.expovariate(self._settings.requests_per_second / _CALLS_PER_SESSION)
                 await asyncio.sleep(due_time - time.monotonic())
-                tasks.create_task(self._rng.choices(sessions, (25, 15, 20, 16, 12, 12))[0]())
+                tasks.create_task(self._rng.choices(sessions, (25, 15, 20, 16, 12, 12, 8, 6))[0]())
                 tasks.create_task(self._route_query())
 
     def _draw_labels(self):
@@ -102,6 +111,19 @@ class Callers:
     async def _probe_key(self):
         keys = self._settings.revocable_keys
         await self._run_chat(self._rng.choice(self._rng.choice((keys[:5], keys[:15], keys))))
+
+    async def _probe_rotated_key(self):
+        path = Path(self._settings.history_directory).with_name(ROTATED_KEYS_FILE_NAME)
+        keys = msgspec.json.decode(path.read_bytes(), type=list[Key])
+        await self._run_chat(self._rng.choice(self._rng.choice((keys[-1:], keys[-2:], keys))))
+
+    async def _probe_restriction(self):
+        key, labels, models = self._settings.restricted_key, self._draw_labels(), self._settings.stable_models[-1:]
+        if self._rng.random() < 0.5:
+            key, models = self._rng.choice(self._settings.keys), self._settings.stable_models[:1]
+            labels["client"] = RESTRICTED_CLIENT
+        messages = [{"role": "user", "content": self._draw_prompt()}]
+        await self._send_turn(key, labels, messages, permitted_models=tuple(models))
 
     async def _run_conversation(self):
         await self._run_turns("follow_up", 2)
@@ -143,6 +165,7 @@ class Callers:
             call, decision = await self._send_call(
                 gateway, "/v1/chat/completions", headers, body, request_id=request_id, kind=kind, user=key.user,
                 team=key.team, is_stream=is_stream, prompt_size=len(sent_messages[0]["content"]), **labels, **fields,
+                key_id=key.key_id * (key.user == ROTATING_USER),
             )  # fmt: skip
             if call.status:
                 break

@@ -7,6 +7,7 @@ import argparse
 import contextlib
 import itertools
 import json
+import os
 import subprocess
 import sys
 import threading
@@ -18,7 +19,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
-from fedrouter.cluster.info import ClusterSettings
+from fedrouter.cluster.info import ClusterSettings, load_cluster_info
 from fedrouter.cluster.launcher import start_cluster, stop_cluster
 from fedrouter.cluster.layout import FEDROUTER_COMMAND, create_layout
 from fedrouter.coordinator.admin_client import AdminClient
@@ -26,18 +27,22 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.files import create_private_directory
 from fedrouter.simulation.model_server import create_embedder_settings
 from fedrouter.simulation.world import create_world
-from tests.faults.firm.callers import MIN_PROMPT_SIZE, Key, LoadSettings
+from tests.faults.file_systems import mount_data_directories
+from tests.faults.firm.callers import MIN_PROMPT_SIZE, RESTRICTED_CLIENT, Key, LoadSettings
 from tests.faults.firm.checker import print_report
 from tests.faults.firm.faults import FirmFaultInjector, FirmProcessControl, get_floor_directory, record_disk_stalls
-from tests.faults.firm.final_state import read_final_state
+from tests.faults.firm.final_state import read_final_state, read_grade_rows
 from tests.faults.firm.history import JUDGE_MODEL, FirmSetup
 from tests.faults.firm.operations import Operations
 from tests.faults.firm.provider import OUTPUT_TOKENS, PRICES, compute_cost
 from tests.faults.firm.store_proxy import StoreProxy
 from tests.faults.history import HistoryWriter
+from tests.faults.processes import create_trigger_environment
 from tests.support.gateway import format_toml
 
 FULL_LOAD = {"requests_per_second": 300.0, "stream_seconds": 7.5, "workers": 4, "caller_processes": 3}
+# 40 days pass the turn of a month, and the retention of audit and usage records.
+_CLOCK_OFFSETS_SECONDS = [*(days * 86400 for days in (-40, 40, -2, 2)), -30, 30]
 _MODEL_COUNT, _STABLE_MODEL_COUNT, _LOG_ROW_COUNT, _WORLD_FIRM_COUNT = 5, 3, 1000, 2
 _LIMITED_USERS = [f"limited-{index}" for index in range(150)]
 # Its budget is spent during the third key's.
@@ -80,6 +85,8 @@ def write_gateway_config(path, models, embedder, provider_url, budgets, argument
             "sample_rate": min(1, 30 / arguments.requests_per_second),
         },
     }
+    settings["upstreams"][models[0]]["provider"] = "in-house"
+    settings["clients"] = {RESTRICTED_CLIENT: {"allowed_providers": ["in-house"]}}
     path.write_text(format_toml(settings))
 
 
@@ -98,7 +105,7 @@ def add_keys(operations, users, team, *options):
     rows = operations.run_command(
         "gateway", "key", "add", *(f"--user={user}" for user in users), "--team", team, *options
     )
-    return msgspec.convert(rows, list[Key])
+    return msgspec.convert(rows if len(users) > 1 else [rows], list[Key])
 
 
 def create_load_settings(cluster, operations, budgets, arguments):
@@ -107,6 +114,7 @@ def create_load_settings(cluster, operations, budgets, arguments):
         [entry.partition("=")[0] for entry in cluster.settings.models],
     )
     limited_keys = add_keys(operations, _LIMITED_USERS[:_LIMITED_TEAM_SIZE], _LIMITED_TEAM, budget_option)
+    restriction = f"--allowed-models={models[_STABLE_MODEL_COUNT - 1]}"
     return LoadSettings(
         history_directory=str(operations.directory / "history"), seed=arguments.seed, gateways=cluster.gateways,
         routers=cluster.routers, dimension=cluster.settings.dimension, stable_models=models[:_STABLE_MODEL_COUNT],
@@ -114,16 +122,18 @@ def create_load_settings(cluster, operations, budgets, arguments):
         keys=add_keys(operations, [f"user-{index}" for index in range(20)], "litigation"),
         limited_keys=limited_keys + add_keys(operations, _LIMITED_USERS[_LIMITED_TEAM_SIZE:], "tax", budget_option),
         revocable_keys=add_keys(operations, [f"revocable-{index}" for index in range(50)], "litigation"),
+        restricted_key=add_keys(operations, ["restricted"], "litigation", restriction)[0],
         requests_per_second=arguments.requests_per_second / arguments.caller_processes,
         stream_seconds=arguments.stream_seconds, max_prompt_size=arguments.max_prompt_size,
     )  # fmt: skip
 
 
 def run_workload(cluster, operations, proxies, budgets, arguments):
-    injector = FirmFaultInjector(cluster, operations, arguments.seed, proxies)
+    injector = FirmFaultInjector(cluster, operations, arguments.seed, proxies, arguments.clock_offsets)
     operations.run_round()
     settings = create_load_settings(cluster, operations, budgets, arguments)
     (settings_path := operations.directory / "load.json").write_bytes(msgspec.json.encode(settings))
+    operations.rotate_gateway_key()
     injector.wait_until_recovered(list(proxies))
     faults = [fault.split(":") for fault in arguments.only]
     with contextlib.ExitStack() as stack:
@@ -135,12 +145,17 @@ def run_workload(cluster, operations, proxies, budgets, arguments):
                 time.sleep(arguments.gap_seconds)
                 injector.inject_fault(role, kind)
             time.sleep(arguments.gap_seconds)
-    operations.run_round()
+    # The judge may still add a row.
+    min_row_count = _LOG_ROW_COUNT + len(read_grade_rows(cluster.store_url))
+    if (statistics := operations.run_round()["statistics"])["row_count"] < min_row_count:
+        operations.record_anomaly(f"the last upload has statistics={statistics}, expected {min_row_count} rows")
+    operations.wait_for_latest_table([*cluster.routers, *cluster.gateways])
     operations.writer.record_event(read_final_state(cluster, operations))
 
 
 def run_campaign(arguments):
     directory = create_private_directory(arguments.directory.resolve())
+    os.environ.update(create_trigger_environment(directory / "triggers"), FEDROUTER_TEST_CLOCKS_ONLY="1")
     writer, world = HistoryWriter(directory / "history" / "campaign"), create_world(firm_count=_WORLD_FIRM_COUNT)
     # A limited key lasts about 5 s, so that budgets run out during every kind of fault.
     key_budget = 0.4 * arguments.requests_per_second * compute_cost(MIN_PROMPT_SIZE / 4)
@@ -153,6 +168,7 @@ def run_campaign(arguments):
     with (
         run_process(*FEDROUTER_COMMAND, *simulation_command) as simulation,
         run_process(sys.executable, "-m", "tests.faults.firm.provider", directory / "history" / "provider") as provider,
+        contextlib.ExitStack() as mounts,
     ):
         embedder = create_embedder_settings(world, simulation["base_url"])
         write_gateway_config(config_path, models, embedder, provider["base_url"], budgets, arguments)
@@ -165,6 +181,8 @@ def run_campaign(arguments):
             gateway_config=str(config_path),
         )  # fmt: skip
         proxies = create_cluster(directory / "cluster", settings, arguments.seed)
+        if arguments.file_systems:
+            mount_data_directories(load_cluster_info(directory / "cluster"), mounts)
         try:
             cluster = start_cluster(directory / "cluster")
             with AdminClient(load_credentials(cluster.admin_credentials)) as admin:
@@ -190,6 +208,10 @@ def main():
     parser.add_argument("--gap-seconds", type=float, default=4, help="from a recovery to the next fault")
     parser.add_argument("--max-erasures", type=int, default=50, help="matters that are erased one after another")
     parser.add_argument("--replicated", action="store_true")
+    parser.add_argument("--file-systems", action="store_true", help="real power losses and full disks; needs root")
+    parser.add_argument(
+        "--clock-offsets", type=int, nargs="+", default=_CLOCK_OFFSETS_SECONDS, help="in seconds, taken in turn"
+    )
     parser.add_argument("--list-prices", action="store_true", help="otherwise only gateway.toml states the prices")
     parser.add_argument("--firm-budget", type=float, default=1e9, help="in USD; a call costs about 4")
     parser.add_argument("--requests-per-second", type=float, default=30, help="to both gateways together")

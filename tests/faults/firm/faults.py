@@ -1,6 +1,7 @@
 """Faults on a firm's gateways, routing node and store, each also during an outage of the coordinator."""
 
 import contextlib
+import itertools
 import os
 import shutil
 import time
@@ -8,7 +9,7 @@ from pathlib import Path
 
 from fedrouter.cluster.info import load_cluster_info
 from fedrouter.cluster.launcher import start_store
-from fedrouter.cluster.layout import FIRM_PREFIX, get_store_directory
+from fedrouter.cluster.layout import FIRM_PREFIX, get_coordinator_directory, get_store_directory
 from fedrouter.cluster.processes import is_alive
 from fedrouter.cluster.store.configuration import load_node_configuration
 from fedrouter.cluster.store.postmaster import find_server_processes
@@ -16,17 +17,18 @@ from fedrouter.cluster.store.status import open_status_reader
 from fedrouter.firm_store import controls
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.integrations.shared_memory import find_volatile_path
+from tests.faults.file_systems import cut_power
 from tests.faults.firm.history import STORE_ROLE, DiskStall, Restart
 from tests.faults.firm.operations import RECOVERY_TIMEOUT_SECONDS
 from tests.faults.firm.service_checks import MAX_LOST_AUDIT_SECONDS
 from tests.faults.history import StoreRestore
 from tests.faults.injector import FaultInjector
-from tests.faults.processes import ProcessControl, erase_third_floors, is_ready
+from tests.faults.processes import ProcessControl, erase_third_floors, is_ready, step_clocks
 from tests.faults.recording_proxy import LinkFault
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 
 NODE_FAULT_KINDS = ("kill", "kill_child", "pause", "partition", "lost_replies", "reboot", "old_disk", "empty_disk")
-NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_without_commands")
+NODE_FAULT_KINDS += ("partitioned_kill", "partitioned_disk_loss", "disk_loss_without_commands", "clock_step")
 # Appended to a fault's kind.
 OUTAGE_SUFFIX = "+outage"
 _COORDINATOR_NAME = "coordinator-0"
@@ -73,16 +75,22 @@ class FirmProcessControl(ProcessControl):
 class FirmFaultInjector(FaultInjector):
     """`proxies` maps a node's name to its StoreProxy. A fault on the store hits its primary's whole machine."""
 
-    def __init__(self, cluster, operations, seed, proxies):
+    def __init__(self, cluster, operations, seed, proxies, clock_offsets_seconds):
         super().__init__(cluster, operations, seed, contextlib.nullcontext(), has_packet_filter=False)
         self.control, self._proxies = FirmProcessControl(cluster.directory), proxies
+        self._clock_offsets_seconds = itertools.cycle(clock_offsets_seconds)
         self._has_outage, self._outage_stack = False, contextlib.ExitStack()
 
     def list_faults(self):
         faults = [(role, kind) for role in ("gateway", "gateway", "router") for kind in NODE_FAULT_KINDS]
         store_kinds = ("kill", "pause", *(("old_disk", "empty_disk") if self.cluster.settings.replicated else ()))
         faults += [(STORE_ROLE, kind) for kind in store_kinds * 2]
-        return [(role, kind + self.rng.choice(("", "", OUTAGE_SUFFIX))) for role, kind in faults]
+        if self.list_file_systems(self._proxies):
+            roles = "gateway", "gateway", "router", STORE_ROLE
+            faults += [(role, kind) for role in roles for kind in ("power_loss", "full_disk")]
+            faults += [("gateway", "full_disk_kill"), (STORE_ROLE, "power_loss_all")]
+        faults = [(role, kind + self.rng.choice(("", "", OUTAGE_SUFFIX))) for role, kind in faults]
+        return [*faults, ("gateway", "rotate_token"), ("router", "rotate_token"), ("coordinator", "rotate_key")]
 
     def choose_names(self, role):
         if role != STORE_ROLE:
@@ -142,6 +150,65 @@ class FirmFaultInjector(FaultInjector):
         self.workload.writer.record_event(Restart(node=names[0], is_disk_lost=bool(change_disks), **times))
         for name in names:
             self.control.start(name)
+
+    def inject_power_loss(self, names, seconds):
+        directories, kill_time = self.list_file_systems(names), time.monotonic()
+        assert directories, "a power loss needs --file-systems"
+        self.control.kill(*names)
+        node_names = [name for name in names if name in self._proxies]
+        for directory in directories:
+            cut_power(directory)
+        for name in node_names:
+            self.control.clear_memory(name)
+        time.sleep(seconds)
+        times = {"start_time": kill_time, "end_time": time.monotonic()}
+        for name in node_names:
+            self.workload.writer.record_event(Restart(node=name, is_disk_lost=False, **times))
+        for name in names:
+            self.control.start(name)
+
+    def inject_power_loss_all(self, names, seconds):
+        """All machines of the firm lose their power at once."""
+        store_names = [info.name for info in self.cluster.get_processes("firm-postgres", "firm-etcd")]
+        with contextlib.ExitStack() as stack:
+            for name in self._proxies:
+                stack.enter_context(self.record_fault(self.control.get_info(name).role, "power_loss", [name]))
+            self.inject_power_loss([*store_names, *self._proxies], seconds)
+
+    def inject_full_disk(self, names, seconds):
+        """A single server stops when it cannot write its WAL, and its service manager would start it again."""
+        assert self.list_file_systems(names), "a full disk needs --file-systems"
+        with self.fill_disks(names):
+            time.sleep(seconds + 8)
+        for name in names if names[0] not in self._proxies else ():
+            self.control.start(name)
+
+    def inject_full_disk_kill(self, names, seconds):
+        with self.fill_disks(names):
+            time.sleep(seconds + 2)
+            self.inject_kill(names, 0)
+            time.sleep(10)
+
+    def inject_clock_step(self, names, seconds):
+        offset_seconds = next(self._clock_offsets_seconds)
+        print(f"  offset_seconds={offset_seconds}", flush=True)
+        with step_clocks(names, offset_seconds):
+            time.sleep(seconds + 10)
+
+    def inject_rotate_token(self, names, seconds):
+        """The running node and the firm's client must take up their new credentials."""
+        nodes = [node for node in (*self.cluster.routers, *self.cluster.gateways) if node.name == names[0]]
+        for path in (nodes[0].credentials, self.workload.directory / "firm.json"):
+            self.workload.replace_token(path)
+        self.workload.wait_for_progress()
+        self.workload.wait_for_latest_table(nodes)
+
+    def inject_rotate_key(self, names, seconds):
+        """A gateway then starts on an empty disk, with a credential that names the old key and no coordinator."""
+        run_command("coordinator", "rotate-key", "--directory", get_coordinator_directory(self.control.directory))
+        self.workload.wait_for_latest_table([*self.cluster.routers, *self.cluster.gateways])
+        kind = "power_loss" if self.list_file_systems(self._proxies) else "empty_disk"
+        self.inject_fault("gateway", kind + OUTAGE_SUFFIX)
 
     def inject_restore(self, names, seconds):
         """The only server returns from a backup, which loses acknowledged writes. No random schedule has this."""

@@ -31,11 +31,8 @@ def read_final_state(cluster, operations):
     operations.lose_client_disk()
     ledger_entries = operations.run_command("client", "history", f"--state-directory={operations.state_directory}")
     report = operations.run_command("gateway", "report")
+    rows = [row for row in read_grade_rows(cluster.store_url) if not row.get("grader")]
     with FirmStore(cluster.store_url) as store:
-        lines = [
-            line for chunk in store.run(grades.list_chunks) for line in store.run(grades.read_chunk, chunk).values()
-        ]
-        rows = [row for row in map(msgspec.json.decode, lines) if not row.get("grader")]
         return FinalState(
             usage_records=store.run(usage.list_records, "", _MAX_ROW_COUNT),
             report_rows=msgspec.convert(report["rows"], list[ReportRow]),
@@ -49,13 +46,23 @@ def read_final_state(cluster, operations):
         )
 
 
+def read_grade_rows(store_url):
+    with FirmStore(store_url) as store:
+        chunks = [store.run(grades.read_chunk, chunk) for chunk in store.run(grades.list_chunks)]
+    return [msgspec.json.decode(line) for chunk in chunks for line in chunk.values()]
+
+
 def _read_audit_records(source):
     for segment in source.list_segments():
         with source.open_segment(segment) as file:
             if has_header(file):
                 header = read_header(file)
                 records, is_intact = read_records(file, header, 0, file.seek(0, 2) // header.dimension)
-                for index, is_erased in enumerate(find_erased_records(records, header.dimension).tolist()):
+                has_query = ~find_erased_records(records, header.dimension) & (
+                    records["parameters"]["ignores_embedding"] == 0
+                )
+                has_digest = (records["context"]["client"] | records["context"]["matter"] | records["text_digest"]) != 0
+                for index, is_erased in enumerate((~has_query & ~has_digest).tolist()):
                     if is_intact[index]:
                         yield f"{segment.stream_id}-{segment.first_sequence + index}", is_erased
 

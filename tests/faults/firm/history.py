@@ -26,6 +26,7 @@ class Call(Event):
 
     `decision_id` is the short ID, which arrived at `decision_time`. `previous_id` is the `request_id` of the turn that
     a "follow_up" or a "tool_result" continues. `avoided_models` are the reply's `failed_models` and `skipped_models`.
+    Only a call with a rotated key has a `key_id`. `permitted_models` are those that its key or its client may use.
     """
 
     request_id: str
@@ -33,9 +34,11 @@ class Call(Event):
     node: str
     user: str = ""
     team: str = ""
+    key_id: str = ""
     client: str = ""
     matter: str = ""
     required_model: str = ""
+    permitted_models: tuple[str, ...] = ()
     previous_id: str = ""
     is_stream: bool = False
     prompt_size: int = 0
@@ -68,9 +71,9 @@ class Grade(Event):
 
 
 class ControlChange(Event):
-    """A command, from its first attempt until it succeeded. `subject` is a model, a matter or a user."""
+    """A command, from its first attempt until it succeeded. `subject` is a model, a matter, a user or a key ID."""
 
-    kind: Literal["block", "unblock", "erase", "revoke"]
+    kind: Literal["block", "unblock", "erase", "revoke", "add_key"]
     subject: str
     silent_nodes: tuple[str, ...] = ()
 
@@ -96,7 +99,7 @@ class FinalState(Event):
     """What the store and the disks hold once every fault has ended.
 
     `grades` has the decision ID, quality and matter of each caller's grade. `audit_records` maps a decision ID to
-    whether its query is erased. `label_locations` lists the tables and files that hold each matter's label.
+    whether its query and digests are erased. `label_locations` lists the tables and files with each matter's label.
     """
 
     usage_records: list[UsageRecord]

@@ -13,13 +13,16 @@ from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
-from tests.faults.firm.callers import KEPT_MATTERS, MATTERS
+from fedrouter.formats.files import write_file_atomically
+from tests.faults.firm.callers import KEPT_MATTERS, MATTERS, ROTATED_KEYS_FILE_NAME, ROTATING_USER
 from tests.faults.firm.history import ControlChange, LedgerUpload
 from tests.faults.history import Anomaly
+from tests.faults.node_requests import send_request
 from tests.support.cluster import wait_until
 
 RECOVERY_TIMEOUT_SECONDS = 180
 _RETRY_EXIT_STATUS = 75
+_REFILL_ERRORS = "the firm store holds no table", "have no key", "are not blocked"
 
 
 class Operations:
@@ -31,6 +34,8 @@ class Operations:
         self._completed_start_times, self._block_lock, self._erasure_lock = {}, threading.Lock(), threading.Lock()
         # Set before the store loses writes, because the client must then keep its disk.
         self.is_store_restored = False
+        # Held during each upload.
+        self._upload_lock, self._rotated_keys = threading.Lock(), []
 
     def run_command(self, *arguments, accepted_statuses=(0,)):
         """Repeat the command while it exits 75, and return its JSON output."""
@@ -41,7 +46,7 @@ class Operations:
         result = subprocess.run(command, cwd=self.directory, capture_output=True, text=True, timeout=700)
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
         # Until the nodes have refilled a new database, a command cannot tell it from a mistyped one.
-        is_refilling = self.is_store_restored and "the firm store holds no table" in result.stderr
+        is_refilling = self.is_store_restored and any(text in result.stderr for text in _REFILL_ERRORS)
         if result.returncode == _RETRY_EXIT_STATUS or is_refilling:
             raise RetryLaterError(description)
         assert result.returncode in accepted_statuses, description
@@ -52,7 +57,7 @@ class Operations:
         get_checkpoint_path(load_credentials(self.directory / "firm.json")).unlink(missing_ok=True)
 
     def run_round(self):
-        """The client starts from an empty disk, so only the store's ledger lets it upload."""
+        """The client starts from an empty disk, so only the store's ledger lets it upload. Return its output."""
 
         def upload_log():
             # An attempt that exits 75 may have completed its round.
@@ -61,16 +66,48 @@ class Operations:
                 for earlier_round in rounds:
                     self._publish_round(earlier_round.round_id)
                 rounds = [self._admin.open_round(3600)]
-            self._try_command("client", "upload", "log.parquet", *options)
-            return rounds[0].round_id
+            with self._upload_lock:
+                return rounds[0].round_id, self._try_command("client", "upload", "log.parquet", *options)
 
         if not self.is_store_restored:
             self.lose_client_disk()
         options = "--log-config=log.toml", "--credentials=firm.json", f"--state-directory={self.state_directory}"
-        start_time, round_id = time.monotonic(), _repeat_call(upload_log)
+        start_time, (round_id, result) = time.monotonic(), _repeat_call(upload_log)
         self.writer.record_event(LedgerUpload(round_id=round_id, start_time=start_time, end_time=time.monotonic()))
         report = _repeat_call(lambda: self._publish_round(round_id))
         assert report.state == "published", report
+        return result
+
+    def rotate_gateway_key(self):
+        """Give ROTATING_USER a new key, and revoke the previous one."""
+        start_time = time.monotonic()
+        key = self.run_command("gateway", "key", "add", f"--user={ROTATING_USER}", "--team=litigation")
+        times = {"start_time": start_time, "end_time": time.monotonic()}
+        self.writer.record_event(ControlChange(kind="add_key", subject=key["key_id"], **times))
+        self._rotated_keys.append(key)
+        write_file_atomically(self.directory / ROTATED_KEYS_FILE_NAME, json.dumps(self._rotated_keys).encode())
+        for previous_key in self._rotated_keys[-2:-1]:
+            self._change_control("revoke", previous_key["key_id"], "gateway", "key", "revoke", previous_key["key_id"])
+
+    def replace_token(self, credentials_path):
+        """Replace the token without a grace period, as after a leak. The old one must then have no access."""
+        old_credentials = load_credentials(credentials_path)
+        credentials = self._admin.create_credentials(old_credentials.role, old_credentials.name)
+        with self._upload_lock:
+            self._admin.replace_token(credentials, grace_seconds=0)
+            credentials.save(credentials_path)
+        if self._admin.is_token_valid(old_credentials.token):
+            self.record_anomaly(f"the replaced token of name={credentials.name} is still valid")
+
+    def wait_for_latest_table(self, nodes):
+        version = self._admin.get_status().latest_table.version
+        for node in nodes:
+
+            def has_version(node=node):
+                response = send_request({"url": node.url, "token": node.token}, "GET", "/readyz", None)
+                return response.is_success and response.json()["table_version"] >= version
+
+            wait_until(has_version, RECOVERY_TIMEOUT_SECONDS, interval_seconds=0.3)
 
     @contextlib.contextmanager
     def run_loops(self, blockable_models, revocable_users, max_erasure_count):
@@ -95,6 +132,7 @@ class Operations:
             move_block: itertools.cycle([blockable_models, blockable_models[::-1]]),
             erase_matter: [matter for matter in MATTERS if matter not in KEPT_MATTERS][:max_erasure_count],
             revoke_key: revocable_users,
+            lambda _: self.rotate_gateway_key(): itertools.count(),
             lambda _: self.run_round(): itertools.count(),
         }
         self._completed_start_times = dict.fromkeys(loops, 0.0)

@@ -21,20 +21,24 @@ _MIN_REFUSING_STALL_SECONDS = 6
 _MAX_AWAITED_OUTAGE_SECONDS = 25
 # Stalls excuse violations, so a history with more of them proves too little.
 _MAX_STALL_SECONDS, _MAX_STALL_SHARE = 20, 0.25
+_MAX_OVERLOADED_SHARE = 0.25
 
 
 def is_overloaded(call):
-    """This refusal depends on the machine's other load, so the report only counts it."""
+    """This refusal depends on the machine's other load, so `check_overloads_are_bounded` only limits its share."""
     return call.status == 503 and call.error.startswith("overloaded:")
 
 
 def check_only_calls_on_a_failed_machine_fail(timeline):
     blocks, revocations = _list_blocks(timeline), {c.subject: c for c in timeline.list_changes("revoke")}
+    additions = {change.subject: change for change in timeline.list_changes("add_key")}
     for call in timeline.calls.values():
         if call.is_complete or call.status == 402 or is_overloaded(call):
             continue
         if call.status == 401:
-            is_expected = call.user in revocations and call.end_time > revocations[call.user].start_time
+            revocation, addition = revocations.get(call.key_id or call.user), additions.get(call.key_id)
+            is_expected = revocation and call.end_time > revocation.start_time
+            is_expected = is_expected or (addition and timeline.may_lack_change(call, addition))
         elif call.status == 503 and call.error.startswith("audit_failed:"):
             stalls = [stall for stall in timeline.disk_stalls if get_duration(stall) >= _MIN_REFUSING_STALL_SECONDS]
             is_expected = overlaps(call, stalls + timeline.list_interruptions(call.node), _RECONNECTION_SECONDS)
@@ -91,6 +95,12 @@ def check_disk_stalls_are_bounded(timeline):
         yield f"stalls excuse {stall_seconds:.0f} of {end_time - start_time:.0f} s, expected <= {_MAX_STALL_SHARE:.0%}"
 
 
+def check_overloads_are_bounded(timeline):
+    for node, calls in group_by(timeline.calls.values(), "node").items():
+        if (count := sum(map(is_overloaded, calls))) > _MAX_OVERLOADED_SHARE * len(calls):
+            yield f"node={node} refused {count} of {len(calls)} calls, expected <= {_MAX_OVERLOADED_SHARE:.0%}"
+
+
 def check_versions_never_fall(timeline):
     for node, calls in group_by(timeline.decided_calls, "node").items():
         names = "start_time", "decision_time", "table_version"
@@ -118,10 +128,18 @@ def check_blocks_hold(timeline):
                 yield f"{call} used the model of {block}"
 
 
+def check_text_reaches_only_permitted_models(timeline):
+    """The restrictions of a request, a key and a client also bind the judge."""
+    for call in timeline.calls.values():
+        models = {delivery.model for delivery in timeline.deliveries.get(call.request_id, ())} | {call.model}
+        if (permitted := {*call.permitted_models, call.required_model} - {""}) and models - permitted - {""}:
+            yield f"models={sorted(models)} received {call}"
+
+
 def check_revoked_keys_are_refused(timeline):
-    calls_by_user = group_by(timeline.gateway_calls, "user")
+    calls_by_subject = group_by(timeline.gateway_calls, "user") | group_by(timeline.gateway_calls, "key_id")
     for revocation in timeline.list_changes("revoke"):
-        for call in calls_by_user.get(revocation.subject, ()):
+        for call in calls_by_subject.get(revocation.subject, ()):
             is_served = call.status == 200 or call.request_id in timeline.deliveries
             if is_served and not timeline.may_lack_change(call, revocation):
                 yield f"{call} was served after {revocation}"
@@ -163,7 +181,9 @@ def check_audit_log_loses_only_its_last_seconds(timeline):
             call.start_time <= loss.end_time and loss.start_time <= call.decision_time + MAX_LOST_AUDIT_SECONDS
             for loss in timeline.list_disk_losses(call.node)
         )
-        if not is_recent and not timeline.is_lost_in_isolation(call, MAX_LOST_AUDIT_SECONDS):
+        # After a failed write, the audit writer drops records for a moment before it tries again.
+        is_dropped = overlaps(call, timeline.list_faults(call.node, "full_disk", "full_disk_kill"), 1)
+        if not is_recent and not is_dropped and not timeline.is_lost_in_isolation(call, MAX_LOST_AUDIT_SECONDS):
             yield f"no audit record for {call}"
         stream_id, sequence = call.decision_id.split("-")
         if not any(
@@ -205,9 +225,11 @@ CHECKS = (
     check_cut_streams_do_not_look_complete,
     check_conversations_and_tool_exchanges_keep_their_model,
     check_disk_stalls_are_bounded,
+    check_overloads_are_bounded,
     check_versions_never_fall,
     check_rebooted_nodes_serve_the_firms_version,
     check_blocks_hold,
+    check_text_reaches_only_permitted_models,
     check_revoked_keys_are_refused,
     check_erased_text_is_not_sent_to_the_judge,
     check_erased_matters_are_not_stored,

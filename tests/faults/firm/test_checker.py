@@ -46,6 +46,7 @@ class Example:
             "block": ControlChange(kind="block", subject="b", **during(98)),
             "erase": ControlChange(kind="erase", subject="erased", **during(98)),
             "revoke": ControlChange(kind="revoke", subject="revoked", **during(98)),
+            "add_key": ControlChange(kind="add_key", subject="key-1", **during(30)),
         }
         self.add_answer("chat", 10)
         self.add_answer("follow_up", 20, kind="follow_up", previous_id="chat", node="g1")
@@ -53,7 +54,7 @@ class Example:
         self.add_answer("route", 60, kind="route", node="router")
         self.add_answer("limited", 30, user="limited")
         self.add_answer("erased", 30, matter="erased")
-        self.add_answer("rebooted", 104)
+        self.add_answer("rebooted", 104, key_id="key-1", permitted_models=("a",))
         self.add_failure("over_budget", 40, 402, user="limited")
         self.add_failure("interrupted", 101.5, 0)
         self.add_failure("blocked", 110, 422, required_model="b")
@@ -155,6 +156,7 @@ CORRUPTIONS = {
         lambda example: example.change_event("fault", kind="partition"),
         lambda example: example.change_event("blocked", required_model="a"),
         lambda example: example.change_event("revoked", user="ann"),
+        lambda example: example.add_failure("refused", 60, 401, key_id="key-1"),
         lambda example: example.add_failure("refused", 200, 503, error="usage_failed: no lease"),
         lambda example: example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),
         lambda example: (
@@ -165,6 +167,9 @@ CORRUPTIONS = {
     "check_disk_stalls_are_bounded": [
         lambda example: example.events.update(stall=DiskStall(**during(40, 61))),
         lambda example: example.events.update(first=DiskStall(**during(40, 55)), second=DiskStall(**during(70, 85))),
+    ],
+    "check_overloads_are_bounded": [
+        lambda example: example.add_failure("refused", 200, 503, error="overloaded: ", node="router")
     ],
     "check_cut_streams_do_not_look_complete": [lambda example: example.change_event("interrupted", status=200)],
     "check_conversations_and_tool_exchanges_keep_their_model": [
@@ -187,9 +192,14 @@ CORRUPTIONS = {
         lambda example: example.add_blocked_answer(104, "g0", silent_nodes=("g0",)),
         lambda example: example.change_event("rebooted_delivery", model="b"),
     ],
+    "check_text_reaches_only_permitted_models": [
+        lambda example: example.change_event("chat", permitted_models=("a",)),
+        lambda example: example.change_event("route", required_model="c"),
+    ],
     "check_revoked_keys_are_refused": [
         lambda example: example.add_answer("late", 120, user="revoked", node="g1"),
         lambda example: example.add_answer("late", 104, user="revoked"),
+        lambda example: example.change_event("revoke", subject="key-1"),
     ],
     "check_erased_text_is_not_sent_to_the_judge": [
         lambda example: example.add_late_judge_call(99.1, 99.9),
@@ -206,6 +216,7 @@ CORRUPTIONS = {
         lambda example: example.add_lost_answer(96),
         lambda example: example.add_lost_answer(104),
         lambda example: example.add_lost_answer(100, has_gaps=False),
+        lambda example: (example.add_fault("gateway", "full_disk", "g0", 60, 70), example.add_lost_answer(72)),
         lambda example: example.state.replay_errors.append("the replay failed"),
     ],
     "check_ledger_has_every_upload": [lambda example: example.state.ledger_round_ids.clear()],
@@ -214,6 +225,7 @@ CORRUPTIONS = {
 }
 PERMITTED_CHANGES = [
     lambda example: None,
+    lambda example: example.add_failure("refused", 32, 401, key_id="key-1"),
     lambda example: (
         example.events.update(stall=DiskStall(**during(192, 201))),
         example.add_failure("refused", 200, 503, error="audit_failed: the disk has stalled"),

@@ -20,7 +20,7 @@ from tests.faults.timeline import group_by
 POLL_ALLOWANCE_SECONDS = 10
 _ISOLATING_KINDS = ("partition", "lost_replies", "partitioned_kill", "partitioned_disk_loss")
 _INTERRUPTING_KINDS = ("kill", "kill_child", "pause", "reboot", "old_disk", "empty_disk", "partitioned_kill")
-_INTERRUPTING_KINDS += ("partitioned_disk_loss", "disk_loss_without_commands")
+_INTERRUPTING_KINDS += ("partitioned_disk_loss", "disk_loss_without_commands", "power_loss", "full_disk_kill")
 
 
 def get_duration(event):
@@ -64,9 +64,12 @@ class Timeline:
     def list_disk_losses(self, node):
         return [restart for restart in self.list_restarts(node) if restart.is_disk_lost]
 
+    def list_faults(self, node, *kinds):
+        return [fault for fault in self._faults if fault.target == node and fault.kind in kinds]
+
     def list_interruptions(self, node):
         """Return the faults that stop or pause a process of `node`."""
-        return [fault for fault in self._faults if fault.target == node and fault.kind in _INTERRUPTING_KINDS]
+        return self.list_faults(node, *_INTERRUPTING_KINDS)
 
     def list_isolations(self, node):
         """Return the events during which `node` may get no answer from the store."""

@@ -30,6 +30,7 @@ from pathlib import Path
 _PROCESS_NAME = Path(os.environ.get("FEDROUTER_CLUSTER_PROCESS", "")).stem
 _LIBC = ctypes.PyDLL(None)
 _AUDIT_PATH = re.compile(r"/audit(/[^/]+)?$")
+_LOOP_DEVICE_MAJOR = 7
 _WRITE_STATEMENT = re.compile(r"\s*(INSERT INTO|UPDATE|DELETE FROM) (?!commit_barriers)(\w+)")
 
 
@@ -91,7 +92,8 @@ def install_sync_recorder(directory):
         descriptor = file if isinstance(file, int) else file.fileno()
         status, path = os.fstat(descriptor), os.readlink(f"/proc/self/fd/{descriptor}")
         # The check of a power loss permits a fixed time for a flush of the audit log, which a shared disk can exceed.
-        if not _AUDIT_PATH.search(path):
+        # On a loop device, the power loss is real.
+        if not _AUDIT_PATH.search(path) or os.major(status.st_dev) == _LOOP_DEVICE_MAJOR:
             sync_file(descriptor)
         with contextlib.suppress(FileNotFoundError):  # A concurrent call may have synced more.
             if int(os.readlink(directory / f"{status.st_ino}.synced").split()[1]) > status.st_mtime_ns:
@@ -104,37 +106,43 @@ def install_sync_recorder(directory):
     os.fsync, os.fdatasync = functools.partial(record_sync, os.fsync), functools.partial(record_sync, os.fdatasync)
 
 
-class MemoryExemptFile(io.FileIO):
+def install_memory_exemption():
     """The file size limit that simulates a full disk must spare /dev/shm, which is another file system."""
 
-    def write(self, content):
+    def write_content(write, write_in_c, descriptor, content, *offsets):
         try:
-            return super().write(content)
+            return write(content, *offsets)
         except OSError as error:
-            if error.errno != errno.EFBIG or os.fstat(self.fileno()).st_dev != os.stat("/dev/shm").st_dev:
+            if error.errno != errno.EFBIG or os.fstat(descriptor).st_dev != os.stat("/dev/shm").st_dev:
                 raise
         # `resource` and PyDLL keep the interpreter's lock, so no other thread starts a write under the raised limit.
         raised_limits = 1 << 40, resource.getrlimit(resource.RLIMIT_FSIZE)[1]
         old_limits = resource.prlimit(0, resource.RLIMIT_FSIZE, raised_limits)
-        size = _LIBC.write(self.fileno(), bytes(content), ctypes.c_size_t(len(content)))
+        size = write_in_c(descriptor, bytes(content), ctypes.c_size_t(len(content)), *map(ctypes.c_int64, offsets))
         if (limits := resource.prlimit(0, resource.RLIMIT_FSIZE, old_limits)) != raised_limits:
             resource.setrlimit(resource.RLIMIT_FSIZE, limits)  # The harness has ended the fault meanwhile.
         return size
 
+    class MemoryExemptFile(io.FileIO):
+        def write(self, content):
+            return write_content(super().write, _LIBC.write, self.fileno(), content)
 
-def install_memory_exemption():
+    def write_at_offset(descriptor, content, offset, pwrite=os.pwrite):
+        return write_content(functools.partial(pwrite, descriptor), _LIBC.pwrite, descriptor, content, offset)
+
     from fedrouter.router.state import locks
 
-    locks.FileIO = MemoryExemptFile
+    locks.FileIO, os.pwrite = MemoryExemptFile, write_at_offset
 
 
 # The store's processes run as another user, and their clock must agree with that of PostgreSQL and etcd.
-_IS_STORE = re.match("postgres-|etcd-", _PROCESS_NAME)
+_IS_STORE = re.search("postgres-|etcd-", _PROCESS_NAME)
 _IS_COORDINATOR = re.search(r" coordinator serve |fedrouter\.coordinator\.", " ".join(sys.orig_argv))
 if (_DIRECTORY := os.environ.get("FEDROUTER_TEST_TRIGGER_DIRECTORY")) and not _IS_STORE:
     install_clock(Path(_DIRECTORY))
-    install_sync_recorder(Path(_DIRECTORY))
-    if _IS_COORDINATOR:
-        install_trigger(Path(_DIRECTORY))
+    if not os.environ.get("FEDROUTER_TEST_CLOCKS_ONLY"):
+        install_sync_recorder(Path(_DIRECTORY))
+        if _IS_COORDINATOR:
+            install_trigger(Path(_DIRECTORY))
     if _PROCESS_NAME in ("gateway", "plugin"):
         install_memory_exemption()

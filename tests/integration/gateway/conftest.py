@@ -62,8 +62,10 @@ def gateway(shared_gateway):
 def start_gateway(services, tmp_path):
     """A function that returns the context of a gateway with its own `upstreams` and other settings."""
 
-    def create_context(upstreams, *arguments, is_ready=True, **settings):
+    def create_context(upstreams, *arguments, is_ready=True, environment=None, **settings):
         config_text = format_toml(SETTINGS | {"embedder": services.embedder, "upstreams": upstreams} | settings)
-        return run_gateway(tmp_path, services.federation, config_text, *arguments, is_ready=is_ready)
+        return run_gateway(
+            tmp_path, services.federation, config_text, *arguments, environment=environment, is_ready=is_ready
+        )
 
     return create_context

@@ -39,7 +39,10 @@ def servers(tmp_path_factory):
         # This firm never uploads, so each test's new state directory is current.
         federation.admin.add_firm("calibrating", 20).save(directory / "firm.json")
         federation.admin.set_firm_weight("firm-000", 100)
-        yield SimpleNamespace(base_url=models.base_url, federation=federation, credentials=directory / "firm.json")
+        yield SimpleNamespace(
+            base_url=models.base_url, federation=federation, credentials=directory / "firm.json",
+            admin_credentials=next((directory / "cluster").glob("**/admin.json")),
+        )  # fmt: skip
 
 
 @pytest.fixture
@@ -172,6 +175,13 @@ def test_calibration_row_is_its_logged_query_after_the_word_list_has_changed(cal
     fedrouter.summarize_log(log, firm_id="f", models=MODELS, state_directory=tmp_path / "other-state")
     ledger = LedgerStore(tmp_path / "other-state").load_ledger()
     assert (ledger.queries.count, ledger.evaluations.count) == (150, 170)
+
+
+@pytest.mark.parametrize(("tag", "expected_task"), [("Clause Review", "clause-review"), ("unlisted", None)])
+def test_calibration_row_has_the_listed_task_of_its_logged_query(calibrate, servers, tmp_path, tag, expected_task):
+    run_command("admin", "--credentials", servers.admin_credentials, "configure", "--tasks", "clause-review")
+    calibrate("--queries=5", "--max-spend=50", f"--models={MODELS[0]}", logged={"task": tag})
+    assert [row["task"] for row in read_feedback_rows(tmp_path / "data")] == [expected_task] * 5
 
 
 def test_linked_file_of_calibration_rows_is_read_in_the_standard_units(calibrate, tmp_path):

@@ -60,6 +60,12 @@ def count_node_records(data_directory):
     return [sum(store(data_directory).find_records(entry).record_count for store in stores) for entry in entries]
 
 
+def read_all_files(directory):
+    """Return each file's content by path, or None if the running gateway has renamed a file meanwhile."""
+    with contextlib.suppress(FileNotFoundError):
+        return {path: path.read_bytes() for path in directory.rglob("*") if not (path.is_dir() or path.is_socket())}
+
+
 def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):
     state_directory, data_directory, log_path = tmp_path / "state", tmp_path / "data", tmp_path / "log.csv"
     frame = create_text_frame(318).assign(client=CLIENTS * 106, cost=np.linspace(0.01, 0.02, 318))
@@ -117,8 +123,8 @@ def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):
             assert [row for row in new_usage_rows if row.client] == [row for row in usage_rows if row.client != ERASED]
             assert np.isclose(sum(row.cost for row in new_usage_rows), sum(row.cost for row in usage_rows))
             traces = ERASED.encode(), hash_identifier("client", ERASED).to_bytes(8, "little")
-            paths = [path for path in data_directory.rglob("*") if path.is_file()]
-            assert [path.name for path in paths if any(map(path.read_bytes().count, traces))] == []
+            contents = wait_until(lambda: read_all_files(data_directory))
+            assert [path.name for path, content in contents.items() if any(map(content.count, traces))] == []
             assert list(map(count_blend_rows, blend_paths)) == [[0, 0, 105, 105]] * 2
 
             assert not any(b" Ltd" in body or " Ltd" in str(headers) for headers, body in upstream.requests)

@@ -3,9 +3,11 @@
 import asyncio
 import contextlib
 import itertools
+import re
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from random import Random
 
 import openai
@@ -64,27 +66,47 @@ def test_open_streams_hold_no_body(start_gateway, upstreams, upstream, services)
 
 
 def test_pauses_of_the_worker_are_no_timeout_of_its_provider(start_gateway, upstreams, upstream, services):
+    """The worker runs for 11 ticks of 0.1 s. The timeout ends on the wall clock between the third and fourth pause."""
+
     async def reply_after_pauses(request, fields):
         while not gate.is_set():
             await asyncio.sleep(0.01)
-        return await reply_with_answer()(request, fields)
+        response = await reply_with_answer()(request, fields)
+        await response.prepare(request)
+        await response.write_eof()
+        responses.append(response)
+        return response
 
-    model, gate = services.models[0], threading.Event()
+    def pause_worker(seconds):
+        wait_until(lambda: worker.status() == psutil.STATUS_STOPPED or any(call.done() for call in calls))
+        time.sleep(seconds)
+
+    model, gate, responses = services.models[0], threading.Event(), []
     upstreams[model]["timeout_seconds"] = 3
-    with start_gateway(upstreams) as gateway, ThreadPoolExecutor(4) as executor:
+    environment = {"PYTHONPATH": str(Path(__file__).with_name("pauses"))}
+    with start_gateway(upstreams, environment=environment) as gateway, ThreadPoolExecutor(4) as executor:
         (worker,) = psutil.Process(gateway.process.pid).children()
         create_completion(gateway)
         upstream.handlers[model] = reply_after_pauses
         calls = [executor.submit(create_completion, gateway) for _ in range(4)]
-        wait_until(lambda: len(upstream.requests) == 5)
-        for _ in range(4):
-            worker.suspend()
-            time.sleep(1.2)
+        try:
+            for seconds in 0.8, 0.8, 0.8, 1.2:
+                pause_worker(seconds)
+                worker.resume()
+            pause_worker(1.2)
+            gate.set()
+            wait_until(lambda: len(responses) == 4 or any(call.done() for call in calls))
+        finally:
             worker.resume()
-            gateway.http.get("/healthz")
-        gate.set()
         assert [call.result().model for call in calls] == [model] * 4
         assert len(upstream.requests) == 5
+
+
+def test_descriptor_table_does_not_grow_while_the_worker_serves(gateway):
+    """In a process with threads, each growth stops the event loop for tens of milliseconds."""
+    (worker,) = psutil.Process(gateway.process.pid).children()
+    table_size = int(re.search(r"FDSize:\s*(\d+)", Path(f"/proc/{worker.pid}/status").read_text())[1])
+    assert table_size >= min(worker.rlimit(psutil.RLIMIT_NOFILE)[0], 65536)
 
 
 def test_many_streams_keep_their_events_whole_and_in_order(gateway, upstream, services):

@@ -12,19 +12,20 @@ import pytest
 
 import fedrouter
 from fedrouter.embedders import resolve_embedder
-from fedrouter.firm_store import erasures, files
+from fedrouter.firm_store import decision_keys, erasures, files
 from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.files import create_volatile_directory
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.blend import publish_blend
 from fedrouter.router.state.table_loader import TableLoader
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
-from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings
+from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings, list_readable_ids
 
 pytestmark = pytest.mark.replicated
 
@@ -115,6 +116,52 @@ def test_node_that_reboots_during_an_outage_first_serves_the_latest_version_and_
     assert model not in list_offered_models(decision)
 
 
+def test_erasure_reaches_stored_ids_in_every_copy_of_the_key_and_other_grades_outlive_their_node(firm, tmp_path):
+    lost_node, stopped_node, running_node = firm.start_nodes("lost", "stopped", "running")
+    ids_by_client = {
+        client: [
+            reply["decision_id"] for node in (lost_node, running_node) for reply in route_queries(node, client=client)
+        ]
+        for client in ("Acme", "Beta; Acme", "Beta")
+    }
+    all_ids, kept_ids = [value for ids in ids_by_client.values() for value in ids], ids_by_client["Beta"]
+    reboot_node(lost_node, "empty")
+    stopped_node.kill()
+    shutil.copytree(stopped_node.data_directory, tmp_path / "backup")
+    assert list_readable_ids(KeyDirectory(tmp_path / "backup").load_keys(), all_ids) == all_ids
+    firm.run_command("client", "erase", "--client=Acme")
+    with FirmStore(firm.store_url) as store:
+        assert list_readable_ids(store.run(decision_keys.load_decision_keys), all_ids) == kept_ids
+        assert list_readable_ids(KeyDirectory(running_node.data_directory).load_keys(), all_ids) == kept_ids
+        for node in (lost_node, reboot_node(stopped_node, tmp_path / "backup")):
+            directory = KeyDirectory(node.start().wait_for_version(1).data_directory)
+            wait_until(lambda directory=directory: list_readable_ids(directory.load_keys(), all_ids) == kept_ids)
+        assert list_readable_ids(store.run(decision_keys.load_decision_keys), all_ids) == kept_ids
+    for node in (lost_node, running_node):
+        for decision_id in all_ids:
+            reply = node.send_request(
+                "POST", "/v1/feedback", json={"decision_id": decision_id, "quality": 1, "cost": 0}
+            )
+            assert (reply.status_code, "erased" in reply.text) == (
+                (200, False) if decision_id in kept_ids else (404, True)
+            )
+
+
+@pytest.mark.parametrize("has_outage", [False, True])
+def test_erasure_reaches_the_ids_of_a_lone_node_that_has_joined_the_store(firm, has_outage):
+    """In an outage it serves its table with the key of its token, and no later table follows."""
+    firm.create_node("node", is_shared=False).start().wait_for_version(1).kill()
+    with firm.stop_store() if has_outage else contextlib.nullcontext():
+        (node,) = firm.start_nodes("node")
+        route_queries(node, client="Beta")
+    directory = KeyDirectory(node.data_directory)
+    key = wait_until(directory.find_erasable_key)
+    wait_until(lambda: list_readable_ids([key], [route_queries(node, client="Beta")[0]["decision_id"]]))
+    decision_ids = [reply["decision_id"] for reply in route_queries(node, client="Acme")]
+    firm.run_command("client", "erase", "--client=Acme")
+    assert list_readable_ids(directory.load_keys(), decision_ids) == []
+
+
 def test_new_node_gets_its_embedder_and_blend_from_the_store(firm):
     table = firm.publisher.publish_table(2, embedder=resolve_embedder("default"))
     first_node = firm.create_node("first").start().wait_for_version(2)
@@ -193,6 +240,7 @@ def test_lost_disk_leaves_its_decisions_replayable_with_a_gap_at_their_end(firm)
         publish_blend(store, blend := create_blend(firm.table))
     wait_until(lambda: lost_node.send_request("GET", "/v1/table").json()["blend_digest"] == blend.digest)
     decisions += route_queries(lost_node)
+    wait_until(lambda: run_statement(firm.store_url, "SELECT to_regclass('audit_segments')") != [(None,)])
     wait_until(lambda: run_statement(firm.store_url, "SELECT count(*) FROM audit_segments WHERE size > 0") == [(3,)])
     assert firm.run_command("audit", "replay")["gaps"] == []
     reboot_node(lost_node, "empty").start().wait_for_version(1)

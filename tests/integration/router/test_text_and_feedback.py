@@ -17,11 +17,11 @@ from fedrouter.embedders.excerpts import create_excerpts
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry
-from fedrouter.formats.identifiers import get_short_decision_id, parse_hash
+from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.router.audit.reader import find_record
 from tests.support.cluster import run_command, wait_until
 from tests.support.embedder import get_test_spec, load_test_embedder
-from tests.support.routing import TOKEN, create_blend, create_embeddings, read_feedback_rows
+from tests.support.routing import TOKEN, create_blend, create_embeddings, decrypt_text_records, read_feedback_rows
 
 TEXTS = [f'Is clause {index} of "lease {index**2}" valid?\n' * (1 + index % 7) for index in range(200)]
 TEXTS += ["Что такое аренда? 租约 \U0001f600 \\", "Summarize this deed. " + "whereas the tenant pays " * 6500]
@@ -93,8 +93,9 @@ def test_every_caller_records_the_digest_and_the_excerpt_of_a_text(publisher, st
             for decision_id in ids:
                 send_feedback(decision_id, quality=1, cost=0.01)
             rows, expected_digests = read_feedback_rows(owner.data_directory), [*digests, *digests, digests[0], 0]
-            assert [row["excerpt"] for row in rows] == [*excerpts, *excerpts, None, None]
-            assert [parse_hash(row["text_digest"] or "") for row in rows] == expected_digests
+            assert decrypt_text_records(owner.data_directory, rows) == list(
+                zip(expected_digests, [*excerpts, *excerpts, "", ""], strict=True)
+            )
             assert [find_record(owner.data_directory, value).text_digest for value in ids] == expected_digests
             assert rows[2]["matter"] == labels["matter"] and "Okafor" not in json.dumps(rows)
 

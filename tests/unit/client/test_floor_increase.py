@@ -13,10 +13,13 @@ from tests.support.leak_checker import TRACEABLE_MODELS, TraceableRows
 FLOORS = {"min_centroid_size": 50, "min_cell_size": 12}
 
 
+@pytest.mark.parametrize("has_tokens", [False, True])
 @pytest.mark.parametrize("is_erased_before_increase", [False, True])
-def test_erasure_and_rotation_isolate_no_fewer_than_the_raised_floors(tmp_path, is_erased_before_increase):
+def test_erasure_and_rotation_isolate_no_fewer_than_the_raised_floors(tmp_path, is_erased_before_increase, has_tokens):
+    """With token counts, the first upload itself lists the cells that lack one, at the lower floor."""
     tracer, uploads = TraceableRows(), []
     rows = tracer.create_rows(range(240))
+    rows = rows if has_tokens else rows.replace_columns(input_tokens=-1)
 
     def release_summary(log, **floors):
         settings = ReleaseSettings(max_centroid_count=1, **floors)
@@ -29,7 +32,7 @@ def test_erasure_and_rotation_isolate_no_fewer_than_the_raised_floors(tmp_path, 
     assert len(erase_rows(tmp_path, {"query_id": ["query-239"]}).uploads) == len(uploads)
     for start in (0, 25, 45):
         release_summary(rows[start:], **FLOORS)
-    assert tracer.find_leaks(uploads, **FLOORS) == []
+    assert tracer.find_leaks(uploads) == tracer.find_leaks(uploads[has_tokens:], **FLOORS) == []
     assert 239 not in tracer.find_covered_queries(uploads[-1])
     assert 150 in tracer.find_covered_queries(uploads[-1])
 

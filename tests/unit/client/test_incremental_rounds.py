@@ -338,6 +338,22 @@ def test_invalid_row_after_the_part_that_was_read_has_its_number_in_the_file(cre
         store.run_pass(lambda ledger: create_summary(ledger, source, "firm", history.pool, SPACE, history.settings))
 
 
+def test_near_copies_without_ids_are_held_in_a_partial_pass(create_history):
+    history = create_history(0)
+    history.check_round()
+    history.pass_kinds.clear()
+    embedding = np.array(history.create_rows(1)[0]["embedding"])
+    for _ in range(4):
+        copies = embedding + history.rng.normal(0, 0.14 / np.sqrt(SPACE.dimension), (6, SPACE.dimension))
+        rows = [history._create_row(copy.tolist(), "small") | {"query_id": None} for copy in copies]
+        history.append_rows(history.create_rows(5) + rows, "0.jsonl")
+        history.check_round()
+    assert [hold.cause for hold in history.stores[0].load_header().holds] == ["near_copies"] * 4
+    assert +history.pass_kinds == {True: 4}
+    history.answer_holds(1)
+    history.check_round()
+
+
 def test_edit_that_keeps_the_size_and_the_modification_time_is_read(create_history):
     history = create_history(0)
     history.append_rows([row | {"quality": 0.25, "model": "small"} for row in history.create_rows(9)], "0.jsonl")

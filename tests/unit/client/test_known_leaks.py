@@ -10,7 +10,6 @@ from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import MODELS, create_rows, get_topic_centers, summarize_rows
 from tests.support.samples import change_table, create_table_data
-from tests.unit.client.test_near_copies import create_anonymous_rows, embed_again
 
 ROWS = create_rows(20, topics=[0], models=["small"]).replace_columns(timestamp=1000 * np.arange(1, 21))
 
@@ -68,14 +67,6 @@ def test_costs_of_two_models_do_not_isolate_a_prompt_if_all_outputs_have_one_len
         errors.append(small_cost - (large_cost - 19 * answer_cost) / 10 - rows.cost[0])
     # The difference is a worse estimate of that row than the mean of all rows.
     assert np.std(errors) > 2 * ROWS.cost.std()
-
-
-@mark_known_leak("such copies are as far from each other as the distinct queries of a compact topic")
-def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries():
-    rows = create_anonymous_rows(200, 0, models=["small"])
-    copies = embed_again(rows[[0] * 200], 0.99).replace_columns(model="large", quality=1.0)
-    summary = summarize_rows(rows + copies + rows[1:9].replace_columns(model="large", quality=0), max_centroid_count=1)
-    assert summary.quality_sums[0, 2] <= summary.counts[0, 2] / 2
 
 
 def test_rows_that_change_their_model_score_and_cost_at_once_are_withheld():

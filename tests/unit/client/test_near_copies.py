@@ -13,18 +13,20 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize import windows
+from fedrouter.errors import InvalidLogError
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.policy.table.reference import quantize_embeddings
 from tests.support.client_logs import (
     assert_same_content,
     create_rows,
     get_topic_centers,
+    resolve_holds,
     summarize_new_rows,
     summarize_rows,
 )
 from tests.support.logs import write_config
 
-COSINES = [0.995, 0.999, 0.9999]
+COSINES = [0.99, 0.995, 0.999, 0.9999]
 
 
 def create_anonymous_rows(row_count, shared_mean_norm, seed=0, **arguments):
@@ -45,8 +47,9 @@ def embed_again(rows, cosine, seed=1):
 def test_noisy_copies_of_one_query_do_not_fill_a_cell(cosine, shared_mean_norm):
     rows = create_anonymous_rows(200, shared_mean_norm, models=["small"])
     copies = embed_again(rows[[0] * 40], cosine).replace_columns(model="large")
-    summary = summarize_rows(rows + copies)
-    assert summary.counts.sum(axis=0).tolist() == [200, 0, 0]
+    assert not summarize_rows(rows + copies).counts[:, 1:].any()
+    if cosine > 0.99:
+        assert summarize_rows(rows + copies, row_identity="embedding").counts.sum(axis=0).tolist() == [200, 0, 0]
 
 
 @pytest.mark.parametrize("shared_mean_norm", [0, 2])
@@ -59,7 +62,7 @@ def test_noisy_copies_of_one_query_do_not_fill_a_group(cosine, shared_mean_norm)
 
 
 @pytest.mark.parametrize("shared_mean_norm", [0, 2])
-@pytest.mark.parametrize("cosine", [0.98, 0.99, *COSINES])
+@pytest.mark.parametrize("cosine", [0.98, *COSINES])
 def test_reembedded_log_less_one_row_changes_nothing(cosine, shared_mean_norm):
     rows, ledger = create_anonymous_rows(1000, shared_mean_norm), Ledger()
     first = summarize_rows(rows, ledger)
@@ -83,16 +86,58 @@ def test_rotated_log_is_not_taken_for_a_reembedded_one(shared_mean_norm):
     assert summarize_new_rows(rows, ledger, max_centroid_count=1).sizes.tolist() == [1500]
 
 
-def test_many_copies_at_the_limit_of_the_signatures_fill_no_cell():
+@pytest.mark.parametrize(("cosine", "row_identity"), [(0.99, None), (0.995, None), (0.995, "embedding")])
+def test_many_copies_at_the_limit_of_the_signatures_fill_no_cell(cosine, row_identity):
     for seed in range(20):
         rows = create_anonymous_rows(200, 0, seed, models=["small"])
-        copies = embed_again(rows[[0] * 200], 0.995, seed).replace_columns(model="large")
-        assert not summarize_rows(rows + copies).list_entries()["model"].any(), seed
+        copies = embed_again(rows[[0] * 200], cosine, seed).replace_columns(model="large")
+        assert not summarize_rows(rows + copies, row_identity=row_identity).list_entries()["model"].any(), seed
 
 
-def test_distinct_queries_of_compact_topics_fill_cells():
-    """Two queries of a topic are at cosine 0.975."""
-    assert summarize_rows(create_anonymous_rows(600, 0, noise=0.16)).counts.sum() >= 540
+@pytest.mark.parametrize("row_identity", [None, "timestamp"])
+@pytest.mark.parametrize("shared_mean_norm", [0, 2])
+def test_copies_at_cosine_0_99_without_query_id_do_not_outweigh_other_queries(shared_mean_norm, row_identity):
+    rows, ledger = create_anonymous_rows(200, shared_mean_norm, models=["small"]), Ledger()
+    copies = embed_again(rows[[0] * 200], 0.99).replace_columns(model="large", quality=1.0)
+    log = rows + copies + rows[1:9].replace_columns(model="large", quality=0)
+    log = log.replace_columns(timestamp=np.arange(len(log)))
+    for _ in range(2):
+        summary = summarize_rows(log, ledger, max_centroid_count=1, row_identity=row_identity)
+        assert 0 < summary.quality_sums[0, 2] <= summary.counts[0, 2] / 2
+        assert {hold.cause for hold in ledger.header.holds} == {"near_copies"}
+        resolve_holds(ledger, "rewritten")
+
+
+def test_copies_at_cosine_0_99_that_arrive_one_in_each_round_fill_no_cell():
+    rows, ledger = create_anonymous_rows(200, 0, models=["small"]), Ledger()
+    copies = embed_again(rows[[0] * 30], 0.99).replace_columns(model="large")
+    for count in range(31):
+        assert not summarize_rows(rows + copies[:count], ledger).list_entries()["model"].any()
+
+
+@pytest.mark.parametrize("statement", ["answer", "declaration", "query_id"])
+def test_distinct_queries_of_compact_topics_fill_cells_once_the_firm_states_that(statement):
+    """Two queries of a topic are at cosine 0.975, as two noisy copies of one query can be."""
+    rows, ledger = create_anonymous_rows(600, 0, noise=0.16), Ledger()
+    if statement == "query_id":
+        rows = rows.replace_columns(query_id=np.arange(600).astype(str))
+    else:
+        with pytest.raises(InvalidLogError, match="evaluations are held"):
+            summarize_rows(rows, ledger)
+    if statement == "answer":
+        resolve_holds(ledger, "new")
+    summary = summarize_rows(rows, ledger, row_identity="embedding" if statement == "declaration" else None)
+    assert summary.counts.sum() >= 540
+
+
+def test_answer_about_near_copies_does_not_explain_rows_that_have_left_the_log():
+    rows, ledger = create_anonymous_rows(200, 0), Ledger()
+    copies = embed_again(rows[[0] * 20], 0.99).replace_columns(model="large")
+    for log in (rows + copies, rows[:150] + copies):
+        summarize_rows(log, ledger)
+    resolve_holds(ledger, "rewritten")
+    summarize_rows(rows[:150] + copies + create_anonymous_rows(50, 0, seed=1), ledger)
+    assert ledger.header.holds[-1].cause == "departed_rows"
 
 
 @pytest.mark.parametrize("shared_mean_norm", [0, 2])

@@ -121,7 +121,8 @@ def test_net_cost_is_at_the_registered_prices_and_needs_every_token_count():
     (entry,) = summary.period_sums
     assert (entry["count"], summary.counts.sum()) == (25, 30)
     assert (entry["cost"], entry["net_cost"]) == pytest.approx((25 * 0.005, 25 * 0.003))
-    assert len(summarize_rows(rows).period_sums) == 0
+    (entry,) = summarize_rows(rows).period_sums
+    assert np.isnan(entry["net_cost"]) and entry["input_tokens"] == 25_000
 
 
 def test_old_periods_merge_but_not_across_a_change(ledger):

@@ -11,14 +11,14 @@ from unittest import mock
 
 import numpy as np
 import pytest
-from hypothesis import HealthCheck, Phase, example, given, reject, settings
+from hypothesis import HealthCheck, Phase, example, given, settings
 from hypothesis import strategies as st
 
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.corrections import ALL_FIELDS
 from fedrouter.client.ledger.holds import resolve_hold
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import Ledger, is_in_last_release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import NOT_ROUTED
 from fedrouter.client.settings import ReleaseSettings
@@ -26,6 +26,7 @@ from fedrouter.client.summarize.space_change import follow_embedding_space
 from fedrouter.client.summarize.summarizer import create_summary
 from fedrouter.errors import InvalidLogError, LedgerError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, parse_model_pool
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.period_sums import TOKEN_FIELDS, SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -41,6 +42,8 @@ from tests.support.leak_checker import (
     TraceableRows,
 )
 from tests.support.samples import add_tasks, change_table, create_table_data
+
+QUERIES_BY_HASH = {hash_identifier("query_id", f"query-{query}"): query for query in range(QUERY_COUNT)}
 
 
 class SimulatedCrashError(Exception):
@@ -168,30 +171,36 @@ class History:
     def release_summary(self):
         store, table = LedgerStore(self.directory), self.table.data if self.table and self.is_table_used else None
         pool = [ModelSpec(name, None, (), self.input_price, self.output_price) for name in self.models]
-        with suppress(InvalidLogError), store.hold_lock():
+        # Powers of two on two models lie on a line, so their sums would be rounded. Exact ones show at least as much.
+        exact_costs = mock.patch("fedrouter.client.summarize.summarizer.round_shared_costs")
+        with suppress(InvalidLogError), store.hold_lock(), exact_costs:
             with store.update_ledger() as ledger:
                 self._answer_holds(ledger)
                 self._follow_embedding_space(ledger, pool)
                 arguments = "firm", pool, self.space, self.settings, table, (), self.tasks
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
-                self._reject_copied_cells(ledger)
+                self._state_copied_cells(ledger, content)
             self.uploads.append(content)
             self.upload_settings.append(self.settings)
             assert not self.erased_queries & self.tracer.find_covered_queries(self.uploads[-1])
 
-    @staticmethod
-    def _reject_copied_cells(ledger):
+    def _state_copied_cells(self, ledger, content):
         """The first traceable values of two models are equal up to rounding, so the client can take them for an alias.
 
         It then copies the first model's frozen cell, whose bits the tracer would decode as the second model's rows.
         """
-        members = ledger.evaluations.values[ledger.evaluations.values["row_count"] > 0]
-        cells = ledger.cells.values[members["cell"]]
-        is_copy = cells["corrected_fields"] == ALL_FIELDS
-        originals = set(members[~is_copy][["query", "quality"]].tolist())
-        if originals.intersection(members[is_copy & (cells["is_erased"] == 0)][["query", "quality"]].tolist()):
-            reject()
+        evaluations, cells = ledger.evaluations.values, ledger.cells.values
+        is_sent = is_in_last_release(cells)
+        models = cells["model"][is_sent & (cells["corrected_fields"] == ALL_FIELDS)]
+        for cell in np.flatnonzero(is_sent & np.isin(cells["model"], models)):
+            members = evaluations[(evaluations["cell"] == cell) & (evaluations["row_count"] > 0)]
+            id_hashes = dict(ledger.query_ids.values[["query", "hash"]].tolist())
+            queries = [QUERIES_BY_HASH[id_hashes[query]] for query in members["query"].tolist()]
+            costs = members["cost"][np.isnan(members["output_tokens"])]
+            self.tracer.state_cell(
+                content, ledger.header.models[cells["model"][cell]], queries, members["quality"], costs
+            )
 
     def _follow_embedding_space(self, ledger, pool):
         """Without a declaration, a log whose rows were all replaced at a change of the embedder is refused."""
@@ -210,10 +219,10 @@ class History:
             has_copy = np.isin(evaluations["query"][evaluations["hold_id"] == hold.hold_id], copies).any()
             resolve_hold(ledger, hold.hold_id, "rewritten" if has_copy else "new")
 
-    def _append_evaluations(self, queries, models):
+    def _append_evaluations(self, queries, models, is_routed=True):
         for query, model in zip(queries, models, strict=True):
             if self.tracer.has_free_value(model):
-                version = self.table.version if self.table and query % 7 else NOT_ROUTED
+                version = self.table.version if is_routed and self.table and query % 7 else NOT_ROUTED
                 self.log += self.tracer.create_rows([query], [model]).replace_columns(table_version=version)
 
     def _remove_rows(self, is_removed):
@@ -253,7 +262,17 @@ class TokenHistory(RoutedHistory):
 
     def append_queries(self, size, rng):
         super().append_queries(size, rng)
-        self.evaluate_other_model(3 * size, rng)
+        self.evaluate_other_model(size, rng)
+
+    def evaluate_other_model(self, size, rng):
+        """Replay one model's queries on another, at times without the first. Scattered rows would fill few cells."""
+        model, other_model = rng.choice(TRACEABLE_MODELS, 2, replace=False).tolist()
+        rows = self.removed_rows + self.log
+        known_queries = set(self._get_queries(rows[rows.model == other_model]))
+        queries = dict.fromkeys(self._get_queries(self.log[self.log.model == model]))
+        queries = [query for query in queries if query not in known_queries][size % 2 :]
+        self._append_evaluations(queries, [other_model] * len(queries), is_routed=size % 3 == 0)
+        super().evaluate_other_model(size, rng)
 
 
 class TaggedHistory(TokenHistory):
@@ -321,6 +340,20 @@ def test_no_combination_of_uploads_isolates_too_few_queries(history_class, row_i
     for floors, run in itertools.groupby(zip(history.upload_settings, history.uploads, strict=True), lambda x: x[0]):
         uploads = [content for _, content in run]
         assert history.tracer.find_leaks(uploads, floors.min_centroid_size, floors.min_cell_size) == []
+
+
+@pytest.mark.parametrize("history_class", [History, TokenHistory])
+def test_cells_that_pass_for_an_alias_are_decoded_as_the_first_models_rows(tmp_path, history_class):
+    history = history_class(tmp_path, 80)
+    history.release_summary()
+    queries = list(range(0, 80, 8))
+    history._append_evaluations(queries, [TRACEABLE_MODELS[4]] * len(queries))
+    history._remove_rows(history.log.model == TRACEABLE_MODELS[0])
+    history.release_summary()
+    assert not Summary.from_bytes(history.uploads[-1]).counts[:, 0].any()
+    variables = set().union(*history.tracer.decode_sums(history.uploads[-1])["quality"])
+    assert len({query for query, model, _ in variables if model == TRACEABLE_MODELS[0]}) >= 5
+    assert history.tracer.find_leaks(history.uploads) == []
 
 
 def test_routed_history_transmits_every_kind_of_sum(tmp_path):

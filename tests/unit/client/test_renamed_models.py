@@ -120,6 +120,16 @@ def test_copies_under_a_second_spelling_are_not_released_again():
     assert sums[2] - sums[0] != pytest.approx(rows.quality[20], abs=1e-4)
 
 
+def test_cell_under_two_spellings_does_not_isolate_one_below_a_raised_floor():
+    rows, ledger = create_rows(45, topics=[0], models=["small"]), Ledger()
+    other_rows = create_rows(6, seed=1, topics=[0], models=["large"])
+    for log in (rows + other_rows, rows + other_rows + rename_models(rows, "large")):
+        summarize_rows(log, ledger, POOL, max_centroid_count=1)
+    log += create_rows(20, seed=2, topics=[0], models=["huge"])
+    sums = summarize_rows(log, ledger, POOL, max_centroid_count=1, min_cell_size=8).quality_sums.sum(axis=0)
+    assert sums[1] - sums[0] != pytest.approx(other_rows.quality.sum(), abs=1e-4)
+
+
 @pytest.mark.parametrize("is_flat_price", [False, True])
 def test_successor_with_about_the_same_costs_is_released(is_flat_price):
     rows, ledger = create_rows(400, topics=[0]), Ledger()

@@ -23,6 +23,7 @@ from tests.support.client_logs import (
     assert_same_content,
     create_rows,
     find_withheld_queries,
+    get_topic_centers,
     resolve_holds,
     summarize_rows,
 )
@@ -131,6 +132,19 @@ def test_rows_that_shared_a_new_group_with_held_ones_are_released(tmp_path):
     assert summarize_directory(tmp_path).sizes.sum() == 380
 
 
+@pytest.mark.parametrize("row_identity", [None, "embedding"])
+def test_held_rows_of_new_topics_get_their_own_centroids_once_they_are_released(row_identity):
+    rows, new_rows = create_rows(300, topics=[0]), create_rows(600, seed=1, topics=range(1, 7))
+    summarize_rows(rows, ledger := Ledger())
+    for _ in range(2):
+        summarize_rows(log := rows[:200] + new_rows, ledger)
+    assert find_withheld_queries(ledger).sum() == 600
+    if not row_identity:
+        resolve_holds(ledger, "new")
+    summary = summarize_rows(log, ledger, row_identity=row_identity)
+    assert ((summary.centroids @ get_topic_centers(7).T).max(axis=0) > 0.7).all()
+
+
 def test_rotated_feedback_is_never_held(tmp_path):
     (tmp_path / "log.toml").write_text('feedback_paths = ["feedback.parquet"]')
     options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path, "log_config": tmp_path / "log.toml"}
@@ -145,6 +159,13 @@ def test_rotated_feedback_is_never_held(tmp_path):
 def test_check_suggests_only_a_unique_column(tmp_path, query_id, expected):
     path = ROWS.replace_columns(query_id=query_id.astype(str)).write_parquet(tmp_path / "log.parquet")
     assert check_log(open_log(path), MODELS).suggested_row_identity == expected
+
+
+@pytest.mark.parametrize("is_sorted", [False, True])
+def test_check_warns_that_a_sorted_log_without_keys_will_be_held(tmp_path, is_sorted):
+    rows = (ROWS[ROWS.cost.argsort()] if is_sorted else ROWS).replace_columns(query_id="")
+    warnings = check_log(open_log(rows.write_parquet(tmp_path / "log.parquet")), MODELS).warnings
+    assert any("will be held" in warning for warning in warnings) == is_sorted
 
 
 class TextRows:

@@ -492,6 +492,15 @@ def test_redacted_and_regraded_copy_with_new_labels_and_timestamps_is_withheld()
     assert count_released_queries(ledger, 300) == 0
 
 
+def test_copies_that_keep_only_their_ids_are_withheld():
+    summarize_rows(rows := ROWS.replace_columns(timestamp=np.arange(300)), ledger := Ledger())
+    copies = redact_rows(rows).replace_columns(
+        timestamp=1000 + rows.timestamp, **EDITS["regraded"], **EDITS["repriced"]
+    )
+    summarize_rows(rows + copies, ledger)
+    assert (ledger.queries.count, count_released_queries(ledger, 300)) == (600, 0)
+
+
 def test_redacted_and_regraded_rows_of_one_date_with_a_flat_cost_are_withheld():
     rows = round_values(ROWS).replace_columns(query_id="", timestamp=86_400_000)
     summarize_rows(OTHER_ROWS + rows, ledger := Ledger())
@@ -539,14 +548,50 @@ def test_sorted_export_with_new_ids_that_is_appended_is_not_held(column, seed):
     assert not ledger.header.holds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two sorted logs share runs, and no key shows a new row")
-def test_sorted_export_without_keys_that_is_appended_is_not_held():
-    summarize_rows(rows := create_sorted_rows(1000, 0, "cost", query_id=""), ledger := Ledger())
-    summarize_rows(rows + create_sorted_rows(1000, 10, "cost", query_id=""), ledger)
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("column", ["quality", "cost"])
+@pytest.mark.parametrize("statement", ["answer", "declaration"])
+def test_sorted_export_without_keys_that_is_appended_is_held_until_the_firm_states_it(statement, column, seed):
+    """Its rows are as close to the first export's in that column as redacted and rounded copies would be."""
+    summarize_rows(rows := create_sorted_rows(1000, seed, column, query_id=""), ledger := Ledger())
+    summarize_rows(rows := rows + create_sorted_rows(1000, seed + 10, column, query_id=""), ledger)
+    assert count_released_queries(ledger, 1000) == 0
+    if statement == "answer":
+        resolve_hold(ledger, 1, "new")
+    summary = summarize_rows(rows, ledger, row_identity="embedding" if statement == "declaration" else None)
+    assert count_released_queries(ledger, 1000) == 1000
+    summarize_rows(rows[:1000], declared_ledger := Ledger(), row_identity="embedding")
+    assert summary.counts.sum() > 0.95 * summarize_rows(rows, declared_ledger, row_identity="embedding").counts.sum()
+
+
+@pytest.mark.parametrize("cause", ["turn", "model"])
+def test_appended_log_without_keys_whose_costs_rise_with_the_turn_or_the_model_is_not_held(cause):
+    rows, rng = create_rows(900, dimension=64, noise=3), np.random.default_rng(1)
+    cost = rng.lognormal(-6, 1, (45, 20)).cumsum(axis=1).ravel() if cause == "turn" else np.repeat([1, 2, 4], 300)
+    rows = rows.replace_columns(query_id="", cost=cost)
+    summarize_rows(rows[:700], ledger := Ledger())
+    summarize_rows(rows, ledger)
     assert not ledger.header.holds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="so short a run of grades also recurs by chance")
+def test_one_rounded_copy_beside_its_original_is_withheld_only_if_it_keeps_its_key():
+    """With a new key, it is also the log's next row: several earlier ones have that score, and a cost as close."""
+    rows = ROWS.replace_columns(quality=np.rint(ROWS.quality))
+    copy = redact_rows(rows[:1]).replace_columns(cost=rows.cost[0].round(3))
+    for query_id, expected_count in ((rows.query_id[0], 0), ("next", 1)):
+        summarize_rows(rows, ledger := Ledger())
+        summarize_rows(rows + copy.replace_columns(query_id=query_id), ledger)
+        assert count_released_queries(ledger, 300) == expected_count
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only rows that resemble earlier ones are held")
+def test_few_redacted_copies_with_rounded_costs_and_new_ids_beside_an_undeclared_log_are_withheld():
+    summarize_rows(rows := ROWS.replace_columns(quality=np.rint(ROWS.quality)), ledger := Ledger())
+    copies = redact_rows(rows[200:203]).replace_columns(cost=rows.cost[200:203].round(3), query_id=["a", "b", "c"])
+    summarize_rows(rows + copies, ledger)
+    assert count_released_queries(ledger, 300) == 0
+
+
 def test_few_redacted_copies_with_rounded_costs_and_new_ids_beside_a_sorted_log_are_withheld():
     rows = create_sorted_rows(300, 0, "cost", query_id="", timestamp=86_400_000)
     summarize_rows(rows := rows.replace_columns(quality=rows.quality.round(1)), ledger := Ledger())

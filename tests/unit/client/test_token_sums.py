@@ -129,3 +129,33 @@ def test_dollar_cells_of_release_0_3_4_send_the_same_sums_and_new_rows_send_toke
     has_tokens = entries["output_tokens"] > 0
     assert entries["cost"][~has_tokens].sum() == pytest.approx(expected["cost"].sum())
     assert entries["count"][has_tokens].sum() > len(new_rows) / 2
+
+
+@pytest.mark.parametrize("pool", [PRICED_POOL, ["small", "large"]], ids=["listed", "unlisted"])
+def test_stated_paid_share_gives_the_upload_of_a_firm_without_a_discount(tmp_path, caplog, pool):
+    """The share also applies to the sums of an earlier upload."""
+    rows, ledger = TOKEN_ROWS.replace_columns(output_tokens=-1), Ledger()
+    expected = summarize_rows(rows, models=pool).list_entries()
+    path = rows.replace_columns(cost=rows.cost / 2).write_parquet(tmp_path / "log.parquet")
+    first = summarize_with_ledger(ledger, open_log(path), firm_id="firm", models=pool)
+    assert first.cost_sums.sum() == pytest.approx(rows.cost.sum() / 2)
+    (config_path := tmp_path / "log.toml").write_text("[paid_shares]\nsmall = 0.5\nsmal = 0.1")
+    entries = summarize_with_ledger(ledger, open_log(path, config_path), firm_id="firm", models=pool).list_entries()
+    for name in ("count", "cost", "net_cost", "input_tokens"):
+        np.testing.assert_allclose(entries[name], expected[name], 1e-6)
+    assert "models=['smal']" in caplog.text
+
+
+def test_stated_paid_share_changes_no_bill_of_known_tokens(tmp_path):
+    path = TOKEN_ROWS.replace_columns(cost=TOKEN_ROWS.cost / 2).write_parquet(tmp_path / "log.parquet")
+    (config_path := tmp_path / "log.toml").write_text("[paid_shares]\nsmall = 0.5")
+    summary = summarize_with_ledger(Ledger(), open_log(path, config_path), firm_id="firm", models=PRICED_POOL)
+    assert summary.cost_sums.sum() == pytest.approx(TOKEN_ROWS.cost.sum() / 2)
+
+
+def test_overlapping_cells_of_unlisted_models_isolate_no_prompt():
+    entries = summarize_rows(
+        TOKEN_ROWS + TOKEN_ROWS[1:].replace_columns(model="large"), models=["small", "large"]
+    ).list_entries()
+    (token_sum,) = entries["input_tokens"][~np.isnan(entries["input_tokens"])]
+    assert token_sum in (TOKENS[0].sum(), TOKENS[0, 1:].sum())

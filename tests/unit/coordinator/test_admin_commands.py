@@ -96,7 +96,7 @@ def test_first_day_and_first_incident(run_admin, coordinator, tmp_path):
     run_admin(f"table download {version} --output table.bin")
     assert decode_table((tmp_path / "table.bin").read_bytes(), firms[0].public_key)[1].version == version
     assert sum(model["traffic_share"] for model in run_admin("table show --json")["models"]) == pytest.approx(1)
-    assert "retire the model" in run_admin("model set-price a --factor 1000 --since 2020-01-01", 1)
+    assert "may already hold this price" in run_admin("model set-price a --factor 1000 --since 2020-01-01", 1)
     run_admin("model set-price a --factor 1000 --confirm")
     assert run_admin("table diff --json")["changed_traffic_share"] > 0
     run_admin("model add d --context-tokens 8192 --family c --effort high")

@@ -1,4 +1,4 @@
-"""The reference models and the reference table from which a backdated price takes its cost level."""
+"""Backdated prices beside longer requests, other models' prices and lost rounds."""
 
 from contextlib import suppress
 
@@ -11,6 +11,8 @@ from fedrouter.formats import admin_messages as api
 from tests.unit.coordinator.test_published_costs import (
     HOUR_MS,
     add_firm_and_prices,  # noqa: F401
+    check_cost_bound,
+    confirm_late_price,
     create_cost_change,
     publish_costs,
     publish_costs_and_backdate_prices,
@@ -38,14 +40,14 @@ def test_price_that_followed_a_lost_round_applies_if_entered_before_recovery(
     assert read_cost(restored) == pytest.approx(expected_cost, rel=1e-3)
 
 
-def test_backdated_prices_of_two_of_three_models_apply_once(driver):
+def test_backdated_prices_of_two_of_three_models_are_bounded(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms
     driver.now_ms += HOUR_MS
     publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.002])
     for name in "ab":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
-    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+        confirm_late_price(driver, api.NewPrice(name, 2, since_ms))
+    check_cost_bound(driver, 0.02, 2)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])
@@ -56,7 +58,7 @@ def test_backdated_prices_of_two_of_three_models_apply_once(driver):
         pytest.param(0.005, create_cost_change("a", -0.5), (create_cost_change("a", 1),), id="changes of the model"),
     ],
 )
-def test_backdated_price_applies_once_if_the_rounds_before_and_after_it_are_lost(
+def test_backdated_price_is_bounded_if_the_rounds_before_and_after_it_are_lost(
     driver, open_driver, tmp_path, is_restored, first_cost, first_change, later_changes
 ):
     publish_costs(driver, 0.01)
@@ -68,12 +70,11 @@ def test_backdated_price_applies_once_if_the_rounds_before_and_after_it_are_lost
     publish_costs(driver, 2 * first_cost, model_changes=changes + later_changes, manifest_digest="second")
     if is_restored:
         driver = restore_with_latest_table(driver, open_driver, tmp_path)
-    with suppress(ConflictError):
-        driver.run(tables.set_price, new_price)
-    assert read_cost(driver) == pytest.approx(2 * first_cost, rel=1e-3)
+    confirm_late_price(driver, new_price)
+    check_cost_bound(driver, 2 * first_cost, 2)
 
 
-def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver, open_driver, tmp_path):
+def test_backdated_price_is_bounded_if_a_round_follows_the_lost_rounds(driver, open_driver, tmp_path):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")
     publish_costs(driver, 0.005, manifest_digest="first")
@@ -82,9 +83,8 @@ def test_backdated_price_applies_once_if_a_round_follows_the_lost_rounds(driver,
     publish_costs(driver, 0.01, manifest_digest="second")
     restored = restore_with_latest_table(driver, open_driver, tmp_path)
     publish_costs(restored, 0.01, manifest_digest="third")
-    with suppress(ConflictError):
-        restored.run(tables.set_price, new_price)
-    assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)
+    confirm_late_price(restored, new_price)
+    check_cost_bound(restored, 0.01, 2)
 
 
 def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(driver):
@@ -93,13 +93,12 @@ def test_backdated_prices_that_no_upload_shows_keep_the_growth_of_requests(drive
     assert read_cost(driver, 2000) == pytest.approx(0.04, rel=1e-3)
 
 
-def test_backdated_prices_of_all_models_apply_once_if_only_the_prompts_grew(driver):
+def test_backdated_prices_of_all_models_are_bounded_if_only_the_prompts_grew(driver):
     publish_costs(driver, 0.01, costs=[0.005, 0.001, 0.001])
     publish_costs_and_backdate_prices(driver, 0.02, costs=[0.01, 0.004, 0.004], typical_input_tokens=2000)
-    assert read_cost(driver, 2000) == pytest.approx(0.03, rel=1e-3)
+    check_cost_bound(driver, 0.03, 2, 2000)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of unchanged requests")
 def test_backdated_prices_of_all_models_keep_the_growth_of_requests_without_token_counts(driver):
     publish_costs(driver, 0.01, has_assumed_split=1)
     publish_costs_and_backdate_prices(
@@ -109,16 +108,16 @@ def test_backdated_prices_of_all_models_keep_the_growth_of_requests_without_toke
     assert read_cost(driver, arrays.typical_input_tokens[-1]) == pytest.approx(0.04, rel=1e-3)
 
 
-def test_backdated_prices_apply_once_if_a_round_publishes_between_their_entries(driver):
+def test_backdated_prices_are_bounded_if_a_round_publishes_between_their_entries(driver):
     publish_costs(driver, 0.01)
     since_ms = driver.now_ms
     driver.now_ms += HOUR_MS
     round_id = driver.seal_full_round()
-    driver.run(tables.set_price, api.NewPrice("a", 2, since_ms))
+    confirm_late_price(driver, api.NewPrice("a", 2, since_ms))
     publish_costs(driver, 0.02, round_id, costs=[0.01, 0.005, 0.005])
     for name in "bc":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
-    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+        confirm_late_price(driver, api.NewPrice(name, 2, since_ms))
+    check_cost_bound(driver, 0.02, 2)
 
 
 def test_backdated_price_that_is_reverted_restores_the_cost_of_the_round(driver):
@@ -131,7 +130,7 @@ def test_backdated_price_that_is_reverted_restores_the_cost_of_the_round(driver)
     assert read_cost(driver) == pytest.approx(0.005, rel=1e-3)
 
 
-def test_returned_table_of_a_lost_round_is_the_reference_for_a_later_price(driver, open_driver, tmp_path):
+def test_later_price_is_bounded_after_the_table_of_a_lost_round_has_returned(driver, open_driver, tmp_path):
     publish_costs(driver, 0.01)
     back_up_coordinator(driver.directory, tmp_path / "backup")
     for digest in ("first", "second"):
@@ -140,8 +139,8 @@ def test_returned_table_of_a_lost_round_is_the_reference_for_a_later_price(drive
     new_price = api.NewPrice("a", 2, restored.now_ms)
     restored.now_ms += HOUR_MS
     publish_costs(restored, 0.01, manifest_digest="third")
-    restored.run(tables.set_price, new_price)
-    assert read_cost(restored) == pytest.approx(0.01, rel=1e-3)
+    confirm_late_price(restored, new_price)
+    check_cost_bound(restored, 0.01, 2)
 
 
 def test_backdated_price_keeps_another_model_that_was_repriced_during_the_first_round(driver):
@@ -155,6 +154,15 @@ def test_backdated_price_keeps_another_model_that_was_repriced_during_the_first_
     driver.run(tables.add_model, api.NewModel("new"))
     driver.run(tables.set_price, api.NewPrice("new", 2, driver.now_ms - 2 * HOUR_MS))
     assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+
+
+def test_backdated_cut_that_is_corrected_leaves_no_trace(driver):
+    since_ms = driver.now_ms
+    driver.now_ms += HOUR_MS
+    publish_costs(driver, 0.01)
+    for factor, expected_cost in ((0.1, 0.01), (0.5, 0.01), (2, 0.02), (1, 0.01)):
+        confirm_late_price(driver, api.NewPrice("a", factor, since_ms))
+        assert read_cost(driver) == pytest.approx(expected_cost, rel=1e-3)
 
 
 @pytest.mark.parametrize("is_restored", [False, True])

@@ -1,13 +1,12 @@
 """The costs of the tables that price changes and rounds publish."""
 
-from unittest.mock import Mock
-
+import msgspec
 import numpy as np
 import pytest
 
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.coordinator.backup import back_up_coordinator, restore_coordinator
-from fedrouter.coordinator.store import builds, recovery, rounds, tables
+from fedrouter.coordinator.store import builds, price_review, recovery, rounds, tables
 from fedrouter.errors import ConflictError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import ModelSpec
@@ -53,6 +52,20 @@ def read_cost(driver, input_tokens=INPUT_TOKENS):
     costs, token_costs = data.compute_current_costs()
     index = [model.name for model in data.header.models].index("a")
     return costs[-1, index] + input_tokens * token_costs[index]
+
+
+def confirm_late_price(driver, request):
+    """The price is refused and changes nothing, until the operator confirms it."""
+    records = driver.list_tables()
+    with pytest.raises(ConflictError, match="times too high until a new round"):
+        driver.run(price_review.set_price, request)
+    assert driver.list_tables() == records
+    driver.run(price_review.set_price, msgspec.structs.replace(request, confirm=True))
+
+
+def check_cost_bound(driver, true_cost, factor, input_tokens=INPUT_TOKENS):
+    """The cost is never too low, and too high by at most the `factor` of the late price."""
+    assert 0.999 <= read_cost(driver, input_tokens) / true_cost <= 1.001 * max(factor, 1 / factor)
 
 
 @pytest.fixture(autouse=True)
@@ -174,7 +187,9 @@ def test_first_list_prices_apply_to_prompts_and_keep_the_typical_cost(driver):
 @pytest.mark.parametrize("factor", [0.2, 5])
 @pytest.mark.parametrize("new_row_share", [0, 0.9])
 @pytest.mark.parametrize(("has_list_prices", "is_round_unfinished"), [(True, False), (False, False), (True, True)])
-def test_backdated_price_applies_once(driver, factor, new_row_share, has_list_prices, is_round_unfinished):
+def test_backdated_price_is_bounded_until_the_next_round(
+    driver, factor, new_row_share, has_list_prices, is_round_unfinished
+):
     old_cost = compute_cost((10, 40))
     if has_list_prices:
         set_prices(driver, "a", (10, 40))
@@ -182,13 +197,17 @@ def test_backdated_price_applies_once(driver, factor, new_row_share, has_list_pr
     new_price = api.NewPrice("a", factor, driver.now_ms)
     driver.now_ms += HOUR_MS
     round_id, logged_cost = driver.seal_full_round(), old_cost * (1 - new_row_share + new_row_share * factor)
+    # The builder prices a prompt at no less than its list price.
+    table_cost = max(logged_cost, has_list_prices * compute_cost((10, 0)))
+    if not is_round_unfinished:
+        publish_costs(driver, logged_cost, round_id)
+    confirm_late_price(driver, new_price)
     if is_round_unfinished:
-        driver.run(tables.set_price, new_price)
-    publish_costs(driver, logged_cost, round_id)
+        publish_costs(driver, logged_cost, round_id)
     for _ in range(2):
-        driver.run(tables.set_price, new_price)
-        assert read_cost(driver) == pytest.approx(factor * old_cost, rel=1e-3)
-    # The next uploads are restated by the clients, so a difference from the earlier table is real.
+        check_cost_bound(driver, factor * old_cost, factor)
+        assert read_cost(driver) == pytest.approx(max(factor, 1) * table_cost, rel=1e-3)
+        driver.run(price_review.set_price, new_price)
     publish_costs(driver, 1.5 * old_cost)
     assert read_cost(driver) == pytest.approx(1.5 * factor * old_cost, rel=1e-3)
 
@@ -205,25 +224,22 @@ def test_ordinary_price_change_in_an_open_round_applies_to_a_model_with_long_ans
 
 
 @pytest.mark.parametrize("factor", [0.2, 5])
-def test_price_that_is_backdated_before_the_first_table_needs_a_retirement(driver, factor):
+def test_price_that_is_backdated_before_the_first_table_gives_an_upper_bound(driver, factor):
     """The table is the same for long answers at the old price and for shorter ones at a higher price."""
     set_prices(driver, "a", (2.5, 10))
     new_price = api.NewPrice("a", factor, driver.now_ms)
     driver.now_ms += HOUR_MS
     publish_costs(driver, 0.0275)
     (first_table,) = driver.list_tables()
-    with pytest.raises(ConflictError, match="retire the model, repeat this command"):
-        driver.run(tables.set_price, new_price)
-    assert driver.list_tables() == [first_table]
-    driver.run(tables.retire_model, api.ModelSelector("a"))
-    driver.run(tables.set_price, new_price)
-    driver.run(tables.add_model, api.NewModel("a"))
-    with pytest.raises(ConflictError, match="republish a later table"):
-        driver.run(tables.republish_table, api.TableSelector(first_table.version))
-    # A recovery starts from the round's table, and must neither fail nor bring its cost back.
-    driver.run(recovery.recover_store, api.Request())
-    assert read_cost(driver) == pytest.approx(factor * compute_cost((2.5, 10)), rel=1e-3)
-    assert driver.read_table(driver.list_tables()[0].version)[0].arrays.sample_counts[-1, -1] == 0
+    confirm_late_price(driver, new_price)
+    # A republication and a recovery start from the round's table.
+    for target, request in (
+        (tables.set_price, new_price),
+        (tables.republish_table, api.TableSelector(first_table.version)),
+        (recovery.recover_store, api.Request()),
+    ):
+        driver.run(target, request)
+        assert read_cost(driver) == pytest.approx(max(factor, 1) * 0.0275, rel=1e-3)
 
 
 @pytest.mark.parametrize("since_offset_ms", [-1, 1])
@@ -231,47 +247,54 @@ def test_price_that_is_backdated_during_the_first_round_needs_a_new_round(driver
     driver.open_round()
     new_price = api.NewPrice("a", 5, driver.now_ms + since_offset_ms)
     driver.now_ms += 1000
-    with pytest.raises(ConflictError, match="round cancel"):
-        driver.run(tables.set_price, new_price)
+    with pytest.raises(ConflictError, match="the uploads of round_id") as error:
+        driver.run(price_review.set_price, new_price)
+    assert error.value.code == "ambiguous_price"
     driver.run(rounds.cancel_round, api.RoundSelector())
-    driver.run(tables.set_price, new_price)
+    driver.run(price_review.set_price, new_price)
     publish_costs(driver, 0.01)
     assert read_cost(driver) == pytest.approx(0.05, rel=1e-3)
 
 
-def test_second_backdated_price_takes_the_restated_level_of_the_earlier_table(driver):
+def test_second_backdated_price_gives_an_upper_bound_too(driver):
     publish_costs(driver, 0.01)
     for factor, uploaded_cost in ((0.5, 0.006), (0.1, 0.004)):
         new_price = api.NewPrice("a", factor, driver.now_ms)
         driver.now_ms += HOUR_MS
         publish_costs(driver, uploaded_cost)
-        driver.run(tables.set_price, new_price)
-        assert read_cost(driver) == pytest.approx(factor * 0.01, rel=1e-3)
+        confirm_late_price(driver, new_price)
+        check_cost_bound(driver, factor * 0.01, max(factor, 0.2))
 
 
-def test_mistyped_price_that_is_corrected_in_the_open_round_leaves_no_trace(driver):
+@pytest.mark.parametrize("is_canceled", [False, True])
+def test_mistyped_price_that_is_corrected_in_the_open_round_leaves_no_trace_in_a_new_round(driver, is_canceled):
     publish_costs(driver, 0.01)
     round_id, since_ms = driver.open_round(), driver.now_ms
     driver.run(tables.set_price, api.NewPrice("a", 100))
     driver.now_ms += 1000
     driver.upload("x", round_id)
-    driver.run(tables.set_price, api.NewPrice("a", 1, since_ms))
-    driver.seal_round()
-    publish_costs(driver, 0.005, round_id)
+    confirm_late_price(driver, api.NewPrice("a", 1, since_ms))
+    if is_canceled:
+        driver.run(rounds.cancel_round, api.RoundSelector())
+    else:
+        driver.seal_round()
+        publish_costs(driver, 0.005, round_id)
+        check_cost_bound(driver, 0.01, 100)
+    publish_costs(driver, 0.01)
     assert read_cost(driver) == pytest.approx(0.01, rel=1e-3)
 
 
-def test_price_that_is_backdated_into_the_open_round_applies_once(driver):
+def test_price_that_is_backdated_into_the_open_round_gives_an_upper_bound(driver):
     set_prices(driver, "a", (10, 40))
     publish_costs(driver, compute_cost((10, 40)))
     round_id = driver.open_round()
     since_ms = driver.now_ms + 1
     driver.now_ms += 1000
     driver.upload("x", round_id)
-    set_prices(driver, "a", (2, 8), since_ms)
+    confirm_late_price(driver, api.NewPrice("a", None, since_ms, 2, 8))
     driver.seal_round()
     publish_costs(driver, compute_cost((2, 8)) + 0.01, round_id)
-    assert read_cost(driver) == pytest.approx(compute_cost((2, 8)), rel=1e-3)
+    check_cost_bound(driver, compute_cost((2, 8)), 5)
 
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
@@ -299,14 +322,14 @@ def create_cost_change(name, size):
     return ModelChange(model=name, metric="cost", since_version=1, detected_version=0, size=size, query_share=1)
 
 
-def test_backdated_price_applies_once_if_another_model_has_changed_too(driver):
+def test_backdated_price_is_bounded_if_another_model_has_changed_too(driver):
     publish_costs(driver, 0.01)
     new_price = api.NewPrice("a", 2, driver.now_ms)
     driver.now_ms += HOUR_MS
     changes = create_cost_change("a", 1), create_cost_change("b", 1)
     publish_costs(driver, 0.02, costs=[0.01, 0.005, 0.002], model_changes=changes)
-    driver.run(tables.set_price, new_price)
-    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+    confirm_late_price(driver, new_price)
+    check_cost_bound(driver, 0.02, 2)
 
 
 def publish_costs_and_backdate_prices(driver, cost_of_a, **changes):
@@ -315,14 +338,14 @@ def publish_costs_and_backdate_prices(driver, cost_of_a, **changes):
     driver.now_ms += HOUR_MS
     publish_costs(driver, cost_of_a, **changes)
     for name in "abc":
-        driver.run(tables.set_price, api.NewPrice(name, 2, since_ms))
+        confirm_late_price(driver, api.NewPrice(name, 2, since_ms))
 
 
-def test_backdated_price_applies_once_if_all_models_have_changed(driver):
+def test_backdated_price_is_bounded_if_all_models_have_changed(driver):
     publish_costs(driver, 0.01)
     changes = tuple(create_cost_change(name, 1) for name in "abc")
     publish_costs_and_backdate_prices(driver, 0.02, costs=[0.01, 0.005, 0.005], model_changes=changes)
-    assert read_cost(driver) == pytest.approx(0.02, rel=1e-3)
+    check_cost_bound(driver, 0.02, 2)
 
 
 def test_small_backdated_prices_of_all_other_models_do_not_hide_longer_requests(driver):
@@ -348,20 +371,6 @@ def test_price_change_that_the_table_already_follows_needs_its_time(driver):
     assert read_cost(driver) == pytest.approx(0.002, rel=1e-3)
     driver.run(tables.set_price, api.NewPrice("a", 0.4))
     assert read_cost(driver) == pytest.approx(0.004, rel=1e-3)
-
-
-def test_backdated_price_reads_each_earlier_table_once(driver, monkeypatch):
-    new_prices = []
-    for name in "abc":
-        publish_costs(driver, 0.01)
-        new_prices.append(api.NewPrice(name, 2, driver.now_ms - 1))
-    publish_costs(driver, 0.01)
-    monkeypatch.setattr(tables, "read_table_data", read_table_data := Mock(wraps=tables.read_table_data))
-    for new_price in new_prices:
-        read_table_data.reset_mock()
-        driver.run(tables.set_price, new_price)
-        versions = [call.args[1] for call in read_table_data.call_args_list]
-        assert len(versions) == len(set(versions)) > 1
 
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
@@ -396,7 +405,7 @@ def test_free_period_that_release_0_3_0_did_not_record_does_not_pass_for_a_disco
 
 @pytest.mark.parametrize("database_url", [None], ids=["sqlite"])
 @pytest.mark.parametrize(("names", "factor", "learned_factor"), [("a", 0.25, 0.25), ("abc", 1.05, 3)])
-def test_backdated_price_applies_once_to_the_table_of_a_lost_round(
+def test_backdated_price_is_bounded_in_the_table_of_a_lost_round(
     driver, open_driver, tmp_path, names, factor, learned_factor
 ):
     publish_costs(driver, 0.01)
@@ -411,8 +420,8 @@ def test_backdated_price_applies_once_to_the_table_of_a_lost_round(
     publish_costs(driver, 0.01 * learned_factor, costs=costs, model_changes=changes, manifest_digest="lost")
     restored = restore_with_latest_table(driver, open_driver, tmp_path)
     for name in names:
-        restored.run(tables.set_price, api.NewPrice(name, factor, since_ms))
-    assert read_cost(restored) == pytest.approx(0.01 * learned_factor, rel=1e-3)
+        confirm_late_price(restored, api.NewPrice(name, factor, since_ms))
+    check_cost_bound(restored, 0.01 * learned_factor, factor)
 
 
 def publish_tables_after_backup(driver, tmp_path, change_size, is_detected):

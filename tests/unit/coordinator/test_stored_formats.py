@@ -13,7 +13,7 @@ import pytest
 
 from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
-from fedrouter.coordinator.store import builds, federation, members, migrations, review, tables, uploads
+from fedrouter.coordinator.store import builds, federation, members, migrations, retention, review, tables, uploads
 from fedrouter.coordinator.store.change_log import list_history, read_admin_change_log, read_changes
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, recover_store
 from fedrouter.coordinator.store.rounds import cancel_round
@@ -70,6 +70,25 @@ def test_stored_federation_finishes_its_open_round(tmp_path, open_driver, name):
     report = driver.run(federation.get_status, Request())
     assert [model.name for model in report.models] == ["a", "c"]
     assert get_caller("x") not in driver.run(federation.read_snapshot, None).callers.values()
+
+
+def test_migrated_store_keeps_its_rounds_until_the_operator_limits_the_history(tmp_path, open_driver, monkeypatch):
+    monkeypatch.setattr(retention, "MIN_HISTORY_ROUND_COUNT", 1)
+    driver = open_driver(unpack_store(tmp_path, "store-0002.sqlite.xz"))
+    driver.run(federation.open_federation)
+    table, _ = driver.read_table(driver.list_tables()[0].version)
+    driver.run(builds.publish_round, driver.seal_round().round_id, table, {})
+    driver.now_ms += 1000
+    driver.upload("x", round_id := driver.open_round(), dimension=8, ledger_sequence=1)
+    driver.seal_round()
+    driver.run(builds.publish_round, round_id, table, {})
+    driver.run(federation.change_settings, SettingsChange(retained_round_count=0))
+    driver.now_ms += 100 * 86_400_000
+    while driver.run(retention.delete_expired_uploads):
+        pass
+    assert driver.run(retention.find_history_start) is None
+    driver.run(federation.change_settings, SettingsChange(history_days=35))
+    assert driver.run(retention.find_history_start) is not None
 
 
 def test_copy_of_an_earlier_store_is_migrated_and_its_source_is_not(tmp_path, open_driver, database_url):

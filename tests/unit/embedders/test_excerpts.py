@@ -4,8 +4,9 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.embedders import load_embedder, resolve_embedder
-from fedrouter.embedders.excerpts import MAX_EXCERPT_SIZE, create_excerpts
-from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist, split_words
+from fedrouter.embedders.excerpts import MAX_EXCERPT_SIZE, create_excerpts, restore_name_hashes, split_name_hashes
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, compute_form_hash, read_allowlist, split_words
+from fedrouter.embedders.words import join_texts
 from tests.support.prompts import create_document
 
 FILTER = read_allowlist(DEFAULT_ALLOWLIST_PATH)
@@ -26,6 +27,17 @@ def test_excerpt_has_the_texts_vector_and_no_name():
 @pytest.mark.parametrize("text", ["", "Договор аренды.", "Kündigung die Vermieter was Mietvertrag", "1 2 3"])
 def test_text_that_loses_most_words_has_none_in_its_excerpt(text):
     assert create_excerpt(text) == "?"
+
+
+def test_excerpt_records_the_capitalized_allowed_words_inside_a_sentence():
+    names = ["Apple", "Shell", "Delta", "Summit", "Bank", "Harbor", "Ridge", "Stone", "Oak", "Pine"]
+    texts = ["Walrus and Okafor sued the Target, and Target paid the rent", "we ask for " + " and the ".join(names)]
+    content, sizes = join_texts(excerpts := create_excerpts(texts, FILTER))
+    rows, hashes = restore_name_hashes(content, sizes, np.zeros((2, 3), np.int64))
+    assert (rows, hashes[0]) == ([0] + [1] * 8, compute_form_hash("Target"))
+    assert len(set(hashes[1:]) & set(map(compute_form_hash, names))) == 8
+    assert [split_name_hashes(excerpt.decode())[0] for excerpt in excerpts] == list(map(FILTER.filter_text, texts))
+    assert set(FILTER._compute_notes(texts[0])) >= {compute_form_hash("Target")}
 
 
 def test_one_question_about_different_documents_gives_different_excerpts():

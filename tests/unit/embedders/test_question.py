@@ -32,7 +32,7 @@ def find_question(text):
 
 
 def count_released_queries(vectors, directory):
-    columns = {"embedding": list(vectors), "model": ["a"] * len(vectors)}
+    columns = {"embedding": list(vectors), "model": ["a"] * len(vectors), "query_id": range(len(vectors))}
     columns |= dict.fromkeys(("quality", "cost"), np.linspace(0.1, 0.9, len(vectors)))
     pyarrow.parquet.write_table(pa.table(columns), directory / "log.parquet")
     summary = fedrouter.summarize_log(

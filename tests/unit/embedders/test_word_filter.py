@@ -7,7 +7,7 @@ from hypothesis import strategies as st
 
 from fedrouter.embedders import EmbedderError, EmbedderSettings, create_embedder, load_embedder, resolve_embedder
 from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, read_allowlist
-from fedrouter.embedders.words import WordTable
+from fedrouter.embedders.words import WordTable, join_texts
 from fedrouter.errors import InvalidInputError
 from tests.support.logs import serve_embeddings
 from tests.support.prompts import PREAMBLES, create_document
@@ -101,14 +101,14 @@ def test_texts_without_an_allowed_word_share_one_unit_vector(default_embedder):
 
 def test_flagged_occurrences_are_removed_like_names():
     contents = FILTER.encode_texts(["pay Acme target in Court, target 7", "target"])
-    content, sizes, _ = FILTER.table.filter_texts(contents, np.array([0, 1, 0, 1, 0, 1], np.bool_))
+    content, sizes, _ = FILTER.table.filter_texts(*contents, np.array([0, 0, 1, 0, 1, 0, 0, 1], np.bool_))
     assert (content, sizes.tolist()) == (b"pay in , target 0", [17, 0])
     assert FILTER.list_removed_words("Ask Acme about target 7") == ["Acme", "7"]
 
 
 def test_notes_count_the_lost_words_and_hash_the_names():
     texts = ["Zebras sue Okafor 7 times", "the lease of Okafor", "the lease of Ivanov", "Zebras pay 7"]
-    surpluses, name_hashes, name_bits = FILTER.filter_into_bytes(texts).notes.T.tolist()
+    surpluses, name_hashes, name_bits = FILTER.filter_into_bytes(texts).notes[:, :3].T.tolist()
     assert surpluses == [0, 2, 2, 0] == [FILTER._compute_notes(text)[0] for text in texts]
     assert name_hashes[0] == name_hashes[1] != name_hashes[2] != name_hashes[3] == 0
     assert FILTER.filter_into_bytes(["the Ivanov or Okafor"]).notes[0, 2] == name_bits[1] + name_bits[2]
@@ -116,7 +116,7 @@ def test_notes_count_the_lost_words_and_hash_the_names():
 
 def test_name_hashes_keep_the_values_that_ledgers_hold():
     notes = read_allowlist(DEFAULT_ALLOWLIST_PATH).filter_into_bytes(["ask Gallagher and Ñandú"]).notes
-    assert notes.tolist() == [[0, 113, 2199023255560]]
+    assert notes[:, :3].tolist() == [[0, 113, 2199023255560]]
 
 
 @pytest.mark.parametrize("size", [7, 8, 9, 15, 16, 17, 32, 33])
@@ -124,7 +124,8 @@ def test_word_is_found_by_all_of_its_bytes_and_no_others(size):
     word = b"a" * size
     others = [word[:-1], word + b"a", *(word[:index] + b"b" + word[index + 1 :] for index in range(size))]
     texts = [word, word + b"." * 40, word + "—".encode(), *others]
-    assert WordTable([word.decode()]).find_words(texts).word_indices.tolist() == [0] * 3 + [-1] * len(others)
+    word_indices = WordTable([word.decode()]).find_words(*join_texts(texts), allowed_count=1).word_indices
+    assert word_indices.tolist() == [0] * 3 + [-1] * len(others)
 
 
 def test_own_allowlist_names_another_space(tmp_path):
@@ -142,7 +143,7 @@ def test_text_without_spaces_is_split_by_the_words_of_the_list(tmp_path):
     word_filter, text = read_allowlist(path), "王伟的租赁合同纠纷GDPR"
     assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "gdpr"]
     assert word_filter.filter_into_bytes([text])[0].decode() == word_filter.filter_text(text)
-    content = word_filter.table.filter_texts(word_filter.encode_texts([text]), np.array([1, 1, 0, 1], np.bool_)).content
+    content, _, _ = word_filter.table.filter_texts(*word_filter.encode_texts([text]), np.arange(6) != 4)
     assert content.decode().split() == ["纠纷"]
 
 

@@ -3,6 +3,7 @@
 import contextlib
 import random
 import time
+from unittest import mock
 
 import pytest
 from msgspec.structs import replace
@@ -96,3 +97,23 @@ def test_any_erasure_zeroes_a_torn_record_that_has_lost_its_labels(filled_store)
     store.run(audit.append_chunk, new_name, content, status._replace(size=len(content)), 2**62, 0, keys)
     assert records.redact_records(create_erasure_entry({"query_id": [decisions[0][0]]})) == 1
     assert store.run(audit.load_segment, new_name)[1] == {0: bytes(len(content))}
+
+
+@pytest.mark.parametrize(("max_block_size", "expected_load_count"), [(1 << 20, 2), (1, 70)])
+def test_one_transaction_reads_many_small_segments(filled_store, monkeypatch, max_block_size, expected_load_count):
+    store, _ = filled_store
+    (name,) = store.run(audit.list_segment_names, "")
+    status, chunks = store.run(audit.load_segment, name)
+    stream_ids = [f"{index:020x}" for index in range(70)]
+    for stream_id in stream_ids:
+        new_status = status._replace(size=len(chunks[0]))
+        store.run(audit.append_chunk, f"{stream_id}-0-5.audit", chunks[0], new_status, 2**62, 0)
+    decision_ids = [f"{stream_id}-0" for stream_id in stream_ids]
+    records, entry = StoredAuditStore(store), create_erasure_entry({"query_id": decision_ids})
+    monkeypatch.setattr(audit_erasure, "_MAX_BLOCK_SIZE", max_block_size)
+    with mock.patch.object(store, "run", wraps=store.run) as run:
+        assert records.find_records(entry).decision_ids == set(decision_ids)
+    procedures = [call.args[0] for call in run.call_args_list]
+    assert (procedures.count(audit.locate_offsets), procedures.count(audit.load_chunks)) == (2, expected_load_count)
+    assert records.redact_records(entry) == len(decision_ids)
+    assert not records.find_records(entry).record_count

@@ -3,10 +3,9 @@
 from dataclasses import replace
 
 import numpy as np
-import pytest
 
 from fedrouter.client.ledger.retirement import find_erased_queries
-from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.state import LABEL_BITS, UNKNOWN_LABEL_BIT, Ledger
 from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
 from fedrouter.formats.identifiers import hash_identifier, list_untyped_digests
 from tests.support.client_logs import create_rows, summarize_rows
@@ -17,12 +16,12 @@ DIGEST = list_untyped_digests("client", "102")[0]
 
 
 class MatterRows:
-    def __init__(self, matter):
-        self.embedding, self.estimate_row_count = ROWS.embedding, ROWS.estimate_row_count
+    def __init__(self, matter, rows=ROWS):
+        self.embedding, self.estimate_row_count, self._rows = rows.embedding, rows.estimate_row_count, rows
         self._hashes = np.full(len(ROWS), hash_identifier("matter", matter), np.uint64)
 
     def read_batches(self, *arguments):
-        return (replace(batch, matter_hashes=self._hashes) for batch in ROWS.read_batches(*arguments))
+        return (replace(batch, matter_hashes=self._hashes) for batch in self._rows.read_batches(*arguments))
 
 
 def create_migrated_ledger(*matters):
@@ -54,15 +53,21 @@ def test_erasure_of_a_matter_withholds_migrated_rows_that_may_have_had_its_label
     assert [count_erased_queries("matter", MATTER, ledger) for ledger in ledgers] == [100, 100]
 
 
+def test_erasure_of_a_matter_withholds_rows_whose_label_had_an_unknown_kind_in_release_0_2():
+    """The first ledger's rows had only that matter, and later only the client. The second's never had the matter."""
+    ledgers = Ledger(), Ledger()
+    for ledger, first_rows in zip(ledgers, (MatterRows(MATTER, ROWS.replace_columns(client="")), ROWS), strict=True):
+        summarize_rows(first_rows, ledger)
+        ledger.clients_and_matters.values["hash"] = np.uint64(DIGEST)
+        kinds = ledger.evaluations.values["label_kinds"]
+        kinds[:] = kinds & ~np.uint32(sum(LABEL_BITS.values())) | UNKNOWN_LABEL_BIT
+        summarize_rows(ROWS, ledger)
+        ledger.evaluations.values[["time_ms", "oldest_time_seconds"]] = 0
+    for name in ("clients_and_matters", "evaluations"):
+        assert len({getattr(ledger, name).values.tobytes() for ledger in ledgers}) == 1
+    assert [count_erased_queries("matter", MATTER, ledger) for ledger in ledgers] == [100, 100]
+
+
 def test_erasure_of_a_matter_keeps_the_rows_of_such_a_client_that_no_earlier_release_has_read():
     summarize_rows(ROWS, ledger := Ledger())
-    assert count_erased_queries("matter", MATTER, ledger) == 0
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pass adds the typed digest and keeps the untyped one")
-def test_erasure_of_a_matter_keeps_migrated_rows_of_a_client_with_the_same_untyped_digest():
-    """The ledger has had no erasure, so its `label_kinds` prove that these rows never had a matter."""
-    summarize_rows(ROWS, ledger := Ledger())
-    ledger.clients_and_matters.values["hash"] = np.uint64(DIGEST)
-    summarize_rows(ROWS, ledger)
     assert count_erased_queries("matter", MATTER, ledger) == 0

@@ -146,8 +146,26 @@ def test_short_answers_in_rows_with_input_tokens_do_not_lower_the_input_price(bl
     rows["cost"] = np.where(has_length, 0.4 * estimates.output_cost[cells] + 2e-6 * 55, estimates.cost[cells])
     rows["cost"] *= np.random.default_rng(0).uniform(0.8, 1.2, len(rows))
     rows["input_tokens"] = pd.Series(55, rows.index, "Int64").where(has_length)
-    # 20 noisy rows of one length leave most of the prior deviation of the input factor, which is 0.3.
-    assert_allclose(get_cost_ratios(blend_table(rows, data), 18_000, data), 1, atol=0.4)
+    assert_allclose(get_cost_ratios(blend_table(rows, data), 18_000, data), 1, atol=0.1)
+
+
+@pytest.mark.parametrize(("exponent", "noise"), [(0.3, 0), (1.5, 0), (2, 0.2)])
+def test_answers_that_vary_unlike_the_tables_do_not_move_the_input_price(blend_table, exponent, noise):
+    data, rows = change_table(TABLE, costs=8e-4, typical_input_tokens=60), create_rows(row_count=1000)
+    output_costs = compute_estimates(data, np.stack(rows.embedding)).output_cost[rows.index, rows.index % 3]
+    costs = 3e-4 * (output_costs.astype(float) / 8e-4) ** exponent + 2e-6 * 55
+    rows = rows.assign(cost=costs * np.random.default_rng(0).uniform(1 - noise, 1 + noise, 1000), input_tokens=55)
+    assert_allclose(get_cost_ratios(blend_table(rows, data), 18_000, data), 1, atol=0.1)
+
+
+def test_cheap_long_prompts_of_one_model_do_not_lower_the_input_prices_of_the_others(blend_table):
+    data, rows = change_table(TABLE, costs=8e-4, typical_input_tokens=60), create_rows(row_count=1200)
+    is_long = (rows.model == "c") & (rows.index < 54)
+    rows["input_tokens"] = np.where(is_long, 160_000, 55)
+    output_costs = compute_estimates(data, np.stack(rows.embedding)).output_cost[rows.index, rows.index % 3]
+    rows["cost"] = output_costs + 2e-6 * rows.input_tokens * np.where(is_long, 0.1, 1)
+    ratios = get_cost_ratios(blend_table(rows, data), 160_000, data)
+    assert 0.1 <= ratios.pop(2) < 0.35 and ratios == pytest.approx([1] * 3, abs=0.1)
 
 
 @pytest.mark.parametrize("factor", [0, 100])
@@ -404,19 +422,24 @@ def test_current_rules_give_the_recorded_table():
     assert arrays.quality_margins.any()
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "5493e6c93a018899"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "a0432c6f01abc4e6"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="docs/known-issues.md")
-def test_few_bills_with_tokens_among_many_dollar_rows_give_the_firms_prices(blend_table):
-    """The latest 90 rows have token counts, and bills at half the list prices."""
-    rows = create_rows(row_count=3000)
-    has_tokens, list_cost = rows.index >= 2910, 2e-6 * 1000 + 8e-6 * 300
-    for name, count in (("input_tokens", 1000), ("output_tokens", 300)):
-        rows[name] = pd.Series(count, rows.index, "Int64").where(has_tokens)
+@pytest.mark.parametrize("has_input_tokens", [False, True])
+@pytest.mark.parametrize(("dollar_factor", "token_factor"), [(1, 0.5), (0.5, 0.5), (1, 1)])
+@pytest.mark.parametrize("token_row_count", [30, 90, 2700])
+def test_few_bills_with_tokens_among_many_dollar_rows_give_the_firms_prices(
+    blend_table, token_row_count, dollar_factor, token_factor, has_input_tokens
+):
+    """The latest rows have token counts. Each kind of row paid its factor times the list prices."""
+    data, rows = change_table(TABLE, typical_input_tokens=1000, costs=2.4e-3), create_rows(row_count=3000)
+    output_costs = compute_estimates(data, np.stack(rows.embedding)).output_cost[rows.index, rows.index % 3]
+    output_tokens = np.ceil(output_costs / 8e-6 * np.random.default_rng(0).uniform(0.7, 1.3, 3000))
+    has_tokens, input_tokens = rows.index >= 3000 - token_row_count, rows.input_tokens // 4
+    rows["cost"] = (2e-6 * input_tokens + 8e-6 * output_tokens) * np.where(has_tokens, token_factor, dollar_factor)
+    rows["input_tokens"] = input_tokens.astype("Int64").where(has_tokens | has_input_tokens)
+    rows["output_tokens"] = pd.Series(output_tokens, dtype="Int64").where(has_tokens)
     rows["timestamp"] = pd.Timestamp("2026-01-01") + pd.to_timedelta(rows.index, "h")
-    discounted, full = (
-        get_cost_ratios(blend_table(rows.assign(cost=rows.cost.mask(has_tokens, factor * list_cost))), 1000)[:3]
-        for factor in (0.5, 1)
-    )
-    assert_allclose(np.divide(discounted, full), 0.5, rtol=0.1)
+    table = blend_table(rows, data)
+    for length in (None, 10, 50_000):
+        assert_allclose(get_cost_ratios(table, length, data)[:3], token_factor, rtol=0.1)

@@ -2,8 +2,12 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 import ssl
+from random import Random
+from types import SimpleNamespace
+from unittest import mock
 
 import pytest
 import trustme
@@ -11,6 +15,7 @@ import uvloop
 from yarl import URL
 
 from fedrouter.http.client import ConnectError, HttpClient, TransferError
+from fedrouter.http.client.connection import ClientConnection
 from tests.support.connect_proxy import run_connect_proxy
 from tests.support.mock_upstream import run_mock_upstream
 
@@ -174,3 +179,34 @@ def test_tunnel_verifies_the_server_and_reports_each_failure(run):
         run(check())
     assert len(server.requests) == 2 and b"secret-model" not in proxy.tunneled_bytes
     assert not any("proxy-authorization" in headers for headers, _ in server.requests)
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_relay_gets_chunks_only_from_their_size_line(seed):
+    """The reads cut the stream anywhere, and a chunk's content looks like a chunk."""
+
+    def relay_chunk(data):
+        assert offset in chunk_offsets
+        if is_consumed := data in chunks:
+            parts.append(data.partition(b"\r\n")[2][:-2])
+            relayed_chunks.append(data)
+        return is_consumed
+
+    async def feed_reads():
+        nonlocal offset
+        connection = ClientConnection(lambda _: None, lambda _: None)
+        connection.replies.append(reply := mock.Mock(headers={}, parts=[], buffered_size=0))
+        connection.data_received(CHUNKED_HEAD)
+        for offset, end in itertools.pairwise([*sorted(read_offsets), None]):
+            connection.set_relay(relay)
+            connection.data_received(body[offset:end])
+        reply.finish.assert_called_once_with(None)
+        return b"".join(parts + reply.parts)
+
+    random, parts, relayed_chunks, offset = Random(seed), [], [], 0
+    contents = [random.choice((b"a\n", b"2\r\na\n\r\n", b"\n" * 17)) for _ in range(60)]
+    chunks = [b"%x\r\n%b\r\n" % (len(content), content) for content in contents]
+    body, chunk_offsets = b"".join(chunks) + b"0\r\n\r\n", list(itertools.accumulate(map(len, chunks), initial=0))
+    read_offsets = {0, *random.sample(chunk_offsets, 50), *random.sample(range(len(body)), 60)}
+    relay = SimpleNamespace(relay_chunk=relay_chunk, relay_part=lambda part: parts.append(part) or b"")
+    assert asyncio.run(feed_reads()) == b"".join(contents) and relayed_chunks

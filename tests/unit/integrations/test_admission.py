@@ -86,3 +86,18 @@ def test_lack_of_descriptors_is_no_failure_of_a_provider(monkeypatch):
     with pytest.raises(UpstreamError) as caught:
         asyncio.run(call_upstream())
     assert (caught.value.status, caught.value.kind, caught.value.may_be_billed) == (503, ErrorKind.REQUEST, False)
+
+
+def test_overloaded_queue_starts_in_batches_and_ends_the_shedding(clock):
+    async def count_starts():
+        admission, counts = Admission(10**6, 10**9), []
+        tickets = [admission.admit_request(1000) for _ in range(16 + 16 + 64 + 20)]
+        clock.now += 1
+        assert admission.find_refusal(1000) and admission.is_shedding
+        for _ in range(7):
+            await asyncio.sleep(0)
+            counts.append(sum(ticket.turn.done() for ticket in tickets[16:]))
+        assert not admission.is_shedding
+        return counts
+
+    assert asyncio.run(count_starts()) == [16, 16, 16, 16, 80, 80, 100]

@@ -13,12 +13,14 @@ from pathlib import Path
 from unittest import mock
 
 import msgspec
+import psycopg
 import pytest
 from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.firm_store import conversations, erasures, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
+from fedrouter.firm_store.erasure_filter import assume_erased_set
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.pricing import Prices
@@ -417,6 +419,15 @@ def test_compaction_and_cache_writes_are_priced():
     assert answer.read_reply({"content": [{}], "usage": counts | {"iterations": iterations}})
     expected_cost = 5100 + 400 * 1.25 + 600 * 2 + 210 * 4
     assert compute_usage(answer, Tariff(Prices(1e6, 0, 4e6)), 0, 0)[:5] == (6100, 0, 210, expected_cost, False)
+
+
+@pytest.mark.replicated
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_server_error_after_an_erasure_names_its_cause(firm_store, store_url):
+    firm_store.run(erasures.add_erasures, [create_erasure_entry({"client": ["ACME"]})])
+    _, (statement, parameters) = assume_erased_set(firm_store._database.engine)
+    with psycopg.connect(store_url) as connection, pytest.raises(psycopg.DataError, match="there is a new erasure"):
+        connection.execute(statement, parameters)
 
 
 @pytest.mark.replicated

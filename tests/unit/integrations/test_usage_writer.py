@@ -1,5 +1,6 @@
 """The writer's local log after a stall of its disk."""
 
+import time
 from unittest import mock
 
 from fedrouter.errors import RetryLaterError
@@ -22,7 +23,7 @@ def test_snapshot_that_a_stalled_disk_refused_is_repeated_without_a_further_call
 
     erased_set = open_erasure_log(tmp_path).get_erased_set()
     with FirmStore(None, tmp_path) as store:
-        writer = Writer(store, tmp_path, "node")
+        writer = Writer(store, tmp_path, "node", time.time)
         writer.append_turns([Turn(1, "small", 6, 0, 1.0, 2**40)], [])
         wait_until(has_disk_turns)
         wait_until(lambda: writer.commit_now() or not writer._pending_entries)

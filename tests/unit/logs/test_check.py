@@ -78,14 +78,15 @@ def test_floors_of_the_federation_and_of_cells_apply(tmp_path):
     assert not check_log(open_frame(create_frame(30, 64, models="abcdefghij"), tmp_path)).is_ready
 
 
-@pytest.mark.parametrize(("preamble", "expected_query_count"), [("", 100), ("House style applies. " * 400, 1)])
-def test_merged_texts_are_found_without_sending_any(tmp_path, monkeypatch, preamble, expected_query_count):
+@pytest.mark.parametrize(("preamble", "expected_vector_count"), [("", 100), ("House style applies. " * 400, 1)])
+def test_merged_texts_are_found_without_sending_any(tmp_path, monkeypatch, preamble, expected_vector_count):
     monkeypatch.setattr(check, "MAX_SAMPLE_TEXT_COUNT", 100)
     rows = [{"query": f"{preamble}question {index}", "model": "a", "quality": 1, "cost": 0.01} for index in range(300)]
     with serve_embeddings() as server:
         config = write_config(tmp_path, server.config)
         result = check_log(open_log(write_json_lines(tmp_path / "log.jsonl", rows), config, cache_directory=tmp_path))
-    assert (result.usable_row_count, result.distinct_query_count) == (300, expected_query_count)
+    assert (result.usable_row_count, result.distinct_query_count) == (300, 100)
+    assert result.distinct_vector_count == expected_vector_count
     assert result.is_sampled and "question" not in str(server.inputs) and "House" not in str(server.inputs)
     assert not list(tmp_path.glob("*.sqlite3"))
     assert ["100 different texts embed to" in error for error in result.errors] == [True] * bool(preamble)

@@ -261,7 +261,7 @@ def test_uploaded_row_of_an_erased_decision_is_read_by_no_later_command(tmp_path
         (ledger := store.load_ledger()).header.erasures = [create_erasure_entry({"client": ["Acme"]})]
         store.erasure_log.path.unlink()
         # The flag, and the index of the cause.
-        ledger.queries.values["withhold_reasons"][0] = 1 | 1 << 16
+        ledger.queries.values[["withhold_reasons", "is_anonymous"]][0] = 1, 1
         upgrade_ledger(ledger, 4)
         store.save_ledger(ledger)
     log = open_source(path, config, store)

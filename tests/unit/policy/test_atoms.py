@@ -13,6 +13,7 @@ from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.period_sums import SumFlag
 from fedrouter.formats.table import TableData
+from fedrouter.policy.builder import atoms
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.client_logs import create_rows
 
@@ -25,10 +26,11 @@ _PHRASES, _FILLERS = (
     _RNG.normal(size=(FILLER_COUNT, DIMENSION)),
 )
 _AFFINITIES = _RNG.normal(0, 0.6, (2, LEVEL_COUNT, SYNONYM_COUNT, len(MODELS)))
+_SLOPES = _RNG.normal(size=(DIMENSION, len(MODELS)))
 
 
-def sample_queries(firm, count, has_synonyms=True, stream=0):
-    """Return embeddings and true qualities. Without `has_synonyms`, each phrase has an effect of its own."""
+def sample_queries(firm, count, effects="shared", stream=0):
+    """Return embeddings and true qualities. `effects` are "shared" by synonyms, each phrase's "own", or "linear"."""
     shares, rng = (
         np.random.default_rng(firm).dirichlet(np.ones(LEVEL_COUNT), 2),
         np.random.default_rng([firm, stream + 1]),
@@ -38,20 +40,21 @@ def sample_queries(firm, count, has_synonyms=True, stream=0):
     embeddings = _PHRASES[(0, 1), levels, synonyms].sum(axis=1) + _FILLERS[
         rng.integers(FILLER_COUNT, size=(count, 4))
     ].sum(axis=1)
-    quality = expit(_AFFINITIES[(0, 1), levels, synonyms * (not has_synonyms)].sum(axis=1))
-    return (embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True)).astype(np.float32), quality
+    embeddings = (embeddings / np.linalg.norm(embeddings, axis=1, keepdims=True)).astype(np.float32)
+    logits = _AFFINITIES[(0, 1), levels, synonyms * (effects == "own")].sum(axis=1)
+    return embeddings, expit(embeddings @ _SLOPES if effects == "linear" else logits)
 
 
 @cache
-def get_table(has_synonyms):
-    return build_table(get_summaries(has_synonyms), MODELS)
+def get_table(effects):
+    return build_table(get_summaries(effects), MODELS)
 
 
 @cache
-def get_summaries(has_synonyms):
+def get_summaries(effects):
     summaries, space = [], EmbeddingSpace(dimension=DIMENSION)
     for firm in range(FIRM_COUNT):
-        (embeddings, quality), rng = sample_queries(firm, 2000, has_synonyms), np.random.default_rng([firm, 0, 1])
+        (embeddings, quality), rng = sample_queries(firm, 2000, effects), np.random.default_rng([firm, 0, 1])
         rows = create_rows(2000, firm, [0], MODELS, DIMENSION)
         means = quality[np.arange(2000), np.searchsorted(MODELS, rows.model)]
         rows = rows.replace_columns(embedding=embeddings, quality=1.0 * (rng.random(2000) < means), cost=0.001)
@@ -61,11 +64,11 @@ def get_summaries(has_synonyms):
     return summaries
 
 
-def measure_regrets(has_synonyms):
+def measure_regrets(effects):
     """Return the regret with the table's atoms, and without them."""
     data, parts = (
-        get_table(has_synonyms).data,
-        (sample_queries(firm, 300, has_synonyms, 1) for firm in range(FIRM_COUNT)),
+        get_table(effects).data,
+        (sample_queries(firm, 300, effects, 1) for firm in range(FIRM_COUNT)),
     )
     embeddings, quality = map(np.concatenate, zip(*parts, strict=True))
     tables = map(RoutingTable, (data, TableData(data.header, data.arrays.remove_query_terms())))
@@ -74,25 +77,49 @@ def measure_regrets(has_synonyms):
 
 
 def test_atoms_remove_the_noise_of_unrelated_phrases():
-    regret, linear_regret = measure_regrets(True)
-    assert regret < 0.7 * linear_regret
+    regret, linear_regret = measure_regrets("shared")
+    assert regret < 0.3 * linear_regret
 
 
 def test_atoms_cost_nothing_if_phrases_of_the_same_firms_have_unrelated_effects():
-    regret, linear_regret = measure_regrets(False)
+    regret, linear_regret = measure_regrets("own")
     assert regret <= linear_regret
 
 
 def test_atoms_outlast_a_round_of_routed_rows_that_cannot_confirm_them():
     summaries = []
-    for summary in get_summaries(True):
+    for summary in get_summaries("shared"):
         entries = summary.list_entries()
         entries["flags"] |= SumFlag.ROUTED.value
         summaries.append(replace(summary, period_sums=entries))
-    previous = get_table(True)
+    previous = get_table("shared")
     assert not build_table(summaries, MODELS).data.arrays.atom_vectors.size
     dampings = build_table(summaries, MODELS, previous).data.arrays.slope_dampings
     assert dampings[0] == previous.data.arrays.slope_dampings[0] > 0
+
+
+def test_atoms_end_once_their_groups_no_longer_explain_the_qualities():
+    previous = get_table("shared")
+    assert previous.data.arrays.atom_vectors.size
+    assert not build_table(get_summaries("linear"), MODELS, previous).data.arrays.atom_vectors.size
+
+
+@pytest.mark.parametrize("has_support", [True, False])
+def test_atoms_end_once_the_cells_give_them_no_weight(has_support, monkeypatch):
+    monkeypatch.setattr(atoms, "_fit_cell_weight", lambda *_: (0.01 if has_support else -0.05, 0.02))
+    arrays = build_table(get_summaries("shared"), MODELS, get_table("shared")).data.arrays
+    assert bool(arrays.atom_vectors.size) == has_support
+
+
+def test_phrase_of_two_firms_gets_no_atom():
+    phrase, summaries = np.random.default_rng(1).normal(size=DIMENSION), list(get_summaries("shared"))
+    phrase /= np.linalg.norm(phrase)
+    for firm in (0, 1):
+        centroids = summaries[firm].centroids.copy()
+        centroids[:8] += 0.5 * phrase
+        summaries[firm] = replace(summaries[firm], centroids=centroids)
+    vectors = build_table(summaries, MODELS).data.arrays.atom_vectors.astype(float)
+    assert (vectors @ phrase / np.linalg.norm(vectors, axis=1)).max() < 0.5
 
 
 def test_expected_quality_is_unbiased_and_exaggerates_no_difference():
@@ -100,7 +127,7 @@ def test_expected_quality_is_unbiased_and_exaggerates_no_difference():
         np.concatenate, zip(*(sample_queries(firm, 20, stream=1) for firm in range(80)), strict=True)
     )
     estimates = np.array(
-        [[entry.quality for entry in get_table(True).estimate_models(row).values()] for row in embeddings]
+        [[entry.quality for entry in get_table("shared").estimate_models(row).values()] for row in embeddings]
     )
     assert estimates.mean(axis=0) == pytest.approx(quality.mean(axis=0), abs=0.025)
     assert np.polyfit(estimates.ravel(), quality.ravel(), 1)[0] > 1

@@ -265,16 +265,12 @@ def test_firms_with_half_prices_on_several_models_do_not_set_the_price_of_one(co
     assert [estimate.cost for estimate in table.estimate_models(None).values()] == pytest.approx(PRICES, rel=0.04)
 
 
-_NO_PRICE_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the uploads equal those of a discount")
-
-
 @pytest.mark.parametrize(
     ("cost_factor", "payer_count", "models"),
     [
         (0.5, 0, LISTED_MODELS),
         (1, 0, LISTED_MODELS),
         (1, 1, MODELS),
-        pytest.param(1, 0, MODELS, marks=_NO_PRICE_MARK),
     ],
 )
 def test_discount_on_another_model_counts_only_where_it_applies(cooperative, cost_factor, payer_count, models):
@@ -331,13 +327,6 @@ def test_two_firms_that_invent_cells_in_every_region_do_not_displace_the_true_so
         qualities = [table.estimate_models(center)["middle"].quality for center in cooperative.centers]
         errors.append(np.abs(qualities - cooperative.quality[:, 1]).mean())
     assert errors[1] < 2 * errors[0]
-
-
-@_NO_PRICE_MARK
-def test_two_of_six_sources_that_triple_their_costs_do_not_raise_the_price(cooperative):
-    summaries = create_summaries(cooperative, 6, firm_count=40)
-    summaries[:2] = [change_model(entry, cost_factor=3) for entry in summaries[:2]]
-    assert build_with_flags(summaries)[0].estimate_models(None)["middle"].cost == pytest.approx(PRICES[1], rel=0.25)
 
 
 @pytest.mark.parametrize(("models", "expected_factor"), [(LISTED_MODELS, 1), (MODELS, 3)])

@@ -41,7 +41,9 @@ def table(summaries):
 
 
 def test_linear_term_lowers_the_regret_of_new_firms(summaries, table):
-    assert measure_regret(table) < 0.6 * measure_regret(build_table(summaries, max_linear_dimension=0))
+    regions_only = build_table(summaries, max_linear_dimension=0, max_atom_group_count=0)
+    assert not table.data.arrays.atom_vectors.size
+    assert measure_regret(table) < 0.6 * measure_regret(regions_only)
 
 
 def test_regret_falls_with_more_firms(summaries, table):

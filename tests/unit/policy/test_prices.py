@@ -33,15 +33,27 @@ def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows)
         assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the prompt's share of a cost is assumed to be half")
-def test_cost_follows_the_length_without_list_prices():
+_FEW_SOURCES_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fitted input price needs 5 sources")
+
+
+@pytest.mark.parametrize(
+    ("output_tokens", "firm_count"), [(0, 12), (200, 12), (2000, 12), pytest.param(0, 4, marks=_FEW_SOURCES_MARK)]
+)
+def test_cost_follows_the_length_without_list_prices(output_tokens, firm_count):
     class UnlistedLoop(ClosedLoop):
         def publish_table(self):
-            self.pool = [ModelSpec(model.name) for model in self.pool]
-            self.logs = [log.replace_columns(cost=log.input_tokens / 1e6, output_tokens=1) for log in self.logs]
+            self.pool, rng = [ModelSpec(model.name) for model in self.pool], np.random.default_rng(0)
+            answers = [np.ceil(1 + output_tokens * rng.exponential(size=len(log))).astype(int) for log in self.logs]
+            self.logs = [
+                log.replace_columns(cost=(log.input_tokens + tokens) / 1e6, output_tokens=tokens)
+                for log, tokens in zip(self.logs, answers, strict=True)
+            ][:firm_count]
             return super().publish_table()
 
-    assert UnlistedLoop().table.estimate_models(None, 100)["first"].cost == pytest.approx(1e-4, rel=0.5)
+    table = UnlistedLoop().table
+    for input_tokens in (100, 50_000):
+        costs = [estimate.cost for estimate in table.estimate_models(None, input_tokens).values()]
+        assert costs == pytest.approx([(input_tokens + output_tokens) / 1e6] * 3, rel=0.3)
 
 
 @pytest.mark.parametrize("format_version", [3, 4])

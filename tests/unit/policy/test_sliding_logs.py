@@ -1,6 +1,6 @@
 """A log that drops its oldest rows still uploads those that it holds."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 import pytest
@@ -37,20 +37,23 @@ def test_upload_holds_most_rows_of_a_log_that_is_replaced_in_every_round(family)
     assert 0.8 < np.mean(shares) <= 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a row of a retired sum cannot be released again")
-def test_upload_of_a_partly_replaced_log_holds_as_many_rows_as_that_of_a_new_ledger():
+@pytest.mark.parametrize("statement", ["expired_round_count", "returned_rows"])
+def test_rows_that_shared_a_sum_with_dropped_rows_are_uploaded_only_with_those(statement):
+    """The log does not show whether the dropped rows may stay in uploads, so by default their sums leave."""
     world, ledger, batches = create_world("default", seed=1, firm_count=4), Ledger(), []
     for stream in range(100, 105):
         models = np.random.default_rng(stream).choice(world.firms[0].tried_models, 1000)
         batches.append(world.evaluate_models(0, world.sample_queries(0, 1000, stream), models, stream))
 
-    def count_uploaded_rows(ledger, start_index):
-        log = BatchLog(batches[start_index : start_index + 3])
-        return (
-            summarize_with_ledger(ledger, log, firm_id="firm", models=world.models, settings=SETTINGS)
-            .list_entries()["count"]
-            .sum()
-        )
+    def count_omitted_rows(batches, **settings):
+        statistics, options = [], {"firm_id": "firm", "models": world.models, "settings": replace(SETTINGS, **settings)}
+        summarize_with_ledger(ledger, BatchLog(batches), report_statistics=statistics.append, **options)
+        return sum(statistics[0].withheld_evaluation_counts.values())
 
-    row_counts = [count_uploaded_rows(ledger, start_index) for start_index in range(3)]
-    assert row_counts[-1] >= 0.98 * count_uploaded_rows(Ledger(), 2)
+    settings = {"expired_round_count": 2} if statement == "expired_round_count" else {}
+    counts = [count_omitted_rows(batches[start : start + 3], **settings) for start in range(3)]
+    if settings:
+        assert counts == [0, 0, 0]
+    else:
+        assert 0 < counts[-1] < 0.15 * 3000
+        assert count_omitted_rows(batches) == 0

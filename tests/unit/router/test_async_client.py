@@ -282,8 +282,28 @@ def test_newest_queued_call_starts_first_from_a_timeout_until_the_queue_is_empty
         return await route_all(client, [1, 2, 3]) + await first_task + await route_all(client, [4, 5, 6])
 
     received_weights = []
-    monkeypatch.setattr("fedrouter.router.client.dispatcher._MAX_ACTIVE_CALL_COUNT", 1)
+    monkeypatch.setattr("fedrouter.router.client.call_queue._MAX_ACTIVE_CALL_COUNT", 1)
     monkeypatch.setitem(async_connections.LIMITS_BY_CLASS, "query", async_connections.LIMITS_BY_CLASS["large"])
     results, _ = run_client(overload_client, answer_unless_first, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=3)
     assert results == [1, 2, 3, RetryLaterError, 4, 5, 6]
     assert received_weights == [0, 3, 2, 1, 4, 5, 6]
+
+
+def test_batches_beyond_the_size_limit_wait_in_the_client_and_delay_no_single_query():
+    def answer_single_queries(connection, cost_weights):
+        batch_weights.extend(weight for weight in cost_weights if weight >= 100)
+        answer_all(connection, [weight for weight in cost_weights if weight < 100])
+
+    async def send_calls(client):
+        tasks = [asyncio.create_task(client.route_text_batch(["a" * (1 << 19)], 100 + index)) for index in range(20)]
+        while len(batch_weights) < 4:
+            await asyncio.sleep(0.01)
+        results = [await route_all(client, [weight]) for weight in range(10)]
+        for task in tasks:
+            task.cancel()
+        return results
+
+    batch_weights = []
+    results, _ = run_client(send_calls, answer_single_queries, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=60)
+    assert results == [[weight] for weight in range(10)]
+    assert sorted(batch_weights) == [100, 101, 102, 103]

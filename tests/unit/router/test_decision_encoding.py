@@ -7,6 +7,7 @@ import msgspec
 import numpy as np
 import pytest
 
+from fedrouter.formats.key_tree import derive_key_tree
 from fedrouter.policy.decision import Decision
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -26,7 +27,10 @@ def create_decisions(values):
 
 def encode_replies(table, decisions, first_sequence):
     """Return the result of the encoder, and the expected decision IDs."""
-    token_encoder, parameters = TokenEncoder(bytes(32), "stream", table), np.zeros(1, kernels.PARAMETER_DTYPE)
+    token_encoder, parameters = (
+        TokenEncoder(derive_key_tree(bytes(32)), "0" * 20, table),
+        np.zeros(1, kernels.PARAMETER_DTYPE),
+    )
     queries = np.ones((len(decisions), table.embedding_space.dimension), np.uint8)
     rows = DecisionRows(first_sequence, 0, parameters, np.zeros((1, 32), np.uint8), decisions, queries)
     decision_ids = json.loads(b"".join(token_encoder.encode_ids(rows)))

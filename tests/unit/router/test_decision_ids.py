@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from fedrouter.formats.identifiers import get_short_decision_id, hash_identifier
+from fedrouter.formats.key_tree import derive_key_tree, generate_key_tree
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import parse_decision_id
@@ -16,8 +17,13 @@ from fedrouter.router.context import MAX_CONTEXT_SIZE, pack_context
 from fedrouter.router.feedback.decision_ids import DecisionRecord, TokenEncoder, decrypt_token
 from tests.support.samples import create_table_data
 
-KEY, STREAM_ID, MODELS = bytes(range(32)), "0123456789abcdef0123", ("a", "b" * 128, "c-17")
-LABELS = st.none() | st.just("\U0001f600" * 128) | st.text(st.characters(min_codepoint=32, codec="utf-8"), min_size=1)
+OTHER_KEY = derive_key_tree(bytes(32))
+KEY, STREAM_ID, MODELS = generate_key_tree(), "0123456789abcdef0123", ("a", "b" * 128, "c-17")
+LABELS = (
+    st.none()
+    | st.sampled_from(["\U0001f600" * 128, "Acme; Beta", ";".join(map(chr, range(0x4E00, 0x4E40)))])
+    | st.text(st.characters(min_codepoint=32, codec="utf-8"), min_size=1)
+)
 
 
 @functools.cache
@@ -60,8 +66,8 @@ def test_token_decrypts_to_its_decision(first_sequence, labels, repeat_count, di
 def test_changed_id_and_other_key_are_refused():
     decision_id = get_encoder(6).list_ids(create_rows(5, [("Acme", None)], 6), 1)[0]
     stream_id, sequence, token = parse_decision_id(decision_id)
-    assert decrypt_token([bytes(32), KEY], stream_id, sequence, token).client == "Acme"
-    assert decrypt_token([bytes(32)], stream_id, sequence, token) is None
+    assert decrypt_token([OTHER_KEY, KEY], stream_id, sequence, token).client == "Acme"
+    assert decrypt_token([OTHER_KEY], stream_id, sequence, token) is None
     assert decrypt_token([KEY], stream_id, sequence + 1, token) is None
     assert decrypt_token([KEY], stream_id[::-1], sequence, token) is None
     for index, character in enumerate(token):

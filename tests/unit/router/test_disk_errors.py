@@ -26,7 +26,7 @@ from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import HEADER_SIZE
 from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.feedback import files as feedback_files
-from fedrouter.router.feedback.keys import load_keys
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.messages import Feedback
 from fedrouter.router.state import block_list, shared_state, synchronizer
 from fedrouter.router.state.table_store import read_model_pool
@@ -80,7 +80,9 @@ def test_incomplete_audit_record_outlasts_no_erasure(publisher, open_router, dir
     if fault == "full_disk":
         # The disk also refuses to remove the torn record.
         with mock.patch.object(
-            writer, "append_content", lambda file, end, data: fail_writing(os.pwrite(file.fileno(), data[:-20], end))
+            writer,
+            "append_content",
+            lambda file, end, data, *_: fail_writing(os.pwrite(file.fileno(), data[:-20], end)),
         ):
             router.route(EMBEDDINGS[1], client="Roe")
     else:
@@ -127,6 +129,15 @@ def test_block_with_a_full_floor_directory_applies_and_stops_no_blend(publisher,
         assert get_models(router) == {"b", "c"}
         write_file_atomically(router.blend_path, create_blend(publisher.tables[5]).to_bytes())
         assert wait_until(lambda: router.route(EMBEDDINGS[0]).blend_digest)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a starting worker applies the blend by itself")
+def test_worker_that_starts_on_a_full_disk_uses_the_blend_of_the_running_workers(publisher, open_router, directory):
+    running = open_router()
+    with refuse_new_files(directory / "prepared"):
+        write_file_atomically(running.blend_path, create_blend(publisher.tables[5]).to_bytes())
+        blend_digest = open_router().route(EMBEDDINGS[0]).blend_digest
+        assert running.route(EMBEDDINGS[0]).blend_digest == blend_digest
 
 
 def test_block_with_a_read_only_data_directory_reaches_the_coordinator(publisher, open_router, directory, monkeypatch):
@@ -262,7 +273,7 @@ def test_idle_node_stores_the_key_that_a_full_disk_refused(open_router, director
         router = open_router()
     if is_closed:
         router.close()
-    assert wait_until(lambda: load_keys(directory), timeout_seconds=10)
+    assert wait_until(KeyDirectory(directory).load_keys, timeout_seconds=10)
 
 
 def test_store_waits_for_a_frozen_disk_before_it_takes_a_page_fault(tmp_path):

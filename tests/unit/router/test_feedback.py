@@ -15,10 +15,11 @@ from fedrouter import Router
 from fedrouter.client.logs import open_log
 from fedrouter.errors import ConflictError, InvalidInputError, NotFoundError, RetryLaterError
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats.key_tree import derive_key_tree
 from fedrouter.router import engine
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.audit.segments import list_segments
-from fedrouter.router.feedback import files, keys
+from fedrouter.router.feedback import files, key_directory, keys
 from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.messages import Feedback
 from fedrouter.router.migration.decision_keys import derive_earlier_keys
@@ -104,8 +105,8 @@ def test_credentials_alone_do_not_decrypt_a_decision_id(publisher, open_router, 
 
 def test_callers_token_alone_does_not_decrypt_a_decision_id(publisher, open_router, directory):
     parts = parse_decision_id(open_router(feedback_secret=b"token").route(EMBEDDINGS[0]).decision_id)
-    assert decrypt_token(derive_earlier_keys(b"token"), *parts) is None
-    assert decrypt_token([keys.derive_key(b"token", publisher.credentials.public_key)], *parts) is not None
+    assert decrypt_token(map(derive_key_tree, derive_earlier_keys(b"token")), *parts) is None
+    assert decrypt_token([derive_key_tree(keys.derive_key(b"token", publisher.credentials.public_key))], *parts)
     assert keys.derive_key(b"token", "key").hex().startswith("7fd17b0d5b276b75")
 
 
@@ -121,10 +122,10 @@ def test_id_of_release_0_3_0_is_accepted_with_the_token(publisher, open_router, 
 
 def test_key_that_a_full_disk_refused_is_stored_once_there_is_space(open_router, directory, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(keys, "save_changed_file", fail_writing)
+        patch.setattr(key_directory, "write_file_atomically", fail_writing)
         router = open_router()
         decision = router.route(EMBEDDINGS[0])
-    wait_until(lambda: router.table and keys.load_keys(directory), timeout_seconds=20)
+    wait_until(lambda: router.table and key_directory.KeyDirectory(directory).load_keys(), timeout_seconds=20)
     router.close()
     shutil.rmtree(directory / "audit")
     assert open_router().record_feedback(decision.decision_id, 1, 0).model == decision.model
@@ -202,7 +203,10 @@ def test_group_shares_one_flush_that_precedes_its_receipts(open_router, director
     async def send_group():
         group = [Feedback(decision_id, 1, 0) for decision_id in ("malformed", *decision_ids, decision_ids[0])]
         calls = map(router.record_feedback_async, [*group, Feedback(decision_ids[0], 0.5, 0)])
-        return await asyncio.gather(*calls, return_exceptions=True)
+        with router._feedback_queue._log._mutex:  # The log's thread takes no group until every call has queued.
+            outcomes = asyncio.gather(*calls, return_exceptions=True)
+            await asyncio.sleep(0)
+        return await outcomes
 
     monkeypatch.setattr(os, "fsync", record_flush)
     first_error, *receipts, last_error = asyncio.run(send_group())

@@ -23,6 +23,7 @@ from fedrouter.router.shared_store.tables import load_stored_table, record_table
 from fedrouter.router.state import retention
 from fedrouter.router.state.counters import create_counters
 from fedrouter.router.state.retention import RETAINED_BLEND_COUNT, DirectoryRetention
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, COORDINATOR_TIME_MS, SharedState
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.table_store import TableStore
@@ -133,6 +134,38 @@ def test_node_clock_that_was_behind_deletes_no_record(open_node):
     for offset_seconds in (-100 * DAY_SECONDS, -100 * DAY_SECONDS, 0):
         node.run_round(300, offset_seconds)
     assert node.replay_directory().replayed_count == 6
+
+
+@pytest.mark.replicated
+def test_clock_that_is_set_back_shortens_no_retention_of_an_old_table(open_node, postgres_database_url):
+    def route_query():
+        query = Query(RouteOptions(), None, create_embeddings(1, DIMENSION)[0])
+        node.engine.flush_decision(node.engine.route_queries(node.engine.get_table(), [query])[0])
+
+    def count_records():
+        node.uploader.upload_segments()
+        node.uploader.delete_expired_records()
+        DirectoryRetention(node.settings, node.state, node.tables).delete_old_files()
+        store = node.settings.store
+        report = replay_log(
+            StoredSegments(store), functools.partial(load_stored_table, store, node.settings.credentials)
+        )
+        return node.replay_directory().replayed_count, report.replayed_count
+
+    node, slow_time = open_node(10, postgres_database_url), time.time() - 40 * DAY_SECONDS
+    node.run_round(0)
+    node.advance_clock(time.time() - node.time)
+    route_query()
+    assert count_records() == (2, 2)
+    with mock.patch("time.time", lambda: slow_time), mock.patch("time.time_ns", lambda: int(1e9 * slow_time)):
+        route_query()
+        node.engine._switch_table(node.loader.load_table(node.engine.get_table().version))  # Starts a segment.
+        route_query()
+        node.engine.audit_writer.log.close()
+        node.retention.delete_old_files()  # Moves the files' times back to the slow clock.
+    RETENTION_CLOCK.trust_wall_clock()  # As a day after the correction, or on another machine.
+    assert {round(path.stat().st_mtime - slow_time) for path in node.directory.glob("audit/*.audit")} == {0}
+    assert count_records() == (4, 4)
 
 
 def test_records_of_an_earlier_release_never_expire(open_node):

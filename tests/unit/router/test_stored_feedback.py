@@ -9,7 +9,7 @@ import pytest
 import fedrouter
 from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.errors import RetryLaterError
-from fedrouter.firm_store import grades
+from fedrouter.firm_store import decision_keys, grades
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.router.in_process import Router
 from tests.support.cluster import wait_until
@@ -35,7 +35,7 @@ def add_grades(router, count, seed=0):
 
 def test_nodes_store_each_grade_once(router, publisher, postgres_database_url, tmp_path):
     decision_ids = [router.route(embedding).decision_id for embedding in create_embeddings(25)]
-    wait_until(lambda: router.store.run(grades.load_decision_keys))
+    wait_until(lambda: router.store.run(decision_keys.load_decision_keys))
     settings = {"store_url": postgres_database_url, "floor_directory": tmp_path / "other-floor"}
     with Router(publisher.credentials_path, tmp_path / "other", **settings) as other, ThreadPoolExecutor(8) as executor:
         calls = [
@@ -103,6 +103,6 @@ def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publishe
     publisher.publish_table(5)
     router = open_router(store_url=postgres_database_url)
     router.route(create_embeddings(1)[0])
-    keys = wait_until(lambda: router.store.run(grades.load_decision_keys))
-    run_statement(postgres_database_url, "DELETE FROM decision_keys")
-    assert wait_until(lambda: router.store.run(grades.load_decision_keys)) == keys
+    keys = wait_until(lambda: router.store.run(decision_keys.load_decision_keys))
+    run_statement(postgres_database_url, "DELETE FROM decision_key_trees")
+    assert wait_until(lambda: router.store.run(decision_keys.load_decision_keys)) == keys

@@ -23,7 +23,7 @@ from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.block_list import BlockList, change_blocked_models
-from fedrouter.router.state.retention_clock import _read_clock_offset
+from fedrouter.router.state.retention_clock import read_clock_offset
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.version_floor import VersionFloor
 from tests.support.routing import read_feedback_rows
@@ -106,4 +106,4 @@ def test_erasure_log_label_sets_and_clock_offset_of_format_version_1_open():
     assert [log.get_erased_set().has_labels(parse_labels(name, None)) for name in ("Acme", "Beta")] == [False, True]
     assert (len(log.list_incomplete_entries("audit")), len(log.list_incomplete_entries("usage"))) == (0, 1)
     assert hash_identifier("client", "Beta") in read_label_table(directory)[get_label_value("client", "Acme; Beta")]
-    assert _read_clock_offset(directory, "2027-01-09.jsonl") == pytest.approx(10 * 86400, abs=5)
+    assert read_clock_offset(directory, "2027-01-09.jsonl") == pytest.approx(10 * 86400, abs=5)

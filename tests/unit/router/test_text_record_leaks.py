@@ -6,18 +6,23 @@ import time
 
 import pytest
 
-from fedrouter.embedders.text_digest import compute_text_digest
+from fedrouter.embedders.text_digest import compute_text_digests
+from fedrouter.embedders.text_encryption import get_key_directory
 from fedrouter.errors import NotFoundError
-from fedrouter.formats.identifiers import parse_hash
+from fedrouter.formats import key_files
 from fedrouter.router.audit.reader import parse_decision_id
 from fedrouter.router.feedback.decision_ids import decrypt_token
 from fedrouter.router.feedback.files import list_feedback_files
-from fedrouter.router.feedback.keys import load_keys
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from tests.support.cluster import run_command
 from tests.support.embedder import get_test_spec
-from tests.support.routing import read_feedback_rows
+from tests.support.routing import decrypt_text_records, read_feedback_rows
 
 TEXT = "Did Okafor breach the lease?"
+
+
+def load_keys(data_directory):
+    return KeyDirectory(data_directory).load_keys()
 
 
 @pytest.fixture(autouse=True)
@@ -31,29 +36,32 @@ def test_erasure_leaves_no_excerpt_or_digest_in_a_nodes_files(open_router, tmp_p
 
     with open_router() as router:
         router.record_feedback(router.route_text(TEXT, client="Acme").decision_id, 1, 0.01)
-    digest = compute_text_digest(TEXT)
-    values = b"breach the lease", b"%016x" % digest, digest.to_bytes(8, "little")
+    (digest,), (row,) = compute_text_digests([TEXT]), read_feedback_rows(tmp_path / "data")
+    values = b"breach the lease", row["encrypted_digests"].encode(), digest.to_bytes(8, "little")
     assert all(map(count_files, values))
     run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
     assert not any(map(count_files, values))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the digest covers the names, and has no key")
 def test_feedback_row_does_not_confirm_a_guessed_name(open_router, tmp_path):
-    router = open_router()
-    router.record_feedback(router.route_text(TEXT).decision_id, 1, 0.01)
-    (row,) = read_feedback_rows(tmp_path / "data")
-    first_word, *words, _ = row["excerpt"].split()
-    guesses = (" ".join([first_word, name, *words]) for name in ("Ivanov", "Okafor", "Tanaka"))
-    assert parse_hash(row["text_digest"]) not in map(compute_text_digest, guesses)
+    """Rows about other parties are equal but for a random value of one length, which differs for a repeat too."""
+    router, texts = open_router(), [TEXT, TEXT, TEXT.replace("Okafor", "Ivanov"), TEXT.replace("Okafor ", "")]
+    for text in texts:
+        router.record_feedback(router.route_text(text, input_tokens=7, explore=False).decision_id, 1, 0.01)
+    rows = read_feedback_rows(tmp_path / "data")
+    assert [digest for digest, _ in decrypt_text_records(tmp_path / "data", rows)] == compute_text_digests(texts)
+    values = {row.pop("encrypted_digests") for row in rows}
+    assert len(values) == len(texts) and len(set(map(len, values))) == 1
+    assert len({repr(row | {"query_id": "", "timestamp": ""}) for row in rows}) == 1
+    (key,) = key_files.load_keys(get_key_directory(tmp_path / "data"))
+    assert not any(key in path.read_bytes() for path in (tmp_path / "data" / "feedback").iterdir())
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one key encrypts the IDs of all clients, and stays")
 def test_stored_decision_id_reveals_nothing_after_an_erasure(open_router, tmp_path):
     decision_id = open_router().route_text(TEXT, client="Acme").decision_id
     run_command("client", "erase", "--data-directory", tmp_path / "data", "--client=Acme")
-    record = decrypt_token(load_keys(tmp_path / "data"), *parse_decision_id(decision_id))
-    assert record is None or "breach the lease" not in record.excerpt
+    with pytest.raises(NotFoundError, match="erased"):
+        decrypt_token(load_keys(tmp_path / "data"), *parse_decision_id(decision_id))
 
 
 def test_erased_decision_id_is_refused_and_unreadable_once_its_key_is_destroyed(open_router, tmp_path):

@@ -41,7 +41,7 @@ def test_interpreted_kernels_give_the_same_replies_and_records(publisher, open_r
     for module in (engine, writer):
         monkeypatch.setattr(module, "get_time_ms", lambda: 1799380800123)
     monkeypatch.setattr(writer.secrets, "token_hex", lambda size: "00" * size)
-    monkeypatch.setattr(decision_encoding, "get_json_head", lambda: b"Content-Length: ")
+    monkeypatch.setattr(decision_encoding, "get_json_head", lambda *_: b"Content-Length: ")
 
     def route_requests():
         counters, state = create_counters(1)[0], SharedState(settings)

@@ -5,6 +5,7 @@ from dataclasses import replace
 
 import msgspec
 import numpy as np
+import pyarrow as pa
 import pytest
 
 import fedrouter
@@ -51,7 +52,7 @@ def open_text_log(directory, rows, config=None):
 
 def filter_text(log, text):
     """Return what an upload embeds of `text` in a row without labels."""
-    return log.word_list.filter_texts(LabeledTexts([text], *np.zeros((2, 1), np.uint64)))[0]
+    return log.word_list.filter_texts(LabeledTexts(pa.array([text]), *np.zeros((2, 1), np.uint64)))[0]
 
 
 def list_inputs(log):
@@ -127,6 +128,20 @@ def test_reason_for_which_an_ordinary_word_is_removed(tmp_path, rows, expected_r
     assert {uses[word].removal_reason for word in TOPICS.split()} == {None}
     expected_text = "Explain the lease of " + "target" * (expected_reason is None)
     assert filter_text(log, "Explain the lease of target") == expected_text
+
+
+@pytest.mark.parametrize("name", ["Target", "Target, Okafor and Summit Bank", "Okafor, Target and Delta Apple Shell"])
+@pytest.mark.parametrize("matter_count", [3, 100])
+def test_feedback_loses_the_lower_case_of_a_party_as_its_text_would(tmp_path, name, matter_count):
+    """Other matters use the word too, so only its capitals show that it is a party in matter 7."""
+    rows = create_rows(400) + create_rows(2 * matter_count, 1, "target") + create_rows(40, 2, f"of {name}", matter="7")
+    rows += create_rows(30, 3, "target", matter="7")
+    text_list, feedback_list = (
+        open_text_log(tmp_path, convert(rows)).word_list for convert in (list, convert_to_feedback)
+    )
+    assert feedback_list.uses == text_list.uses
+    assert np.array_equal(feedback_list.keep_rates[feedback_list.word_rows], text_list.keep_rates[text_list.word_rows])
+    assert sum("target" in text for text in list_inputs(open_text_log(tmp_path, convert_to_feedback(rows)))[-30:]) < 20
 
 
 def test_unseen_word_is_removed_unless_it_is_a_term_or_the_log_is_tiny(tmp_path):
@@ -372,12 +387,12 @@ def test_firm_with_only_feedback_removes_a_matters_words(tmp_path, labels):
 
 
 @pytest.mark.parametrize("word", ["hotel", "merger", "patent"])
-def test_party_that_is_named_after_a_common_word_does_not_change_its_rate(tmp_path, word):
+def test_common_word_keeps_its_rate_in_other_matters_and_half_of_it_in_its_partys_matter(tmp_path, word):
     rows = create_rows(1000) + create_rows(600, 1, f"for {word.title()}", matter="7")
     rows += create_rows(150, 2, f"for {word}", matter="7")
     has_word = np.array([word in text.lower() for text in list_inputs(open_text_log(tmp_path, rows))])
     usual_rate = np.mean([word in row["query"] for row in rows[:1000]])
-    assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate] * 2, rel=0.25)
+    assert [has_word[:1000].mean(), has_word[1000:].mean()] == pytest.approx([usual_rate, usual_rate / 2], rel=0.25)
 
 
 @pytest.mark.parametrize("labels", [{"matter": "7"}, {"client": None}])

@@ -8,8 +8,7 @@ from numpy.typing import NDArray
 from fedrouter.client.ledger.state import NO_INDEX, GrowableArray
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, njit
-
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 
 class KeyIndex:
@@ -40,15 +39,9 @@ def create_key_filter(keys: Array) -> Callable[[Array], NDArray[np.bool_]]:
     return lambda values: _find_records(slots, keys, len(keys), np.ascontiguousarray(values)) != NO_INDEX
 
 
-def extend_keys(keys: Array, values: Array) -> NDArray[np.uint64]:
-    """Return a hash of each pair of a uint64 key and an integer value."""
-    products = keys * _HASH_MULTIPLIER
-    return np.asarray((products ^ (products >> np.uint64(32))) + values.astype(np.uint64))
-
-
 @compile_inline
 def _find_slot(slots: Array, stored_keys: Array, key: np.uint64) -> int:
-    slot = int(np.int64((((key * _HASH_MULTIPLIER) >> np.uint64(32)) * np.uint64(len(slots))) >> np.uint64(32)))
+    slot = int(np.int64((((key * HASH_MULTIPLIER) >> np.uint64(32)) * np.uint64(len(slots))) >> np.uint64(32)))
     while slots[slot] != NO_INDEX and stored_keys[slots[slot]] != key:
         slot = slot + 1 if slot + 1 < len(slots) else 0
     return slot

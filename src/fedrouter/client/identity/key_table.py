@@ -9,6 +9,7 @@ from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, njit
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 from fedrouter.numerics.ordered_tasks import map_row_ranges
 
 # About cosine 0.997.
@@ -24,7 +25,6 @@ _INDEX_BIT_COUNT = 28
 MAX_QUERY_COUNT = 2**_INDEX_BIT_COUNT - 1
 _INDEX_MASK = np.uint64(MAX_QUERY_COUNT)
 _KEY_MASK = ~_INDEX_MASK
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 MAX_LOAD_FACTOR = 0.7
 # A blocked Bloom filter of 512 KiB: a key's leading bits select a word, and its next 18 bits three bits in it.
 _FILTER_INDEX_BIT_COUNT = 16
@@ -43,7 +43,7 @@ def allocate_table(entry_count: int, executor: Executor | None) -> NDArray[np.ui
 
 @compile_inline
 def _compute_key(word: np.uint64, word_index: int) -> np.uint64:
-    return ((word ^ np.uint64(word_index)) * _HASH_MULTIPLIER) & _KEY_MASK
+    return ((word ^ np.uint64(word_index)) * HASH_MULTIPLIER) & _KEY_MASK
 
 
 @compile_inline
@@ -124,7 +124,7 @@ def insert_entries(table: Array, entries: Array) -> tuple[int, np.uint64]:
 def compute_keys(signatures: Array, id_hashes: Array) -> Array:
     """Return the keys [n, SIGNATURE_WORD_COUNT + 1] of rows. The last is that of the query ID, or 0 without one."""
     keys = np.column_stack([signatures, id_hashes]) ^ np.arange(SIGNATURE_WORD_COUNT + 1, dtype=np.uint64)
-    keys = (keys * _HASH_MULTIPLIER) & _KEY_MASK
+    keys = (keys * HASH_MULTIPLIER) & _KEY_MASK
     keys[id_hashes == 0, SIGNATURE_WORD_COUNT] = 0
     return np.asarray(keys)
 

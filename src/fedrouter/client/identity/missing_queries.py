@@ -17,12 +17,12 @@ from fedrouter.client.identity.signature_search import MIN_DISTANCE_RATIO, Parti
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # About cosine 0.99. The eight half words find every signature within 7 bits.
 MAX_MISSING_DISTANCE = 12
 _MAX_CANDIDATE_COUNT, _MAX_FILTERED_COUNT = 64, 4096
 _HALF_WORD_SIZE = np.uint64(32)
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _SAMPLE_SIZE, _MIN_COPY_SHARE = 16, 0.125
 
 
@@ -72,7 +72,7 @@ class MissingQueries:
         half_words = self._entries >> _HALF_WORD_SIZE
         bits = (
             (half_words * np.uint64(len(half_words)) + np.arange(len(half_words), dtype=np.uint64)[:, None])
-            * _HASH_MULTIPLIER
+            * HASH_MULTIPLIER
         ) >> shift
         key_filter = np.zeros(1 << (58 - int(shift)), np.uint64)
         np.bitwise_or.at(key_filter, bits >> np.uint64(6), np.uint64(1) << (bits & np.uint64(63)))
@@ -129,7 +129,7 @@ def _mark_neighbors(
     for row in range(len(signatures)):
         for index in range(count):
             half_word = np.uint64(half_words[row, index])
-            bit = ((half_word * np.uint64(count) + np.uint64(index)) * _HASH_MULTIPLIER) >> shift
+            bit = ((half_word * np.uint64(count) + np.uint64(index)) * HASH_MULTIPLIER) >> shift
             if not (key_filter[bit >> np.uint64(6)] >> (bit & np.uint64(63))) & np.uint64(1):
                 continue
             key = half_word << _HALF_WORD_SIZE

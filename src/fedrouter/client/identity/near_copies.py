@@ -2,21 +2,25 @@
 
 The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries, but only
 members that are far from each other count toward a floor, and in a cell a member and its copies have at most two
-votes. See journal/query-identity.md.
+votes. Anonymous queries must be farther apart, and their further copies are held. See journal/query-identity.md.
 """
 
 import numpy as np
 
+from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, SIGNATURE_WORD_COUNT
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
 # Two copies at cosine 0.995 to a query are at 0.99 to each other. At 0.98, compact topics were withheld.
-MIN_COPY_COSINE = 0.985
+_MIN_COPY_COSINE = 0.985
+# Copies at 0.99 to a query are at 0.98 to each other.
+_MIN_ANONYMOUS_COPY_COSINE, _ANONYMOUS_COPY_ANGLE = 0.975, float(np.arccos(0.98))
 _BITS_PER_RADIAN = 64 * SIGNATURE_WORD_COUNT / np.pi
 _COPY_ANGLE = float(np.arccos(0.99))
-_STANDARD_DEVIATION_COUNT = 3
+# The margins for the noise of a signature's distance.
+_STANDARD_DEVIATION_COUNT, _ANONYMOUS_DEVIATION_COUNT = 3, 2.5
 # In a compact cluster, that margin would cover most pairs of distinct queries.
 _MAX_SHARE_OF_TYPICAL_DISTANCE = 0.7
 # A signature's noise puts some copies beyond the limit from one member, but seldom from all its other copies too.
@@ -46,20 +50,36 @@ def compute_max_copy_distance(mean: Array, scale: float, origin: Array) -> int:
     return int(max(copy_distance, min(copy_distance + margin, _MAX_SHARE_OF_TYPICAL_DISTANCE * typical_distance)))
 
 
+def compute_anonymous_distances(signatures: Array, origin: Array) -> Array:
+    """Return the largest distance to a copy for each signature. Its angle to the origin gives the norm of the rest."""
+    # The addend gives an origin of 0 a direction.
+    origin_signature = compute_signatures(origin[None] + np.float32(1e-3), origin)
+    bit_counts = np.bitwise_count(signatures ^ origin_signature)
+    angles = np.arange(64 * SIGNATURE_WORD_COUNT + 1) / _BITS_PER_RADIAN
+    origin_norm = np.linalg.norm(origin / FIXED_POINT_SCALE)
+    norms = np.sqrt(1 - (origin_norm * np.sin(angles)) ** 2) - origin_norm * np.cos(angles)
+    distances = _ANONYMOUS_COPY_ANGLE * _BITS_PER_RADIAN / norms
+    limits = distances + _ANONYMOUS_DEVIATION_COUNT * np.sqrt(distances)
+    return np.asarray(limits[np.einsum("ij->i", bit_counts, dtype=np.intp)])
+
+
 @njit(cache=True, nogil=True, fastmath=True)
-def find_group_copies(rows: Array, signatures: Array, max_distance: int, min_size: int, is_copy: Array) -> int:
+def find_group_copies(
+    rows: Array, signatures: Array, is_anonymous: Array, max_distance: int, min_size: int, is_copy: Array
+) -> int:
     """Mark the `rows` that copy an earlier one. Return their count, or 0 if `min_size` others remain."""
     copy_count = 0
     for member in range(len(rows)):
+        min_cosine, margin = (_MIN_ANONYMOUS_COPY_COSINE, 8) if is_anonymous[member] else (_MIN_COPY_COSINE, 0)
         is_copy[member] = False
         for other in range(member):
             # The signatures only spare most products, so their limit is loose.
             distance = compute_distance(signatures, other, signatures, member)
-            if distance <= 2 * max_distance and not is_copy[other]:
+            if distance <= 2 * max_distance + margin and not is_copy[other]:
                 product = np.float32(0)
                 for column in range(rows.shape[1]):
                     product += np.float32(rows[member, column]) * np.float32(rows[other, column])
-                if product >= MIN_COPY_COSINE * FIXED_POINT_SCALE**2:
+                if product >= min_cosine * FIXED_POINT_SCALE**2:
                     is_copy[member] = True
                     copy_count += 1
                     break
@@ -72,11 +92,11 @@ def find_cell_roles(signatures: Array, queries: Array, buckets: Array, max_dista
     Also mark every copy of a member after the first. The ledger keeps no embedding of a grouped query, so the
     signatures decide alone.
     """
-    roles = np.zeros(len(queries), np.uint8)
+    roles, bucket_count = np.zeros(len(queries), np.uint8), buckets.max(initial=0) + 1
     # Per bucket, the open cell's members as (query, index of the distant member that it is or copies, is a copy).
-    members = np.empty((len(max_distances), min_size + _MAX_COMPARED_COPY_COUNT, 3), np.int32)
-    copy_counts = np.zeros((len(max_distances), min_size), np.int32)
-    counts = np.zeros((3, len(max_distances)), np.int64)
+    members = np.empty((bucket_count, min_size + _MAX_COMPARED_COPY_COUNT, 3), np.int32)
+    copy_counts = np.zeros((bucket_count, min_size), np.int32)
+    counts = np.zeros((3, bucket_count), np.int64)
     _mark_cell_roles(signatures, queries, buckets, max_distances, (roles, members, copy_counts, *counts))
     return roles
 
@@ -94,7 +114,7 @@ def _mark_cell_roles(
             member, distant_index, is_copy = members[bucket, index]
             if is_copy and copy_counts[bucket, distant_index] < _MIN_COMPARED_COPY_COUNT:
                 continue
-            if compute_distance(signatures, member, signatures, query) <= max_distances[bucket]:
+            if compute_distance(signatures, member, signatures, query) <= max_distances[position]:
                 original = distant_index
                 break
         if original == NO_INDEX or member_count - distant_count < _MAX_COMPARED_COPY_COUNT:

@@ -5,14 +5,14 @@ A checklist with fixed costs does so too, so a match only holds rows until the f
 
 import bisect
 import math
-from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.key_index import create_key_filter, extend_keys
+from fedrouter.client.identity.key_index import create_key_filter
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
 
 # The probability of a chance match in one pass, for each form of the values.
 _MAX_CHANCE_PROBABILITY = 1e-3
@@ -26,6 +26,8 @@ _SAMPLE_SIZE = 50_000
 _FLOAT32_COLLISION_PROBABILITY = 2.0**-23
 # Rounding moves some values to another bin, which ends a run. Gaps of up to this many run lengths count too.
 _MAX_GAP_RATIO = 4
+# A sorted column changes this many times as often in one direction, and its sorted parts have this many rows.
+_MIN_DIRECTION_RATIO, _MIN_SORTED_ROW_COUNT = 8, 50
 _MIN_MATCH_RATIO, _THREAD_COUNT = 4, 4
 # The keys of this many old rows are computed at a time, so that they stay in the cache.
 _PART_ROW_COUNT = 1 << 16
@@ -33,12 +35,8 @@ _PART_ROW_COUNT = 1 << 16
 _BINS_PER_UNIT, _BIN_OFFSET, _MIN_COST = 10, 0.37, 1e-9
 
 
-def list_value_keys(quality: Array, cost: Array) -> Iterator[NDArray[np.uint64]]:
-    """Yield a key per row for each form that an edit can keep: both values or one, exact or rounded."""
-    return (_compute_form(quality, cost, form) for form in range(6))
-
-
 def _compute_form(quality: Array, cost: Array, form: int) -> NDArray[np.uint64]:
+    """Return a key per row for one of the six forms that an edit can keep: both values or one, exact or rounded."""
     if form % 3 == 0:
         return extend_keys(_compute_form(quality, cost, form + 1), _compute_form(quality, cost, form + 2))
     if form < 3:
@@ -48,7 +46,7 @@ def _compute_form(quality: Array, cost: Array, form: int) -> NDArray[np.uint64]:
 
 
 class ValueKeys:
-    """The keys of one of the forms of `list_value_keys`, or for -1 of both exact values and the model, by slice."""
+    """The keys of one of the forms of `_compute_form`, or for -1 of both exact values and the model, by slice."""
 
     def __init__(self, values: Array, form: int) -> None:
         self._values, self._form = values, form
@@ -68,6 +66,9 @@ def find_repeated_values(new: Array, old: Array, absent: Array, originals: Array
     Each has the fields `quality`, `cost` and `model`.
     """
     is_repeat, sample = np.zeros(len(new), np.bool_), originals[-_SAMPLE_SIZE:]
+    if not has_own_keys and (is_sorted(sample["quality"]) or is_sorted(sample["cost"])):
+        # Any few rows of another sorted export can be rounded copies of these.
+        return np.ones_like(is_repeat)
     # A small sample has too few pairs to show how often both values collide.
     min_probability = math.prod(_estimate_collision_probability(ValueKeys(sample, form)[:]) for form in (1, 2))
 
@@ -88,6 +89,13 @@ def find_repeated_values(new: Array, old: Array, absent: Array, originals: Array
     for name in ("quality", "cost"):
         is_repeat |= _find_repeated_rare_values(new[name].view(np.uint32), originals[name].view(np.uint32))
     return is_repeat
+
+
+def is_sorted(values: Array) -> bool:
+    steps = np.diff(values)
+    reversal_count, step_count = sorted([np.count_nonzero(steps > 0), np.count_nonzero(steps < 0)])
+    part_count = int(reversal_count) + 1
+    return bool(step_count >= _MIN_DIRECTION_RATIO * part_count and len(values) >= _MIN_SORTED_ROW_COUNT * part_count)
 
 
 def _find_repeated_runs(

@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
-from fedrouter.client.identity.key_index import KeyIndex, extend_keys
+from fedrouter.client.identity.key_index import KeyIndex
 from fedrouter.client.identity.key_table import MAX_SAME_ID_DISTANCE, NEW_QUERY
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex
@@ -19,6 +19,7 @@ from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.client.summarize.windows import Window
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
 
 
 def key_text_digests(ledger: Ledger, digests: Array) -> NDArray[np.uint64]:

@@ -7,8 +7,8 @@ declares `row_identity` or answers a hold. See journal/row-identity.md.
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.key_index import create_key_filter, extend_keys
-from fedrouter.client.identity.repeated_values import exceeds_chance, find_repeated_values, list_value_keys
+from fedrouter.client.identity.key_index import create_key_filter
+from fedrouter.client.identity.repeated_values import exceeds_chance, find_repeated_values
 from fedrouter.client.ledger.cells import count_current_rows
 from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.state import (
@@ -22,12 +22,13 @@ from fedrouter.client.ledger.state import (
     is_feedback_only,
 )
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
 
 # A copy repeats its original, so the two together would make every run and key seem common.
 _COPY_REASONS = int(
     WithholdReason.SUSPECTED_DUPLICATE | WithholdReason.DUPLICATE | WithholdReason.BARRED_BEFORE_UPGRADE
 )
-# Fewer rows cannot show that their reused keys are only row numbers.
+# Fewer rows can have the values of the texts with their vectors by chance.
 _MIN_TESTED_ROW_COUNT = 32
 _VALUE_DTYPE = np.dtype([("quality", "<f4"), ("cost", "<f4"), ("model", "<u2"), ("is_absent", "?"), ("kind", "u1")])
 _OTHER, _COPY, _ORIGINAL = range(3)
@@ -83,7 +84,7 @@ def list_witnesses(ledger: Ledger) -> dict[str, int]:
 
 
 def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict[HoldCause, Array]:
-    """Return, by their first cause, the indices of the doubtful evaluations among those that `is_new` marks.
+    """Return, by cause, the indices of the doubtful evaluations among those that `is_new` marks.
 
     A node's feedback is never doubtful, because nobody rewrites it.
     """
@@ -91,47 +92,31 @@ def find_suspected_duplicates(ledger: Ledger, is_new: NDArray[np.bool_]) -> dict
     new_rows = np.flatnonzero(is_new & (evaluations["label_kinds"] & LOG_BIT > 0))
     if not (len(new_rows) and (is_old := (history := _History(ledger, is_new)).is_old).any()):
         return {}
-    queries, columns, is_original = evaluations["query"], history.columns, history.is_original
-    is_replacement = _find_replacements(evaluations, new_rows, history.is_departed)
+    queries, columns = evaluations["query"], history.columns
+    replacements = _find_replacements(evaluations, new_rows, history.is_departed)
     if identity:
-        is_reused = (
-            np.zeros_like(is_replacement)
-            if identity == "embedding"
-            else _find_reused_keys(columns[identity], new_rows, is_old)
-        )
-        return _list_first_causes(new_rows, {"reused_key": is_reused, "departed_rows": is_replacement})
+        keys = columns.get(identity, np.zeros(len(queries), np.uint64))
+        return {"reused_key": new_rows[_find_reused_keys(keys, new_rows, is_old)], "departed_rows": replacements}
 
     has_own_keys = not history.is_departed.any() and any(
         _has_own_keys(keys, queries, new_rows, is_old) for keys in columns.values()
     )
-    is_repeat, is_reused = _find_repeats(ledger, is_new, new_rows, history, has_own_keys), np.zeros_like(is_replacement)
-    value_keys = list(list_value_keys(evaluations["logged_quality"], evaluations["logged_cost"]))
-    is_later, is_absent = (
-        columns["timestamp"][new_rows] > columns["timestamp"][is_old].max(),
-        is_old & history.has_no_row,
-    )
-    for column in columns.values():
-        if not _find_reused_keys(column, new_rows, is_old).any():
-            continue
-        keys = _clear_shared_keys(column, queries, is_original)
-        if (is_selected := _find_reused_keys(keys, new_rows, is_old)).any():
-            has_same_values = _has_same_values(keys, value_keys, evaluations["model"], new_rows[is_selected], is_old)
-            is_reused |= is_selected & (has_same_values | (is_selected.sum() < _MIN_TESTED_ROW_COUNT) | ~is_later)
+    is_repeat = _find_repeats(ledger, is_new, new_rows, history, has_own_keys)
     if ledger.text_digests.count:
         # A text whose names were replaced keeps its vector. Unlike another matter's, it also keeps its values.
         vectors = extend_keys(*ledger.signatures.values[:, :2].T)[queries]
         if (is_selected := _find_reused_keys(vectors, new_rows, is_old)).sum() >= _MIN_TESTED_ROW_COUNT:
-            is_repeat |= is_selected & _has_same_values(
-                vectors, value_keys[:3], evaluations["model"], new_rows[is_selected], is_old
-            )
-    if _find_reused_keys(columns["query_id"], new_rows, is_absent).any():
+            is_repeat |= is_selected & _has_same_values(vectors, evaluations, new_rows[is_selected], is_old)
+    if (is_reused := _find_reused_keys(columns["query_id"], new_rows, is_absent := is_old & history.has_no_row)).any():
         ledger.require_all_records("a new row has the ID of an absent one")
         # Even a shared ID identifies an absent row, together with a score that only its query has.
-        scores = _clear_shared_keys(value_keys[1], queries, is_old)
+        scores = _clear_shared_keys(evaluations["logged_quality"].view(np.uint32), queries, is_old)
         pairs = extend_keys(columns["query_id"], scores) * ((columns["query_id"] != 0) & (scores != 0))
-        is_reused |= _find_reused_keys(pairs, new_rows, is_absent)
-    causes: dict[HoldCause, Array] = {"repeated_values": is_repeat, "reused_key": is_reused}
-    return _list_first_causes(new_rows, causes | {"departed_rows": is_replacement})
+        is_reused = _find_reused_keys(pairs, new_rows, is_absent)
+    for keys in columns.values():
+        if _find_reused_keys(keys, new_rows, is_old).any():
+            is_reused |= _find_reused_keys(_clear_shared_keys(keys, queries, history.is_original), new_rows, is_old)
+    return {"repeated_values": new_rows[is_repeat], "reused_key": new_rows[is_reused], "departed_rows": replacements}
 
 
 def _find_repeats(ledger: Ledger, is_new: Array, new_rows: Array, history: _History, has_own_keys: bool) -> Array:
@@ -161,14 +146,14 @@ def is_later_evaluation(new: Array, old: Array) -> NDArray[np.bool_]:
     return np.asarray(has_later_version | ((new["label_kinds"] & DATED_BIT > 0) & (new["time_ms"] > old["time_ms"])))
 
 
-def _find_replacements(evaluations: Array, new_rows: Array, is_departed: Array) -> NDArray[np.bool_]:
-    """Return which of `new_rows` are not later than every departed evaluation."""
+def _find_replacements(evaluations: Array, new_rows: Array, is_departed: Array) -> Array:
+    """Return those of `new_rows` that are not later than every departed evaluation."""
     if not len(departed := evaluations[is_departed]):
-        return np.zeros(len(new_rows), np.bool_)
+        return new_rows[:0]
     latest = departed[:1].copy()
     latest["time_ms"], latest["is_routed"] = departed["time_ms"].max(), departed["is_routed"].max()
     latest["period"] = departed["period"].max(initial=0, where=departed["is_routed"] > 0)
-    return ~is_later_evaluation(evaluations[new_rows], latest)
+    return np.asarray(new_rows[~is_later_evaluation(evaluations[new_rows], latest)])
 
 
 def _clear_shared_keys(keys: Array, queries: Array, is_original: Array) -> Array:
@@ -191,24 +176,17 @@ def _find_reused_keys(keys: Array, new_rows: Array, is_old: Array) -> NDArray[np
     return np.isin(keys[new_rows], old_keys[create_key_filter(keys[new_rows])(old_keys)])
 
 
-def _has_same_values(keys: Array, value_keys: list[Array], models: Array, rows: Array, is_old: Array) -> bool:
-    """Return whether `rows` have the values of the old evaluations with their keys, unlike shifted row numbers."""
+def _has_same_values(keys: Array, evaluations: Array, rows: Array, is_old: Array) -> bool:
+    """Return whether `rows` have the values of the old evaluations with their keys more often than by chance."""
     # The previous row of the same model has the same default cost.
-    rows = rows[np.argsort(models[rows], kind="stable")]
-    for index, values in enumerate(value_keys):
+    rows = rows[np.argsort(evaluations["model"][rows], kind="stable")]
+    quality, cost = (evaluations[name].view(np.uint32) for name in ("logged_quality", "logged_cost"))
+    for values in (both_values := extend_keys(quality.astype(np.uint64), cost), quality, cost):
         is_old_pair = create_key_filter(extend_keys(keys[is_old], values[is_old]))
         is_match, is_chance_match = (
             is_old_pair(extend_keys(keys[rows], values[value_rows])) for value_rows in (rows, np.roll(rows, 1))
         )
-        # In a sorted log, a neighbor has the same values too. The keys 0 and 3 hold both values.
-        if exceeds_chance(is_match, float(is_chance_match.mean())) or (index % 3 == 0 and is_match.all()):
+        # In a sorted log, a neighbor has the same values too.
+        if exceeds_chance(is_match, float(is_chance_match.mean())) or (values is both_values and is_match.all()):
             return True
     return False
-
-
-def _list_first_causes(new_rows: Array, masks: dict[HoldCause, Array]) -> dict[HoldCause, Array]:
-    causes, is_taken = {}, np.zeros(len(new_rows), np.bool_)
-    for cause, mask in masks.items():
-        if (mask := mask & ~is_taken).any():
-            causes[cause], is_taken = new_rows[mask], is_taken | mask
-    return causes

@@ -12,7 +12,7 @@ import numpy as np
 from fedrouter.client.ledger.cells import CurrentValues
 from fedrouter.client.ledger.state import DATED_BIT, NO_INDEX, Ledger, is_feedback_only
 from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.pricing import get_list_prices
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_list_prices
 from fedrouter.numerics.arrays import Array
 
 # The price interval of a row that names its own price factor, and a time before every price change.
@@ -79,8 +79,25 @@ class CostBases:
             cells["price_factor"][member_cells[rows]] = factors = np.array(model.list_paid_factors())[last]
             has_tokens = self.has_tokens[frozen[rows]]
             evaluations["cost"][members[rows[~has_tokens]]] /= factors[~has_tokens]
-            for interval in np.unique(last[has_tokens]).tolist():
+            for interval in np.unique(last).tolist():
                 self._convert_bills(members[rows[has_tokens & (last == interval)]], model, interval)
+                if interval:
+                    self._convert_prompts(
+                        members[rows[~has_tokens & (first == interval) & (last == interval)]], model, interval
+                    )
+
+    def _convert_prompts(self, members: Array, model: ModelSpec, interval: int) -> None:
+        """Replace the typical factor by the two prices' own, in each cell that also sends its sum of input tokens."""
+        evaluations, change = self._ledger.evaluations.values, model.price_changes[interval - 1]
+        input_price, output_price = model.get_list_prices(change)
+        if not (model.input_price and model.output_price and input_price and output_price):
+            return
+        members = members[self._ledger.cells.values["has_shared_queries"][evaluations["cell"][members]] == 0]
+        labels = np.unique(evaluations["cell"][members], return_inverse=True)[1]
+        costs, tokens = (np.bincount(labels, evaluations[name][members]) for name in ("cost", "input_tokens"))
+        answers = costs * change.factor - tokens * input_price / TOKENS_PER_PRICE_UNIT
+        totals = answers * model.output_price / output_price + tokens * model.input_price / TOKENS_PER_PRICE_UNIT
+        evaluations["cost"][members] *= np.divide(totals, costs, np.ones(len(costs)), where=answers > 0)[labels]
 
     def _convert_bills(self, members: Array, model: ModelSpec, interval: int) -> None:
         """Give each member its cell's mean ratio of bill to list price.

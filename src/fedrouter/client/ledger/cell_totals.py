@@ -4,13 +4,13 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from fedrouter.client.identity.key_index import extend_keys
 from fedrouter.client.ledger.cell_costs import find_price_intervals, select_by_model
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.period_sums import INITIAL_PERIOD, KEY_FIELDS, SUM_FIELDS
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
 
 # A table's next boundaries are among the periods after its last one.
 _SEPARATE_PERIOD_COUNT = 32

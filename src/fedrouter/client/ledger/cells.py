@@ -13,12 +13,19 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.identity.near_copies import CELL_COPY, CELL_START, compute_max_copy_distance, find_cell_roles
+from fedrouter.client.identity.near_copies import (
+    CELL_COPY,
+    CELL_START,
+    compute_anonymous_distances,
+    compute_max_copy_distance,
+    find_cell_roles,
+)
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
 from fedrouter.formats.period_sums import MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # A cell's offsets are rounded to this step. With the table, exact ones could identify the regions of its members.
 OFFSET_STEP = 1 / 16
@@ -27,7 +34,6 @@ OFFSET_STEP = 1 / 16
 _MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
-_MIXING_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
 class CurrentValues(NamedTuple):
@@ -99,12 +105,16 @@ class CellCutter:
         centers, origin = ledger.cluster_centers.values, ledger.origin.values
         self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
 
-    def freeze_cells(self, members: Array, labels: Array, has_tokens: Array, is_cluster_released: Array) -> None:
-        """Only `members` with equal `labels` share a cell. `has_tokens` marks those whose cell states tokens."""
-        self._amounts = self._values.cost.copy()
+    def freeze_cells(self, members: Array, labels: Array, has_tokens: Array, is_cluster_released: Array) -> Array:
+        """Only `members` with equal `labels` share a cell. `has_tokens` marks those whose cell states tokens.
+
+        Return the anonymous members that may be copies of another, which join no cell.
+        """
+        self._amounts, self._is_doubtful = self._values.cost.copy(), np.zeros(len(self._values.cost), np.bool_)
         self._amounts[members[has_tokens]] = self._values.output_tokens[members[has_tokens]]
         for label in np.unique(labels):
             self._freeze_members(members[labels == label], is_cluster_released)
+        return np.flatnonzero(self._is_doubtful)
 
     def _freeze_members(self, members: Array, is_cluster_released: NDArray[np.bool_]) -> None:
         ledger = self._ledger
@@ -141,21 +151,26 @@ class CellCutter:
     def _cut_cells(self, members: Array, cluster_labels: Array, proxies: Array) -> None:
         """Freeze runs of the `members` whose clusters have one label. The last cell of a run takes the remainder."""
         ledger, evaluations = self._ledger, self._ledger.evaluations.values
+        members = members[~self._is_doubtful[members]]
         if (tasks := evaluations["task"][members]).any():
             # Each firm and label has its own order of the tags, so that no two tags share cells more often than others.
             labels = cluster_labels[ledger.get_query_clusters(evaluations["query"][members])].astype(np.uint64)
             labels += np.uint64(zlib.crc32(str(ledger.header.firm_id).encode()))
-            ranks = (tasks ^ labels * _MIXING_FACTOR) * _MIXING_FACTOR
-            members = members[np.lexsort(((ranks ^ ranks >> 32) * _MIXING_FACTOR, evaluations["period"][members]))]
+            ranks = (tasks ^ labels * HASH_MULTIPLIER) * HASH_MULTIPLIER
+            members = members[np.lexsort(((ranks ^ ranks >> 32) * HASH_MULTIPLIER, evaluations["period"][members]))]
         queries, buckets_per_label = evaluations["query"][members], 2 * len(ledger.header.models)
         buckets = cluster_labels[ledger.get_query_clusters(queries)].astype(np.int32) * buckets_per_label
         buckets += 2 * evaluations["model"][members] + (evaluations["is_routed"][members] > 0)
         copy_distances = np.zeros_like(self._copy_distances)
         np.maximum.at(copy_distances, cluster_labels, self._copy_distances)
-        roles = find_cell_roles(
-            ledger.signatures.values, queries, buckets, copy_distances.repeat(buckets_per_label), self._min_size
-        )
-        order = np.flatnonzero(np.isin(buckets, buckets[roles == CELL_START]))
+        max_distances, signatures = copy_distances[buckets // buckets_per_label], ledger.signatures.values
+        is_anonymous = ledger.queries.values["is_anonymous"][queries] > 0
+        if is_anonymous.any():
+            distances = compute_anonymous_distances(signatures[queries[is_anonymous]], ledger.origin.values)
+            max_distances[is_anonymous] = np.maximum(max_distances[is_anonymous], distances)
+        roles = find_cell_roles(signatures, queries, buckets, max_distances, self._min_size)
+        self._is_doubtful[members] = is_doubtful = is_anonymous & (roles == CELL_COPY)
+        order = np.flatnonzero(np.isin(buckets, buckets[roles == CELL_START]) & ~is_doubtful)
         if not len(order):
             return
         # NumPy uses a radix sort for keys of up to 16 bits.

@@ -8,10 +8,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cell_costs import find_token_cells
+from fedrouter.client.ledger.corrections import ALL_FIELDS
 from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.period_sums import SumFlag, clear_tasks, has_flag
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
 
 
 def merge_released_sums(ledger: Ledger, settings: ReleaseSettings) -> None:
@@ -48,6 +50,7 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
     if records is ledger.cells:
         buckets = 2 * (buckets * len(ledger.header.models) + values["model"]) + has_flag(values, SumFlag.ROUTED)
         buckets = 2 * buckets + find_token_cells(ledger)[:-1]
+        is_eligible = is_eligible & ~_find_duplicated_cells(ledger, is_eligible)
     targets, sizes = np.arange(len(values)), values["size"].tolist()
     open_runs: dict[int, int] = {}
     complete_runs: dict[int, int] = {}
@@ -65,6 +68,20 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
         targets[target] = complete_runs.get(bucket, target)
     kept_indices, new_indices = np.unique(targets[targets], return_inverse=True)
     return new_indices if len(kept_indices) < len(values) else None
+
+
+def _find_duplicated_cells(ledger: Ledger, is_eligible: Array) -> Array:
+    """Return the cells that are eligible under two names of a model. One could be subtracted from the other's merge."""
+    evaluations, cells = ledger.evaluations.values, ledger.cells.values
+    members = evaluations[np.append(is_eligible, False)[evaluations["cell"]] & (evaluations["row_count"] > 0)]
+    is_moved = cells["corrected_fields"][members["cell"]] == ALL_FIELDS
+    # A move copies the frozen values.
+    keys = extend_keys(members["query"].astype(np.uint64), members["quality"].view(np.uint32))
+    _, indices, counts = np.unique(
+        extend_keys(keys, members["cost"].view(np.uint32)), return_inverse=True, return_counts=True
+    )
+    is_duplicated = ((counts > 1) & (np.bincount(indices, is_moved) > 0))[indices]
+    return np.asarray(np.bincount(members["cell"], is_duplicated, len(cells)) == cells["size"])
 
 
 def merge_records(records: GrowableArray, targets: Array, memberships: Array) -> None:

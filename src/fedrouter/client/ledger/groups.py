@@ -99,14 +99,16 @@ def sum_groups(ledger: Ledger, is_live: Array) -> Array:
 
 def compute_group_mean(rows: Array, signatures: Array, origin: Array, min_size: int) -> Array:
     """Return the mean of the fixed-point `rows`, or zeros if they may not form a group."""
-    *_, mean, is_close = _allocate_run(*rows.shape)
-    return np.rint(mean) if _find_violations(rows, signatures, origin, min_size, mean, is_close) == 0 else 0 * mean
+    *_, mean, is_anonymous, is_close = _allocate_run(*rows.shape)
+    violation_count = _find_violations(rows, signatures, is_anonymous, origin, min_size, mean, is_close)
+    return 0 * mean if violation_count else np.rint(mean)
 
 
 def _allocate_run(size: int, dimension: int) -> tuple[Array, ...]:
-    """Return buffers for the queries, sources, embeddings, signatures, mean and `is_close` of a run."""
+    """Return buffers for the queries, sources, embeddings, signatures, mean, `is_anonymous` and `is_close` of a run."""
     rows, signatures = np.empty((size, dimension), np.int16), np.empty((size, SIGNATURE_WORD_COUNT), np.uint64)
-    return *np.empty((2, size), np.int32), rows, signatures, np.empty(dimension, np.float32), np.empty(size, np.bool_)
+    mean = np.empty(dimension, np.float32)
+    return *np.empty((2, size), np.int32), rows, signatures, mean, *np.zeros((2, size), np.bool_)
 
 
 @njit(cache=True, nogil=True)
@@ -144,13 +146,15 @@ def _find_close_members(rows: Array, mean: Array, is_close: Array) -> int:
 
 
 @compile_inline
-def _find_violations(rows: Array, signatures: Array, origin: Array, min_size: int, mean: Array, is_close: Array) -> int:
+def _find_violations(
+    rows: Array, signatures: Array, is_anonymous: Array, origin: Array, min_size: int, mean: Array, is_close: Array
+) -> int:
     """Fill `mean`, mark the rows that are too close to it or else to each other, and return their count."""
     close_count = _find_close_members(rows, mean, is_close)
     if close_count:
         return close_count
     max_distance = compute_max_copy_distance(mean, float(FIXED_POINT_SCALE), origin)
-    return find_group_copies(rows, signatures, max_distance, min_size, is_close)
+    return find_group_copies(rows, signatures, is_anonymous, max_distance, min_size, is_close)
 
 
 @njit(cache=True, nogil=True)
@@ -169,7 +173,7 @@ def _cut_groups(
     queries, groups, means, group_count = state
     members, sources, offsets, embeddings, waiting_embeddings = candidates
     signatures, origin = identity
-    run, run_sources, rows, run_signatures, mean, is_close = buffers
+    run, run_sources, rows, run_signatures, mean, is_anonymous, is_close = buffers
     max_size = _MAX_GROWTH_FACTOR * min_size
     for cluster in range(len(offsets) - 1):
         position, end, size = offsets[cluster], offsets[cluster + 1], 0
@@ -183,10 +187,13 @@ def _cut_groups(
             while size >= min_size:
                 # A loop of only loads overlaps its cache misses. Inside the comparisons they took half the time.
                 for member in range(size):
+                    is_anonymous[member] = queries[run[member]].is_anonymous
                     for word in range(SIGNATURE_WORD_COUNT):
                         run_signatures[member, word] = signatures[np.uint64(run[member]), word]
                 _gather_rows(embeddings, waiting_embeddings, run_sources[:size], rows)
-                close_count = _find_violations(rows[:size], run_signatures, origin, min_size, mean, is_close)
+                close_count = _find_violations(
+                    rows[:size], run_signatures, is_anonymous, origin, min_size, mean, is_close
+                )
                 if close_count == 0:
                     for member in range(size):
                         queries[run[member]].group = group_count

@@ -58,7 +58,8 @@ def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None
 def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if not len(indices):
         return
-    ledger.require_all_records("rows are held")
+    if cause != "near_copies":
+        ledger.require_all_records("rows are held")
     evaluations, holds = ledger.evaluations.values, ledger.header.holds
     evaluations["hold_id"][indices] = hold_id = len(holds) + 1
     times_ms = evaluations["time_ms"][indices][evaluations["label_kinds"][indices] & DATED_BIT > 0].tolist()
@@ -71,7 +72,7 @@ def describe_pending_holds(header: LedgerHeader) -> str:
     if not (count := sum(hold.evaluation_count for hold in header.holds if hold.resolution is None)):
         return ""
     return (
-        f"{count} evaluations are held, because they may be rewritten copies of earlier ones; see "
+        f"{count} evaluations are held, because they may be copies of other rows; see "
         "`fedrouter client holds list`" + ("" if header.row_identity else ", or set row_identity in the log config")
     )
 
@@ -87,10 +88,15 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
     if hold.resolution == "new":
         raise ConflictError(f"hold_id={hold_id} has resolution='new', so its rows may be uploaded; use `client erase`")
     hold.resolution = resolution
-    evaluations["label_kinds"][count_current_rows(ledger) == 0] |= DELETED_BIT
+    if hold.cause != "near_copies":
+        evaluations["label_kinds"][count_current_rows(ledger) == 0] |= DELETED_BIT
     indices = np.flatnonzero(evaluations["hold_id"] == hold_id)
     if resolution == "new":
         _release_evaluations(ledger, indices)
+        if hold.cause == "near_copies":
+            # The answer also covers the queries that these seemed to copy.
+            clusters = ledger.get_query_clusters(np.arange(ledger.queries.count))
+            ledger.queries.values["is_anonymous"][np.isin(clusters, clusters[evaluations["query"][indices]])] = False
     header.append_release("resolution")
     return hold
 
@@ -109,8 +115,13 @@ def declare_row_identity(ledger: Ledger, row_identity: RowIdentity | None) -> No
         records["hash"], records["query"] = dated["time_ms"] + 1, dated["query"]
     if row_identity is None:
         return
-    for hold in header.holds:
-        if hold.resolution is None and hold.cause != "replaced_model":
+    # A timestamp identifies a row, but does not show whether two rows have one query.
+    ledger.queries.values["is_anonymous"] &= row_identity == "timestamp"
+    for hold in (hold for hold in header.holds if hold.resolution is None):
+        if hold.cause == "near_copies" and row_identity != "timestamp":
+            hold.resolution = "new"
+            _release_evaluations(ledger, np.flatnonzero(evaluations["hold_id"] == hold.hold_id))
+        elif hold.cause not in ("near_copies", "replaced_model"):
             indices = np.flatnonzero(evaluations["hold_id"] == hold.hold_id)
             is_later_hold = evaluations["hold_id"] >= hold.hold_id
             doubtful = np.concatenate([indices[:0], *find_suspected_duplicates(ledger, is_later_hold).values()])
@@ -126,7 +137,10 @@ def _release_evaluations(ledger: Ledger, indices: Array) -> None:
     evaluations = ledger.evaluations.values
     evaluations["hold_id"][indices] = 0
     reasons, queries = ledger.queries.values["withhold_reasons"], evaluations["query"][indices]
-    reasons[queries] &= ~np.uint32(WithholdReason.SUSPECTED_DUPLICATE)
+    # The cluster of a held query may have merged for lack of members, so the next pass assigns it again.
+    is_ungrouped = (reasons[queries] > 0) & (ledger.queries.values["group"][queries] == NO_INDEX)
+    ledger.queries.values["cluster"][queries[is_ungrouped]] = NO_INDEX
+    reasons[queries] &= ~np.uint16(WithholdReason.SUSPECTED_DUPLICATE)
     # The ledger keeps no embedding of a held query.
     ledger.header.segments = []
 

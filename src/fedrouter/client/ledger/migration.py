@@ -35,13 +35,13 @@ _RECORD_TYPES = {
     "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
     "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12, 5: 14}),
 }
-# Up to version 4, the lower half of `withhold_reasons` was a flag, and the upper half an index of the first reason.
+# Up to version 4, `withhold_reasons` was a flag, and `is_anonymous` held an index of the first reason.
 _REASONS_BY_CAUSE = np.array(
     [
         *(WithholdReason.BARRED_BEFORE_UPGRADE, WithholdReason.ERASED, WithholdReason.LEDGER_RESET),
         *(WithholdReason.SUSPECTED_DUPLICATE, WithholdReason.ABSENT_AT_EMBEDDER_CHANGE),
     ],
-    np.uint32,
+    np.uint16,
 )
 
 
@@ -93,8 +93,9 @@ def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
 
 
 def _fill_version_5_fields(ledger: Ledger) -> None:
-    evaluations, reasons = ledger.evaluations.values, ledger.queries.values["withhold_reasons"]
-    reasons[:] = np.where(reasons & 0xFFFF, _REASONS_BY_CAUSE[reasons >> 16], 0)
+    evaluations, queries = ledger.evaluations.values, ledger.queries.values
+    reasons = np.where(queries["withhold_reasons"], _REASONS_BY_CAUSE[queries["is_anonymous"]], 0)
+    queries["withhold_reasons"], queries["is_anonymous"] = reasons, False
     # The time of a pass also passes for a timestamp. Its rows share it, so it identifies none.
     is_version_time = (evaluations["is_routed"] > 0) & (evaluations["time_ms"] == evaluations["period"])
     evaluations["label_kinds"][~is_version_time] |= DATED_BIT

@@ -61,6 +61,10 @@ def register_rows(
         now_ms,
         (records, is_new),
     )
+    is_anonymous = ~window.is_feedback & (ledger.header.row_identity != "embedding")
+    for hashes in (window.query_id_hashes, window.text_digests):
+        is_anonymous &= hashes is None or hashes == 0
+    queries.values["is_anonymous"][query_indices[is_new]] = is_anonymous[is_new]
     new_evaluations = evaluations.values[old_evaluation_count:]
     records["price_factor"] = window.price_factors
     for name in TOKEN_FIELDS:

@@ -4,8 +4,8 @@ Erasure is permanent. Every other retirement is decided anew in each pass: relea
 nothing, so a pass over an incomplete or wrong log loses no evidence.
 
 Routed rows hold only the chosen model, so they cannot replace the rows that a rotation drops. In a ledger that has
-any, the released sums of the oldest rows therefore expire instead of retiring: they stay in the uploads,
-outside the totals. See journal/expiring-logs.md.
+any, or if the firm sets `expired_round_count`, the released sums of the oldest rows therefore expire instead of
+retiring: they stay in the uploads, outside the totals. See journal/expiring-logs.md.
 """
 
 from collections import defaultdict
@@ -175,8 +175,9 @@ class LogCoverage:
         self.is_evaluation_present = absent_pass_counts == 0
         self._moved_evaluations = list_moved_evaluations(ledger)
         self.is_evaluation_rotated = _find_rotated_evaluations(ledger.evaluations.values, self._moved_evaluations)
-        self.is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
-        if expired_round_count is not None:
+        if expired_round_count is None:
+            self.is_evaluation_rotated &= ledger.evaluations.values["is_routed"].any()
+        else:
             self.is_evaluation_rotated &= absent_pass_counts <= expired_round_count
         self.is_query_present = self._find_queries(self.is_evaluation_present)
         self._is_query_rotated = self._find_queries(self.is_evaluation_rotated)

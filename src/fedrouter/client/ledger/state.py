@@ -40,11 +40,12 @@ SIGNATURE_WORD_COUNT = 4
 RECENT_UPLOAD_COUNT, _DAY_MS = 100, 86_400_000
 
 # `cluster` is a permanent ID. `last_evaluation` and `previous` link the evaluations of one query. A query with
-# `withhold_reasons` joins no sum. Flags are as wide as alignment needs: NumPy indexes unaligned fields far slower.
+# `withhold_reasons` joins no sum. It `is_anonymous` if only its vector shows it to be distinct: it has no ID, no text
+# and no statement by the firm. Flags are as wide as alignment needs: NumPy indexes unaligned fields far slower.
 QUERY_DTYPE = np.dtype(
     [
         *[("cluster", "<i4"), ("group", "<i4"), ("last_evaluation", "<i4"), ("time_seconds", "<u4")],
-        ("withhold_reasons", "<u4"),
+        *[("withhold_reasons", "<u2"), ("is_anonymous", "<u2")],
     ]
 )
 # A token count is NaN if it is unknown. In a cell with `output_tokens`, `cost` is the ratio of the bills to the list
@@ -123,7 +124,7 @@ class WithholdReason(IntFlag):
 
 
 ReleaseKind = Literal["upload", "summary", "erasure", "reset", "resolution"]
-HoldCause = Literal["repeated_values", "reused_key", "departed_rows", "replaced_model", "before_upgrade"]
+HoldCause = Literal["repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "before_upgrade"]
 HoldResolution = Literal["new", "rewritten"]
 
 

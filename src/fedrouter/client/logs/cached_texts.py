@@ -95,8 +95,7 @@ class CachedTexts:
     def label_earlier_vectors(self, batch: ConvertedBatch) -> None:
         """Call this in place of `embed_rows` for an inline embedder, so that erasure reaches an earlier one's cache."""
         # The embedder of an `[embedder]` table has chosen its text from a request by another rule.
-        rows = np.fromiter(batch.texts, np.intp)
-        other_texts = extract_texts(batch.query_cells, rows, extract_query_text, batch.problems.copy())
+        other_texts = extract_texts(batch.query_cells, batch.texts.rows, extract_query_text, batch.problems.copy())
         self.find_erased_texts(batches := [batch, replace(batch, texts=other_texts)])
         with EmbeddingCache(self._embedder, self._directory) as cache:
             cache.record_earlier_identifiers([*{*chain(*map(_list_text_identifiers, batches))}], self._spaces)

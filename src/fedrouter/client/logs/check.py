@@ -9,8 +9,10 @@ import numpy as np
 import xxhash
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.repeated_values import is_sorted
 from fedrouter.client.ledger.groups import MAX_MEMBER_COSINE
 from fedrouter.client.ledger.holds import describe_pending_holds
+from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.log_source import LogBatch, get_row_identity
 from fedrouter.client.logs.model_names import ModelResolver
@@ -39,8 +41,8 @@ _MAX_PRICE_RATIO = 20
 class CheckResult(msgspec.Struct, frozen=True, kw_only=True):
     """`errors` says why the log is not ready. `models` and `unknown_models` give row counts by name.
 
-    `aliased_models` gives, for each model, the other logged names that count for it. Rows with one embedding are one
-    query, and a query's rows of one model are one evaluation. With `is_sampled`, those two counts are of a sample.
+    `aliased_models` gives, for each model, the other logged names that count for it. Queries and evaluations are
+    counted as in an upload, and the floors apply to `distinct_vector_count`. With `is_sampled`, these are of a sample.
     `suggested_row_identity` is a column that is complete and unique now, if the log config declares none.
     """
 
@@ -49,6 +51,7 @@ class CheckResult(msgspec.Struct, frozen=True, kw_only=True):
     usable_row_count: int
     invalid_row_count: int
     distinct_query_count: int
+    distinct_vector_count: int
     evaluation_count: int
     is_sampled: bool
     suggested_row_identity: RowIdentity | None
@@ -94,30 +97,34 @@ def check_log(
         else:
             raise
     report, evaluations = log.report, np.unique(ledger.rows.values["evaluation"])
-    # Texts that share a vector count once toward the floors.
-    signatures = ledger.signatures.values[ledger.evaluations.values["query"][evaluations]]
-    query_count = len(np.unique(signatures.view(f"V{signatures.shape[1] * signatures.itemsize}")))
+    signatures = ledger.signatures.values[find_present_queries(ledger)]
+    vector_count = len(np.unique(signatures.view(f"V{signatures.shape[1] * signatures.itemsize}")))
     if problem := report.find_blocking_problem(log.config.max_invalid_rows):
         errors.append(report.describe_blocking_problem(problem, log.config.max_invalid_rows))
-    elif query_count < _MIN_DISTINCT_SHARE * (text_count := trial.count_texts()):
+    elif vector_count < _MIN_DISTINCT_SHARE * (text_count := trial.count_texts()):
         errors.append(
-            f"{text_count} different texts embed to distinct_query_count={query_count}: the embedder cannot tell them "
-            "apart, as when they differ only in names, numbers or words outside the allowlist, or when it reads only a "
-            "beginning that they share; name a column with the question in [columns]"
+            f"{text_count} different texts embed to distinct_vector_count={vector_count}: the embedder cannot tell "
+            "them apart, as when they differ only in names, numbers or words outside the allowlist, or when it reads "
+            "only a beginning that they share; name a column with the question in [columns]"
         )
     elif not can_release:
-        errors.append(_describe_too_few_queries(report, query_count, settings))
+        errors.append(_describe_too_few_queries(report, vector_count, settings))
     if log.embedder and np.dot(*log.embedder.embed_texts(_PROBE_TEXTS)) > MAX_MEMBER_COSINE:
         errors.append("the embedder returns nearly the same vector for two unrelated test sentences")
+    identity, notes = get_row_identity(log, settings), [describe_pending_holds(ledger.header)]
+    suggestion, rows = None if identity else trial.key_check.suggest_row_identity(), ledger.evaluations.values
+    if not (identity or suggestion) and (is_sorted(rows["logged_quality"]) or is_sorted(rows["logged_cost"])):
+        notes.append("the log is sorted by score or cost and has no keys, so later rows will be held; set row_identity")
     return CheckResult(
         is_ready=not errors,
         row_count=report.row_count,
         usable_row_count=report.usable_row_count,
         invalid_row_count=report.invalid_row_count,
-        distinct_query_count=query_count,
+        distinct_query_count=len(signatures),
+        distinct_vector_count=vector_count,
         evaluation_count=len(evaluations),
         is_sampled=trial.is_sampled,
-        suggested_row_identity=None if get_row_identity(log, settings) else trial.key_check.suggest_row_identity(),
+        suggested_row_identity=suggestion,
         embedding_space=space,
         models={name: report.usable_row_counts[name] for name in names}
         if models
@@ -128,7 +135,7 @@ def check_log(
         warnings=[
             *report.list_warnings() + (log.word_list.list_warnings() if log.word_list else []),
             *trial.list_warnings(),
-            *filter(None, [describe_pending_holds(ledger.header)]),
+            *filter(None, notes),
         ],
         errors=errors,
     )
@@ -149,14 +156,14 @@ def _list_aliased_models(report: LogReport, models: Sequence[str]) -> dict[str, 
     return {model: row_counts for model, row_counts in counts.items() if row_counts}
 
 
-def _describe_too_few_queries(report: LogReport, query_count: int, settings: ReleaseSettings) -> str:
+def _describe_too_few_queries(report: LogReport, vector_count: int, settings: ReleaseSettings) -> str:
     row_count, min_count = report.usable_row_count, settings.min_centroid_size
     if row_count < min_count:
         return f"usable_row_count={row_count}, expected >= {min_count}"
-    if query_count < min_count:
+    if vector_count < min_count:
         return (
-            f"{row_count} rows have distinct_query_count={query_count}, expected >= {min_count}: "
-            "rows with the same or nearly the same embedding are one query"
+            f"{row_count} rows have distinct_vector_count={vector_count}, expected >= {min_count}: "
+            "rows with the same or nearly the same embedding count once"
         )
     return (
         f"nothing can be released: a centroid needs {min_count} queries whose embeddings are not nearly the same, "
@@ -178,6 +185,7 @@ class _TrialSource:
         self.detect_embedding_space, self.read_in_two_spaces = log.detect_embedding_space, log.read_in_two_spaces
         self.get_excluded_hashes, self.get_exclusion_kinds = log.get_excluded_hashes, log.get_exclusion_kinds
         self.read_excluded_queries, self.get_row_identity = log.read_excluded_queries, log.get_row_identity
+        self.get_paid_shares = log.get_paid_shares
 
     @property
     def report(self) -> LogReport:
@@ -196,10 +204,9 @@ class _TrialSource:
         for index, batch in log.convert_batches(self.models, embedding_space):
             self._inspect_rows(batch)
             if log.embedder and max_hash is not None and batch.texts:
-                rows = np.fromiter(batch.texts, np.intp)
-                batch.omit_rows(rows[_hash_texts(batch) > max_hash].tolist(), Problem.MISSING_EMBEDDING)
+                batch.omit_rows(batch.texts.rows[batch.texts.hashes > max_hash].tolist(), Problem.MISSING_EMBEDDING)
                 batch.rows.embeddings[list(batch.texts)] = self._embed_sample(log.embedder, [*batch.texts.values()])
-            self._text_hashes.append(_hash_texts(batch))
+            self._text_hashes.append(batch.texts.hashes)
             usable_rows = batch.add_text_digests().select_usable_rows()
             is_feedback = log.is_feedback_segment(index)
             if not is_feedback:
@@ -235,7 +242,7 @@ class _TrialSource:
 
     def _select_sample(self, space: EmbeddingSpace) -> int:
         """Return the largest hash of a text to embed."""
-        parts = [_hash_texts(batch) for _, batch in self._log.convert_batches(self.models, space)]
+        parts = [batch.texts.hashes for _, batch in self._log.convert_batches(self.models, space)]
         hashes = np.unique(np.concatenate([np.zeros(1, np.uint64), *parts]))
         self.is_sampled = len(hashes) - 1 > MAX_SAMPLE_TEXT_COUNT
         return int(hashes[: MAX_SAMPLE_TEXT_COUNT + 1][-1])
@@ -257,7 +264,3 @@ class _TrialSource:
                 self._priced_row_counts.update(
                     {(name, True): int(is_close.sum()), (name, False): int((~is_close).sum())}
                 )
-
-
-def _hash_texts(batch: ConvertedBatch) -> NDArray[np.uint64]:
-    return np.fromiter((xxhash.xxh3_64_intdigest(text.encode()) for text in batch.texts.values()), np.uint64)

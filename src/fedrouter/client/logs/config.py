@@ -93,6 +93,7 @@ class LogConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only
     columns: dict[Role, str] = {}
     aliases: dict[str, str] = {}
     default_costs: dict[str, Annotated[float, msgspec.Meta(ge=0, le=MAX_COST_USD)]] = {}
+    paid_shares: dict[str, Annotated[float, msgspec.Meta(ge=0.001, le=1)]] = {}
     exclude: Exclusions = Exclusions()
     scores: JoinSettings | None = None
     embeddings: JoinSettings | None = None

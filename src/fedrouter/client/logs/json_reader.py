@@ -105,12 +105,18 @@ def _create_batch(path: Path, request: FieldRequest, rows: dict[int, Row], unrea
 
 def _create_column(values: list[msgspec.Raw]) -> pa.Array:
     """Return each string's text, and the JSON text of any other value, as CSV cells would hold them."""
-    content, offsets = b"".join(values), np.cumsum([0, *map(len, values)], dtype=np.int32)
+    content, offsets = b"".join(values), np.fromiter(itertools.accumulate(map(len, values), initial=0), np.int32)
     first_bytes = np.frombuffer(content, np.uint8)[offsets[:-1]]
     validity = pa.array(first_bytes != ord("n")).buffers()[1]
     column = pa.StringArray.from_buffers(len(values), pa.py_buffer(offsets), pa.py_buffer(content), validity)
     is_string = first_bytes == ord('"')
     if not is_string.any():
         return column
-    texts = pa.array(msgspec.json.decode(b"[%b]" % b",".join(itertools.compress(values, is_string.tolist()))))
-    return texts if is_string.all() else pc.replace_with_mask(column, is_string, texts)
+    # A string without an escape only loses its quotes.
+    texts = pc.binary_slice(column.view(pa.binary()), 1, -1).cast(pa.string())
+    column = texts if is_string.all() else pc.if_else(is_string, texts, column)
+    if b"\\" not in content:
+        return column
+    is_escaped = is_string & np.logical_or.reduceat(np.frombuffer(content, np.uint8) == ord("\\"), offsets[:-1])
+    escaped_texts = msgspec.json.decode(b"[%b]" % b",".join(itertools.compress(values, is_escaped.tolist())))
+    return pc.replace_with_mask(column, is_escaped, pa.array(escaped_texts, pa.string()))

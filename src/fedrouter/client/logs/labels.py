@@ -1,7 +1,8 @@
 """Finds the clients and matters of each row, wherever a log keeps them, and applies `[exclude]`."""
 
 import re
-from collections.abc import Iterable, Iterator, Sequence
+from array import array
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from functools import lru_cache
 from typing import Any, NamedTuple
 
@@ -43,9 +44,9 @@ class Labels(NamedTuple):
 
     def split_first(self, row_count: int) -> "tuple[NDArray[np.uint64], Labels]":
         """Return the first hash of each row, or 0, and the other pairs."""
-        first_hashes = np.zeros(row_count, np.uint64)
-        rows, positions = np.unique(self.rows, return_index=True)
-        first_hashes[rows] = self.hashes[positions]
+        first_hashes, positions = np.zeros(row_count, np.uint64), np.full(row_count, len(self.rows))
+        np.minimum.at(positions, self.rows, np.arange(len(self.rows)))
+        first_hashes[self.rows] = self.hashes[positions[self.rows]]
         is_extra = self.hashes != first_hashes[self.rows]
         return first_hashes, Labels(self.rows[is_extra], self.hashes[is_extra])
 
@@ -56,10 +57,14 @@ def join_labels(parts: Iterable[Labels]) -> Labels:
 
 
 class RowLabels(NamedTuple):
-    """`possible` also has values that only may name a client or matter, such as tags. Only exclusion uses them."""
+    """`possible` also has values that only may name a client or matter, such as tags. Only exclusion uses them.
+
+    `names` has the cells that name a client or a matter.
+    """
 
     by_kind: dict[IdentifierKind, Labels]
     possible: Labels
+    names: Sequence[str] = ()
 
 
 def list_label_columns(config: LogConfig, kind: IdentifierKind) -> list[str]:
@@ -80,17 +85,15 @@ def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
 def read_labels(batch: RawBatch, untyped_digests: frozenset[int]) -> RowLabels:
     """A label also gets those of the erased `untyped_digests` that it has."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
-    possible_parts = []
+    possible_parts, names = [], []
     for role, texts, rows, indices in _read_label_texts(batch):
-        possible_parts.append(_hash_texts(role, texts, rows, indices, None))
+        possible_digests, certain_digests = zip(*map(_create_cell_hasher(role, untyped_digests), texts), strict=True)
+        possible_parts.append(_expand_digests(possible_digests, rows, indices))
         if role in LABEL_KINDS:
-            certain_parts[role].append(_hash_texts(role, texts, rows, indices, untyped_digests))
-    return RowLabels({kind: join_labels(parts) for kind, parts in certain_parts.items()}, join_labels(possible_parts))
-
-
-def list_label_texts(batch: RawBatch) -> list[str]:
-    """Return the distinct cells that name a client or a matter."""
-    return list({text for role, texts, _, _ in _read_label_texts(batch) if role in LABEL_KINDS for text in texts})
+            certain_parts[role].append(_expand_digests(certain_digests, rows, indices))
+            names += texts
+    by_kind = {kind: join_labels(parts) for kind, parts in certain_parts.items()}
+    return RowLabels(by_kind, join_labels(possible_parts), names)
 
 
 def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray[np.intp], NDArray[np.integer]]]:
@@ -114,15 +117,13 @@ def _read_label_texts(batch: RawBatch) -> Iterator[tuple[str, list[str], NDArray
             yield role, distinct_texts, np.arange(len(indices)), indices
 
 
-def _hash_texts(
-    role: str,
-    texts: list[str],
-    rows: NDArray[np.intp],
-    indices: NDArray[np.integer],
-    untyped_digests: frozenset[int] | None,
-) -> Labels:
-    lists = pa.array([_hash_cell(role, text, untyped_digests) for text in texts], pa.list_(pa.uint64())).take(indices)
-    return Labels(rows[lists.value_parent_indices().to_numpy()], lists.flatten().to_numpy())
+def _expand_digests(digests: Sequence[bytes], rows: NDArray[np.intp], indices: NDArray[np.integer]) -> Labels:
+    """Give each of `rows` the packed digests that its entry of `indices` selects."""
+    counts = np.fromiter(map(len, digests), np.intp, len(digests)) // 8
+    row_counts = counts[indices]
+    offsets = np.repeat(counts.cumsum()[indices] - row_counts.cumsum(), row_counts)
+    hashes = np.frombuffer(b"".join(digests), np.uint64)
+    return Labels(np.repeat(rows, row_counts), hashes[offsets + np.arange(len(offsets))])
 
 
 def _iterate_labels(cell: Any) -> Iterator[tuple[str, str]]:
@@ -171,13 +172,19 @@ def _get_role(key: str) -> str | None:
     return "possible" if name.endswith(("tags", "user", "userid", "teamalias")) else _KINDS_BY_KEY.get(name)
 
 
-@lru_cache(maxsize=1 << 18)
-def _hash_cell(role: str, text: str, untyped_digests: frozenset[int] | None) -> tuple[int, ...]:
-    """Return the digests of the labels that `text` names, or with `untyped_digests` of None, of those that it may."""
-    digests: list[int] = []
-    for kind in (kind for kind in LABEL_KINDS if role in (kind, "possible")):
-        labels = list_possible_labels(text) if untyped_digests is None else split_label(text, kind)
-        for label in filter(normalize_label, labels):
-            digests.append(hash_identifier(kind, label))
-            digests += untyped_digests.intersection(list_untyped_digests(kind, label)) if untyped_digests else ()
-    return tuple(digests)
+@lru_cache(maxsize=3)
+def _create_cell_hasher(role: str, untyped_digests: frozenset[int]) -> Callable[[str], tuple[bytes, bytes]]:
+    """Return a function that gives the packed digests of the labels that a cell may name, and of those that it does."""
+    kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
+
+    @lru_cache(maxsize=1 << 17)
+    def hash_cell(text: str) -> tuple[bytes, bytes]:
+        labels = list(filter(normalize_label, list_possible_labels(text)))
+        possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
+        for label in filter(normalize_label, split_label(text, role)) if role in LABEL_KINDS else ():
+            certain.append(hash_identifier(kinds[0], label))
+            if untyped_digests:
+                certain.extend(untyped_digests.intersection(list_untyped_digests(kinds[0], label)))
+        return possible.tobytes(), certain.tobytes()
+
+    return hash_cell

@@ -91,7 +91,7 @@ class LangfuseIndex:
             by_kind[kind] = join_labels([own_labels, self._look_up_labels((kind, False), unlabeled_traces)])
         rows, hashes = join_labels([labels.possible, self._look_up_labels(("possible", True), traces)])
         indices = np.unique(hashes + rows.astype(np.uint64), return_index=True)[1]
-        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]))
+        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]), labels.names)
 
     def _look_up_labels(self, key: tuple[str, bool], traces: NDArray[np.uint64]) -> Labels:
         sorted_traces, hashes = self._labels.get(key, (traces[:0], traces[:0]))

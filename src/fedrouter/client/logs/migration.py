@@ -1,5 +1,6 @@
 """The vectors that earlier releases gave a log's rows. A ledger of such a release may know a row by no other."""
 
+from collections.abc import Mapping
 from pathlib import Path
 
 import numpy as np
@@ -7,17 +8,17 @@ import pyarrow as pa
 import pyarrow.compute as pc
 from numpy.typing import NDArray
 
-from fedrouter.client.logs.texts import embed_distinct_texts
+from fedrouter.client.logs.texts import RowTexts, embed_distinct_texts
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.cache import read_cached_texts
 from fedrouter.formats.federation import EmbeddingSpace
 
 
-def find_python_cells(cells: pa.Array, texts: dict[int, str]) -> dict[int, str]:
+def find_python_cells(cells: pa.Array, texts: RowTexts) -> dict[int, str]:
     """Return the cells from which `extract_texts` read `texts` as Python text. Release 0.3.2 embedded them whole."""
-    if not texts or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
+    rows = np.intersect1d(texts.decoded_rows, texts.rows)
+    if not len(rows) or pa.types.is_nested(cells.type) or isinstance(cells, pa.ExtensionArray):
         return {}
-    rows = np.fromiter(texts, np.intp)
     text = cells.take(rows).cast(pa.string()).fill_null("")
     is_candidate = pc.match_substring_regex(text, r"^\s*[\[(]?\s*\{\s*'")
     pairs = zip(rows[np.asarray(is_candidate)].tolist(), text.filter(is_candidate).to_pylist(), strict=True)
@@ -25,7 +26,7 @@ def find_python_cells(cells: pa.Array, texts: dict[int, str]) -> dict[int, str]:
 
 
 def compute_earlier_vectors(
-    texts: dict[int, str],
+    texts: Mapping[int, str],
     row_count: int,
     space: EmbeddingSpace,
     embedder: Embedder | None,

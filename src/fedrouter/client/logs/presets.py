@@ -60,7 +60,8 @@ _DECISION_COLUMNS = {
 PRESETS = {
     # Feedback rows have these columns. Only `client calibrate` writes `possible_labels`.
     None: Preset(
-        _STANDARD_COLUMNS | {name: (name,) for name in ("cost_source", "price_factor", "text_digest", "excerpt")},
+        _STANDARD_COLUMNS
+        | {name: (name,) for name in ("cost_source", "price_factor", "text_digest", "encrypted_digests", "excerpt")},
         owner_columns=("possible_labels",),
     ),
     # The table LiteLLM_SpendLogs, then StandardLoggingPayload. `model_group` is an alias, so it is never used.

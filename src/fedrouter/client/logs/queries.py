@@ -9,8 +9,9 @@ from fedrouter.client.logs.columns import RawBatch
 from fedrouter.client.logs.labels import Labels
 from fedrouter.client.logs.report import Problem
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, RowConverter
-from fedrouter.client.logs.scalars import hash_query_ids
+from fedrouter.client.logs.scalars import hash_query_ids, map_cells
 from fedrouter.client.logs.texts import extract_texts
+from fedrouter.formats.tasks import hash_task
 
 
 class LoggedQuery(NamedTuple):
@@ -23,6 +24,7 @@ class LoggedQuery(NamedTuple):
     client_hashes: set[int]
     matter_hashes: set[int]
     possible_hashes: set[int]  # Of the values that an exclusion can match, such as tags.
+    task_hash: int
 
     def __repr__(self) -> str:
         return f"LoggedQuery(query_id_hash={self.query_id_hash})"
@@ -40,11 +42,13 @@ def convert_queries(converter: RowConverter, batch: RawBatch) -> tuple[list[Logg
     id_hashes = hash_query_ids(batch.get_cells("query_id"))
     model_indices, quality = converter.convert_models(batch, problems)[0], converter.convert_quality(batch, problems)
     clients, matters = _group_labels(labels.by_kind["client"]), _group_labels(labels.by_kind["matter"])
-    possible = _group_labels(labels.possible)
+    possible, tasks = _group_labels(labels.possible), map_cells(batch.get_cells("task"), hash_task, np.uint32).tolist()
     queries, erased_texts = [], set()
     is_erased = converter.release_filter.find_erased_rows(labels, id_hashes, len(problems))
     for row, text in texts.items():
-        query = LoggedQuery(text, None, None, int(id_hashes[row]), clients[row], matters[row], possible[row])
+        query = LoggedQuery(
+            text, None, None, int(id_hashes[row]), clients[row], matters[row], possible[row], tasks[row]
+        )
         if problems[row] == Problem.NONE:
             query = query._replace(model=converter.models[model_indices[row]], quality=float(quality[row]))
         if is_erased[row]:

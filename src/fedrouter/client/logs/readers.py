@@ -122,10 +122,8 @@ def map_batches(
                     yield partial(run_task, path, read_batch)
 
     thread_count, tasks = get_thread_count(), create_tasks()
-    if (
-        sum(segment.size * _ROW_SIZE if segment.metadata else segment.size - segment.start for segment in segments)
-        < _MIN_THREADED_SIZE
-    ):
+    size = sum(segment.size * _ROW_SIZE if segment.metadata else segment.size - segment.start for segment in segments)
+    if thread_count == 1 or size < _MIN_THREADED_SIZE:
         yield from (task() for task in tasks)
         return
     with _open_executor(thread_count, "log-reader") as executor:

@@ -39,6 +39,7 @@ class Problem(enum.IntEnum):
     OTHER_EMBEDDING_SPACE = enum.auto()
     MISSING_TEXT = enum.auto()
     MISSING_EXCERPT = enum.auto()
+    MISSING_FEEDBACK_KEY = enum.auto()
     REDACTED_TEXT = enum.auto()
     TRUNCATED_TEXT = enum.auto()
     MALFORMED_ROW = enum.auto()
@@ -95,6 +96,10 @@ DESCRIPTIONS = {
     ),
     Problem.MISSING_EXCERPT: (
         "the grade named a short decision ID, which holds no words for the firm's word list; pass the whole ID"
+    ),
+    Problem.MISSING_FEEDBACK_KEY: (
+        "the client lacks the key of the feedback; pass --node-url, or copy the node's feedback-keys directory into "
+        "the state directory"
     ),
     Problem.REDACTED_TEXT: "the exporter redacted the query text",
     Problem.TRUNCATED_TEXT: "the exporter removed the middle of the query text",
@@ -191,9 +196,10 @@ class LogReport:
 
     def list_warnings(self) -> list[str]:
         """Return what may be wrong although it makes no row invalid."""
+        problems = map(self.problems.get, (Problem.MISSING_EXCERPT, Problem.MISSING_FEEDBACK_KEY))
         warnings = [
             f"in {problem.row_count} rows, first {problem.first_rows[0]}, {problem.description}"
-            for problem in (self.unpriced_reasoning, self.problems.get(Problem.MISSING_EXCERPT))
+            for problem in (self.unpriced_reasoning, *problems)
             if problem and problem.row_count
         ]
         if self.ignored_files:

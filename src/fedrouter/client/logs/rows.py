@@ -1,16 +1,16 @@
 """Turns the cells of a batch into evaluation rows, and decides which rows are usable."""
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from typing import Any, cast
 
 import numpy as np
 import pyarrow as pa
 from numpy.typing import NDArray
 
-from fedrouter.client.log_source import LogBatch, hash_text
+from fedrouter.client.log_source import LogBatch
 from fedrouter.client.logs import scalars
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import MAX_COST_USD, LogConfig
@@ -23,9 +23,11 @@ from fedrouter.client.logs.optional_columns import convert_optional_columns, fin
 from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import Problem, mark_rows
+from fedrouter.client.logs.row_sample import RowSample
 from fedrouter.client.logs.texts import (
-    compute_digests,
+    RowTexts,
     embed_distinct_texts,
+    embed_labeled_texts,
     label_texts,
     read_recorded_digests,
     read_texts,
@@ -47,7 +49,6 @@ class ConvertedBatch:
     """Every row of a RawBatch, usable or not.
 
     `texts` holds, by row, the queries without a vector in the log. Only an inline embedder has filled in theirs.
-    `inputs` holds what the firm's word list leaves of each.
     `python_cells` holds the result of `find_python_cells`.
     `name_counts` counts the rows that passed the filters by their logged model name and its `resolve_name`.
     """
@@ -59,8 +60,8 @@ class ConvertedBatch:
     rows: LogBatch
     problems: NDArray[np.uint8]
     has_unpriced_reasoning: NDArray[np.bool_]
-    texts: dict[int, str]
-    inputs: dict[int, str]
+    texts: RowTexts
+    filter_texts: Callable[[RowTexts], Mapping[int, str]]
     name_counts: Counter[tuple[str, int]]
     found_dimension: int | None
     labels: dict[IdentifierKind, Labels]
@@ -72,10 +73,14 @@ class ConvertedBatch:
     query_cells: pa.Array
     has_excerpts: bool
 
+    @cached_property
+    def inputs(self) -> Mapping[int, str]:
+        """What the firm's word list leaves of `texts`."""
+        return self.filter_texts(self.texts)
+
     def omit_rows(self, rows: list[int], problem: Problem) -> None:
         self.problems[rows] = problem
-        for row in rows:
-            self.texts.pop(row, None)
+        self.texts.omit_rows(rows)
 
     def add_text_digests(self) -> "ConvertedBatch":
         """Return this batch with the `text_hashes` and `text_digests` of its texts."""
@@ -84,8 +89,7 @@ class ConvertedBatch:
         hashes, digests = np.zeros((2, len(self.problems)), np.uint64)
         if self.rows.text_digests is not None:
             digests[:] = self.rows.text_digests
-        hashes[list(self.texts)] = list(map(hash_text, self.texts.values()))
-        digests[list(self.texts)] = compute_digests(self.texts, digests)
+        hashes[self.texts.rows], digests[self.texts.rows] = self.texts.hashes, self.texts.compute_digests(digests)
         return self.add_fields(text_hashes=hashes, text_digests=digests)
 
     def add_fields(self, **fields: NDArray[Any]) -> "ConvertedBatch":
@@ -96,20 +100,36 @@ class ConvertedBatch:
         is_usable = self.problems == Problem.NONE
         return self.rows if is_usable.all() else self._select_rows(is_usable)
 
-    def select_rows_with_label_sets(self) -> LogBatch:
-        """Return each usable row once. Its first label alone would hide a row from an erasure by another."""
-        label_sets = []
+    def add_to_sample(self, sample: RowSample, embedder: Embedder | None) -> None:
+        """A blend needs the vectors on which nodes route, so an inline `embedder` embeds the candidates' whole texts.
+
+        The cache has one vector for each text, so a slower embedder keeps those of the uploads.
+        """
+        hashes = np.zeros(len(self.problems), np.uint64)
+        hashes[self.texts.rows] = self.texts.hashes
+        batch = self.add_fields(text_hashes=hashes)
+        is_selected = sample.find_candidates(batch.rows) & (self.problems == Problem.NONE)
+        rows = batch.select_rows_with_label_sets(is_selected)
+        if embedder and embedder.is_inline and self.texts:
+            texts = self.texts.strings.filter(is_selected[self.texts.rows]).to_pylist()
+            rows.embeddings[hashes[is_selected] != 0] = embed_distinct_texts(embedder, texts)
+        sample.add_batch(rows)
+
+    def select_rows_with_label_sets(self, is_selected: NDArray[np.bool_]) -> LogBatch:
+        """Return copies of the selected rows. Its first label alone would hide a row from an erasure by another."""
+        label_sets, columns = [], {}
         for kind, labels in self.labels.items():
             is_member = np.isin(labels.rows, labels.split_first(len(self.problems))[1].rows)
             if is_member.any():
                 pairs = np.column_stack([labels.rows.astype(np.uint64), labels.hashes])[is_member]
                 rows, hashes = np.unique(pairs, axis=0).T
                 # The sum of its hashes identifies a set, in any order.
-                column = getattr(self.rows, f"{kind}_hashes")
+                column = columns[f"{kind}_hashes"] = getattr(self.rows, f"{kind}_hashes").copy()
                 column[rows] = 0
                 np.add.at(column, rows, hashes)
                 label_sets.append(np.column_stack([column[rows], hashes]))
-        return replace(self.select_usable_rows(), label_sets=np.concatenate(label_sets) if label_sets else None)
+        selected_rows = self.add_fields(**columns)._select_rows(is_selected)
+        return replace(selected_rows, label_sets=np.concatenate(label_sets) if label_sets else None)
 
     def list_ledger_rows(self) -> Iterator[LogBatch]:
         """Yield the usable rows, and then a label copy of a row for each of its further labels.
@@ -189,6 +209,7 @@ class RowConverter:
     embedding_join: EmbeddingJoin | None
     langfuse_index: LangfuseIndex | None
     accepts_any_model: bool
+    embeds_texts: bool
 
     @cached_property
     def _resolve_model_name(self) -> Callable[[str], int]:
@@ -203,12 +224,17 @@ class RowConverter:
         fields = convert_optional_columns(batch, self.config.timestamp_format, problems)
         self.release_filter.mark_undecided_rows(labels, problems)
         embeddings, problems, texts = self._convert_embeddings(batch, problems)
-        inputs = texts
-        if texts and self.embedder and self.word_list:
+        if texts and self.word_list and self.embedder and self.embedder.is_inline:
             labeled_texts = label_texts(texts, labels, self.embedder, len(problems))
-            inputs = dict(zip(texts, self.word_list.filter_texts(labeled_texts), strict=True))
-        self._embed_texts(inputs, embeddings)
+            vectors = embed_labeled_texts(self.embedder, self.word_list, labeled_texts, texts.hashes)
+            if len(texts) == len(embeddings):
+                embeddings = vectors
+            else:
+                embeddings[texts.rows] = vectors
+        else:
+            self._embed_texts(texts, embeddings)
         wrong_rows = np.flatnonzero(problems == Problem.WRONG_DIMENSION)
+        excluded_hashes = self.release_filter.excluded_hashes
         found_kinds = [kind for kind in LABEL_KINDS if len(labels.by_kind[kind].rows)]
         fields |= {f"{kind}_hashes": labels.by_kind[kind].split_first(len(problems))[0] for kind in found_kinds}
         return ConvertedBatch(
@@ -220,11 +246,11 @@ class RowConverter:
             problems,
             find_unpriced_reasoning(batch) & (problems == Problem.NONE),
             texts,
-            inputs,
+            partial(self._filter_texts, labels, len(problems)),
             name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
-            self.release_filter.excluded_hashes.intersection(labels.possible.hashes.tolist()),
+            excluded_hashes & set(labels.possible.hashes.tolist() if excluded_hashes else ()),
             labels.possible,
             batch.unterminated_row,
             find_python_cells(batch.get_cells("query"), texts),
@@ -241,13 +267,19 @@ class RowConverter:
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
         self._embed_texts(texts, embeddings)
         has_embedding, digests = problems == Problem.NONE, read_recorded_digests(excluded_batch)
-        digests[list(texts)] = compute_digests(texts, digests)
-        has_embedding[list(texts)] = bool(self.embedder and self.embedder.is_inline)
+        digests[texts.rows] = texts.compute_digests(digests)
+        has_embedding[texts.rows] = bool(self.embedder and self.embedder.is_inline)
         return embeddings[has_embedding], list(texts.values()), digests[digests != 0]
 
-    def _embed_texts(self, texts: dict[int, str], embeddings: NDArray[np.float32]) -> None:
-        if texts and self.embedder and self.embedder.is_inline:
-            embeddings[list(texts)] = embed_distinct_texts(self.embedder, list(texts.values()))
+    def _filter_texts(self, labels: RowLabels, row_count: int, texts: RowTexts) -> Mapping[int, str]:
+        if not (texts and self.embedder and self.word_list):
+            return texts
+        inputs = self.word_list.filter_texts(label_texts(texts, labels, self.embedder, row_count))
+        return dict(zip(texts, inputs, strict=True))
+
+    def _embed_texts(self, texts: RowTexts, embeddings: NDArray[np.float32]) -> None:
+        if texts and self.embeds_texts and self.embedder and self.embedder.is_inline:
+            embeddings[texts.rows] = embed_distinct_texts(self.embedder, texts.strings.to_pylist())
 
     def read_labels(self, batch: RawBatch) -> RowLabels:
         labels = read_labels(batch, self.release_filter.erased_set.untyped_digests)
@@ -258,6 +290,8 @@ class RowConverter:
         if self.langfuse_index:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         PRESETS[self.config.preset].apply_filters(batch, problems)
+        if "encrypted_digests" in batch.cells:
+            mark_rows(problems, np.asarray(batch.cells["encrypted_digests"].is_valid()), Problem.MISSING_FEEDBACK_KEY)
         return problems
 
     def convert_models(
@@ -300,7 +334,7 @@ class RowConverter:
 
     def _convert_embeddings(
         self, batch: RawBatch, problems: NDArray[np.uint8]
-    ) -> tuple[NDArray[np.float32], NDArray[np.uint8], dict[int, str]]:
+    ) -> tuple[NDArray[np.float32], NDArray[np.uint8], RowTexts]:
         """Return the embeddings, `problems` with theirs added, and the text of each row that has no usable vector."""
         space, default_name = self.embedding_space, self.config.embedding_space or DEFAULT_EMBEDDING_SPACE_NAME
         names, name_indices = scalars.encode_categories(batch.get_cells("embedding_space"))
@@ -311,7 +345,7 @@ class RowConverter:
             cells = batch.get_cells("embedding") if is_in_space.any() else pa.nulls(len(problems))
             embeddings, vector_problems = parse_embeddings(cells, space.dimension)
         vector_problems[~is_in_space] = Problem.MISSING_EMBEDDING
-        texts = {}
+        texts = RowTexts(np.empty(0, np.intp), pa.array([], pa.string()), np.empty(0, np.intp))
         if self.embedder:
             # A node's vector has passed only the allowlist.
             is_unfiltered = (read_recorded_digests(batch) != 0) & is_in_space & (self.word_list is not None)

@@ -34,8 +34,8 @@ class _Header(msgspec.Struct):
     layouts: dict[str, tuple[str, tuple[int, ...]]]  # The dtype and the shape of each array.
 
 
-# Another release may count differently.
-_RELEASE = metadata.version("fedrouter")
+# Another release may count differently. Increment the number when the arrays of any totals change.
+_RELEASE = metadata.version("fedrouter"), 2
 
 
 def update_totals(
@@ -50,7 +50,6 @@ def update_totals(
     Totals cannot subtract a segment. A second file has them without the segments that were new when one last left
     the log, because a writer that replaces its newest file does so in every round.
     """
-    context_digest = xxhash.xxh3_64_intdigest(msgspec.json.encode((_RELEASE, context), order="deterministic"))
     stable_path, earlier_segments = path.with_name(f"{path.name}.stable"), set[int]()
 
     def add_and_save(selection: SegmentSelection, target: Path) -> None:
@@ -58,13 +57,13 @@ def update_totals(
         if not (has_departed or totals.is_worth_saving()):
             return
         records.extend(listing.complete_records(selection))
-        _save_totals(target, context_digest, records, totals.export_arrays())
+        save_totals(target, context, records, totals.export_arrays())
 
-    records, arrays = _load_totals(path, context_digest)
+    records, arrays = _load_totals(path, context)
     changes = listing.find_changes(records)
     if has_departed := bool(changes.departed_ids):
         new_indices = {index for index, record in changes.unread.items() if not record.size}
-        records, arrays = _load_totals(stable_path, context_digest)
+        records, arrays = _load_totals(stable_path, context)
         if (changes := listing.find_changes(records)).departed_ids:
             changes, arrays = listing.find_changes([]), {}
         earlier_segments = {
@@ -78,14 +77,18 @@ def update_totals(
     del arrays
     if earlier_segments:
         add_and_save({index: changes.unread.pop(index) for index in sorted(earlier_segments)}, stable_path)
-    if changes.unread or has_departed:
+    if changes.unread or has_departed or (not earlier_segments and totals.is_worth_saving()):
         add_and_save(changes.unread, path)
 
 
-def _save_totals(path: Path, context_digest: int, segments: list[SegmentRecord], arrays: dict[str, Array]) -> None:
+def _hash_context(context: object) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.json.encode((_RELEASE, context), order="deterministic"))
+
+
+def save_totals(path: Path, context: object, segments: list[SegmentRecord], arrays: dict[str, Array]) -> None:
     """The checksum at the end exposes an interrupted write, so this neither syncs nor copies the arrays."""
     layouts = {name: (array.dtype.str, array.shape) for name, array in arrays.items()}
-    checksum, header = xxhash.xxh3_64(), msgspec.json.encode(_Header(context_digest, segments, layouts)) + b"\n"
+    checksum, header = xxhash.xxh3_64(), msgspec.json.encode(_Header(_hash_context(context), segments, layouts)) + b"\n"
     create_private_directory(path.parent)
     with open(path, "wb", opener=partial(os.open, mode=0o600)) as file:
         inherit_owner(path)
@@ -95,7 +98,7 @@ def _save_totals(path: Path, context_digest: int, segments: list[SegmentRecord],
         file.write(checksum.digest())
 
 
-def _load_totals(path: Path, context_digest: int) -> tuple[list[SegmentRecord], dict[str, Array]]:
+def _load_totals(path: Path, context: object) -> tuple[list[SegmentRecord], dict[str, Array]]:
     """Return nothing for a missing, damaged or outdated file, because the log can be read again."""
     with suppress(FileNotFoundError, msgspec.DecodeError, TypeError, ValueError, MemoryError), path.open("rb") as file:
         header = msgspec.json.decode(line := file.readline(), type=_Header)
@@ -103,6 +106,6 @@ def _load_totals(path: Path, context_digest: int) -> tuple[list[SegmentRecord], 
         for name, (dtype, shape) in header.layouts.items():
             arrays[name] = np.fromfile(file, dtype, math.prod(shape)).reshape(shape)
             checksum.update(np.ravel(arrays[name]).view(np.uint8).data)
-        if (header.context_digest, file.read()) == (context_digest, checksum.digest()):
+        if (header.context_digest, file.read()) == (_hash_context(context), checksum.digest()):
             return header.segments, arrays
     return [], {}

@@ -72,14 +72,15 @@ def convert_to_text(cells: pa.Array) -> pa.Array:
     return pc.if_else(pc.is_in(text, pa.array(NULL_SPELLINGS, pa.string())), pa.scalar(None, pa.string()), text)
 
 
-def encode_categories(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
-    """Return the distinct texts, with "" for a missing value, and each row's index into them."""
+def encode_categories(
+    cells: pa.Array, convert: Callable[[pa.Array], pa.Array] = convert_to_text
+) -> tuple[list[str], NDArray[np.int32]]:
+    """Return what `convert` gives for the distinct cells, with "" for null, and each row's index into those texts."""
     if cells.null_count == len(cells):
         return [""], np.zeros(len(cells), np.int32)
-    is_encoded = pa.types.is_dictionary(cells.type)
-    encoded = cells if is_encoded else convert_to_text(cells).dictionary_encode()
-    dictionary = convert_to_text(encoded.dictionary) if is_encoded else encoded.dictionary
-    texts = [text or "" for text in dictionary.to_pylist()]
+    is_converted = not (pa.types.is_dictionary(cells.type) or pa.types.is_string(cells.type))
+    encoded = (convert(cells) if is_converted else cells).dictionary_encode()
+    texts = (encoded.dictionary if is_converted else convert(encoded.dictionary)).fill_null("").to_pylist()
     indices = convert_type(encoded.indices, pa.int32())
     return [*texts, ""], (indices.fill_null(len(texts)) if indices.null_count else indices).to_numpy()
 
@@ -212,22 +213,13 @@ def _find_zone(name: str | None, offset_seconds: int | None) -> tzinfo:
     return dateutil.tz.tzlocal()
 
 
-def get_string_buffers(text: pa.Array) -> tuple[NDArray[np.int32], NDArray[np.uint8]]:
-    """Return the offsets [n + 1] and the bytes of a string array, without a copy."""
-    _, offset_buffer, data_buffer = text.buffers()
-    offsets = np.frombuffer(offset_buffer, np.int32)[text.offset : text.offset + len(text) + 1]
-    data = np.frombuffer(data_buffer or b"", np.uint8)
-    # Numba compiles once per combination of flags.
-    offsets.flags.writeable = data.flags.writeable = False
-    return offsets, data
-
-
 def hash_identifiers(cells: pa.Array) -> NDArray[np.uint64]:
     """Return a nonzero hash of each cell, or 0 for a missing value. 7.0 counts as 7."""
-    return _hash_texts(_convert_identifiers(cells))
+    return hash_texts(_convert_identifiers(cells))
 
 
-def _hash_texts(text: pa.Array) -> NDArray[np.uint64]:
+def hash_texts(text: pa.Array) -> NDArray[np.uint64]:
+    """Return the nonzero XXH3 of each string, or 0 for null."""
     hashes = np.zeros(len(text), np.uint64)
     present_values = text.drop_null().cast(pa.binary()).to_numpy(zero_copy_only=False)
     present_hashes = np.fromiter(map(xxhash.xxh3_64_intdigest, present_values), np.uint64, len(present_values))
@@ -240,20 +232,12 @@ def hash_query_ids(cells: pa.Array) -> NDArray[np.uint64]:
     text = _convert_identifiers(cells)
     if pc.any(pc.or_(pc.match_substring(text, "."), pc.starts_with(text, HASH_PREFIX))).as_py():
         return np.array([hash_identifier("query_id", value) if value else 0 for value in text.to_pylist()], np.uint64)
-    return _hash_texts(text)
+    return hash_texts(text)
 
 
 def encode_labels(cells: pa.Array) -> tuple[list[str], NDArray[np.int32]]:
     """Return the result of `encode_categories` for a column of clients or matters."""
-    return encode_categories(_convert_labels(cells))
-
-
-def _convert_labels(cells: pa.Array) -> pa.Array:
-    """Convert each distinct label once."""
-    cells = cells.dictionary_encode() if pa.types.is_string(cells.type) else cells
-    if pa.types.is_dictionary(cells.type):
-        return pa.DictionaryArray.from_arrays(cells.indices, _convert_identifiers(cells.dictionary), safe=False)
-    return _convert_identifiers(cells)
+    return encode_categories(cells, _convert_identifiers)
 
 
 def _convert_identifiers(cells: pa.Array) -> pa.Array:
@@ -271,5 +255,5 @@ def _convert_identifiers(cells: pa.Array) -> pa.Array:
 
 def match_labels(cells: pa.Array, labels: Iterable[object]) -> NDArray[np.bool_]:
     """Return which cells equal one of `labels`, in any spelling."""
-    expected_labels = set(map(normalize_label, labels))
-    return map_cells(_convert_labels(cells), lambda text: normalize_label(text) in expected_labels, np.bool_)
+    expected_labels, (texts, indices) = set(map(normalize_label, labels)), encode_labels(cells)
+    return np.array([normalize_label(text) in expected_labels for text in texts])[indices]

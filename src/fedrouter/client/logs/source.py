@@ -6,7 +6,7 @@ import dataclasses
 import logging
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import cache, cached_property, partial
 from pathlib import Path
@@ -33,7 +33,7 @@ from fedrouter.client.logs import langfuse, readers
 from fedrouter.client.logs.cached_texts import CachedTexts
 from fedrouter.client.logs.columns import FieldRequest, FileSegment, RawBatch
 from fedrouter.client.logs.config import Exclusions, JoinSettings, LogConfig, load_log_config
-from fedrouter.client.logs.feedback_files import is_feedback_file
+from fedrouter.client.logs.feedback_files import decrypt_cells, find_feedback_keys, is_feedback_file
 from fedrouter.client.logs.fingerprints import ContentDigests, FileListing
 from fedrouter.client.logs.joins import EmbeddingJoin, ScoreJoin
 from fedrouter.client.logs.labels import request_label_fields
@@ -42,23 +42,26 @@ from fedrouter.client.logs.model_names import ModelResolver
 from fedrouter.client.logs.queries import LoggedQuery, convert_queries
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import MODEL_NAME_PATTERN, LogReport, Problem
+from fedrouter.client.logs.row_sample import RowSample
 from fedrouter.client.logs.rows import EXCLUSION_PROBLEMS, ConvertedBatch, RowConverter, create_field_request
-from fedrouter.client.logs.running_totals import Totals, update_totals
+from fedrouter.client.logs.running_totals import Totals, save_totals, update_totals
 from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.segments import SegmentRecord, SegmentSelection
 from fedrouter.client.settings import RowIdentity
-from fedrouter.client.vocabulary.log_words import convert_words, create_word_list, read_party_list
+from fedrouter.client.vocabulary.log_words import convert_words, create_word_list, create_word_request, read_party_list
 from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
+from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
+from fedrouter.formats.key_files import save_key
 from fedrouter.numerics.arrays import Array
 
 logger = logging.getLogger(__name__)
@@ -81,6 +84,11 @@ class _Part:
     first_index: int = 0  # Of its segments, among those of the log.
     score_paths: Sequence[Path] = ()
     trace_files: Sequence[Path] = ()
+    keys: Sequence[bytes] = dataclasses.field(default=(), repr=False)
+
+    def add_decryption(self, convert: Callable[[RawBatch], ResultT]) -> Callable[[RawBatch], ResultT]:
+        decryptor = DigestDecryptor(self.keys)
+        return lambda batch: convert(decrypt_cells(decryptor, batch))
 
     def read_cells(self, request: FieldRequest) -> Iterator[RawBatch]:
         return readers.map_batches(self.segments, request, self.config.encoding, lambda batch: batch)
@@ -101,7 +109,7 @@ class _Part:
     ) -> Iterator[tuple[int, ResultT]]:
         """Yield (segment index, result of `convert`), and record in `selection` how far each segment has been read."""
         segments, encoding = self.select_segments(selection), self.config.encoding
-        indices = {segment[:2]: index for index, segment in segments.items()}
+        indices, convert = {segment[:2]: index for index, segment in segments.items()}, self.add_decryption(convert)
         for index, last_row, result in readers.map_batches(
             [*segments.values()], request, encoding, lambda raw: (indices[raw.segment[:2]], raw.last_row, convert(raw))
         ):
@@ -143,6 +151,7 @@ class FileLog:
         self.earlier_common_words: bytes | None = None
         self._digests = ContentDigests(cache_directory and cache_directory / LOG_CACHE_NAME / "file-digests")
         self._can_store_totals, self._parts_with_exclusions = False, dict[_Part, list[FileSegment]]()
+        self.fills_sample, self._embeds_texts = False, True
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -185,10 +194,7 @@ class FileLog:
 
         def add_segments(selection: SegmentSelection | None) -> None:
             for part in (part for part in self._listed_parts if part.select_segments(selection)):
-                candidates = create_field_request(part.config, has_embedder=True).candidates
-                request = FieldRequest(
-                    {key: value for key, value in candidates.items() if key != "embedding"}, ["model"]
-                )
+                request = create_word_request(part.config)
                 convert = partial(convert_words, self._create_converter(part, (), space))
                 for _, (texts, digests, labels) in part.map_batches(request, convert, selection):
                     counts.add_labels(labels)
@@ -204,23 +210,31 @@ class FileLog:
         """Call `add_segments` for the whole log, or for what the stored totals `name` lack if they are enabled."""
         if not (self._can_store_totals and self._cache_directory):
             return add_segments(None)
-        path, erased_set = self._cache_directory / LOG_CACHE_NAME / name, self.erased_set
-        context = erased_set.all_digests, erased_set.get_digests("query_id"), erased_set.text_digests
-        return update_totals(totals, add_segments, self._create_listing(models, space), path, context)
+        return update_totals(totals, add_segments, self._create_listing(models, space), *self._locate_totals(name))
+
+    def _locate_totals(self, name: str) -> tuple[Path, object]:
+        """Return their path, and what they depend on beside the log."""
+        assert self._cache_directory is not None
+        context = self.erased_set.all_digests, self.erased_set.get_digests("query_id"), self.erased_set.text_digests
+        return self._cache_directory / LOG_CACHE_NAME / name, context
 
     def get_common_words(self) -> bytes | None:
         """Return `WordList.common_words`, or None if no pass has needed the list."""
         return word_list.common_words if (word_list := vars(self).get("word_list")) else None
 
-    def omit_word_list(self) -> "FileLog":
-        """Return this log with the vectors on which nodes route, for a result that stays in the firm.
+    def fill_sample(self, sample: RowSample, models: Sequence[str], space: EmbeddingSpace) -> None:
+        """Add the usable rows that are not erased."""
+        log = self
+        if self.embedder and self.embedder.is_inline:
+            vars(log := copy.copy(self)).update(word_list=None, _embeds_texts=False, _cut_embeddings=[])
 
-        The cache has one vector for each text, so a slower embedder keeps those of the uploads.
-        """
-        if not (self.embedder and self.embedder.is_inline):
-            return self
-        vars(log := copy.copy(self))["word_list"] = None
-        return log
+        def add_segments(selection: SegmentSelection | None) -> None:
+            if selection is None:
+                log._listed_parts = log._list_parts()
+            for _, batch in log._read_embedded_batches(models, space, selection, omits_erased_rows=True):
+                batch.add_to_sample(sample, log.embedder)
+
+        log.fill_totals(sample.name, sample, add_segments, models, space)
 
     @cached_property
     def cached_texts(self) -> CachedTexts | None:
@@ -279,6 +293,9 @@ class FileLog:
             return None
         return sum(segment.metadata.row_group(segment.row_group_index).num_rows for segment in segments)
 
+    def get_paid_shares(self) -> dict[str, float]:
+        return self.config.paid_shares
+
     def get_row_identity(self) -> RowIdentity | None:
         return self.config.row_identity
 
@@ -312,7 +329,7 @@ class FileLog:
             for batch in part.read_cells(request):
                 if len(names) < _MAX_MODEL_NAME_COUNT:
                     texts, indices = encode_categories(batch.get_cells("model"))
-                    names.update(dict(zip(texts, np.bincount(indices).tolist(), strict=False)))
+                    names.update(map(texts.__getitem__, indices.tolist()))
         return [name for name, _ in names.most_common() if name]
 
     def list_segments(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> FileListing:
@@ -335,7 +352,7 @@ class FileLog:
             settings = [_READER_VERSION, config, sorted(erased_hashes), self._accepts_any_model, embedding_space]
             # A file of scores names models too.
             settings += [read_party_list(config), self._digests.compute_digests(joined), config.scores and models]
-            digest = xxhash.xxh3_128_digest(msgspec.json.encode(settings, enc_hook=str))
+            digest = xxhash.xxh3_128_digest(msgspec.json.encode([*settings, *part.keys], enc_hook=str))
             # Of two equal files of an export, only the later has usable rows.
             contexts += [
                 digest + (index * (config.preset == "langfuse")).to_bytes(4) for index in range(len(part.segments))
@@ -344,6 +361,9 @@ class FileLog:
         listing = FileListing(segments, joined_segments, contexts, self._digests, partial(self._hash_names, models))
         if self._can_store_totals:
             self._digests.save_digests(segments + joined_segments)
+        if self._can_store_totals and self._cache_directory:
+            for key in self._listed_parts[1].keys:  # A backup of the feedback may outlast its node.
+                save_key(get_key_directory(self._cache_directory), key)
         return listing
 
     def _hash_names(self, models: Sequence[str], names: frozenset[str] | None) -> int:
@@ -358,21 +378,30 @@ class FileLog:
         """The name of a retired model must not fall to another model's alias with `*`."""
         return {name: name for name in self.earlier_models if name not in models} | self.config.aliases
 
-    def read_batches(
-        self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection | None = None
-    ) -> Iterator[LogBatch]:
+    def read_batches(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LogBatch]:
         """Yield the usable rows that are not erased. Raise InvalidLogError above `max_invalid_rows` invalid rows."""
-        if selection is None:
-            self._listed_parts = self._list_parts()
-        for _, batch in self._read_embedded_batches(models, embedding_space, selection, omits_erased_rows=True):
-            if len((rows := batch.select_rows_with_label_sets()).quality):
+        self._listed_parts = self._list_parts()
+        for _, batch in self._read_embedded_batches(models, embedding_space, None, omits_erased_rows=True):
+            if len((rows := batch.select_rows_with_label_sets(batch.problems == Problem.NONE)).quality):
                 yield rows
 
     def read_segments(
         self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
+        main_records = {
+            index: record
+            for index, record in (selection or {}).items()
+            if not (record.size or self.is_feedback_segment(index))
+        }
+        is_whole_log = 0 < len(main_records) == len(self._listed_parts[0].segments)
+        can_sample = self.fills_sample and self._can_store_totals and is_whole_log and not self.erased_set
+        sample = RowSample(embedding_space) if can_sample else None
         for index, batch in self._read_embedded_batches(models, embedding_space, selection, omits_erased_rows=False):
+            if sample and index in main_records:
+                batch.add_to_sample(sample, self.embedder)
+                # A blend takes the vector of a row with a recorded digest, and the ledger takes its excerpt.
+                sample = sample if batch.rows.text_digests is None else None
             if batch.has_excerpts and not (self.embedder or self._accepts_any_model):
                 raise InvalidLogError(
                     f"{batch.segment.path} holds feedback on texts, which the client must embed again without the "
@@ -387,6 +416,10 @@ class FileLog:
             elif batch.python_cells:
                 batch = self._add_earlier_vectors(batch, batch.python_cells, embedding_space, self.embedder)
             yield from ((index, rows) for rows in batch.list_ledger_rows())
+        if sample:
+            listing, arrays = self._create_listing(models, embedding_space), sample.export_arrays()
+            records = listing.complete_records({index: replace(record) for index, record in main_records.items()})
+            save_totals(*self._locate_totals(sample.name), records, arrays | {"is_new": np.ones(1)})
         for warning in self.report.list_warnings():
             logger.warning("%s", warning)
 
@@ -399,7 +432,7 @@ class FileLog:
         return load_embedder(spec, fetch_file=self._fetch_file) if spec else None
 
     def _add_earlier_vectors(
-        self, batch: ConvertedBatch, texts: dict[int, str], space: EmbeddingSpace, embedder: Embedder | None
+        self, batch: ConvertedBatch, texts: Mapping[int, str], space: EmbeddingSpace, embedder: Embedder | None
     ) -> ConvertedBatch:
         directory = self.config.cache_directory or self._cache_directory
         vectors = compute_earlier_vectors(texts, len(batch.problems), space, embedder, directory)
@@ -420,7 +453,7 @@ class FileLog:
         for part, segments in parts.items():
             convert = self._create_converter(part, (), embedding_space).convert_excluded_rows
             request = create_field_request(part.config, bool(self.embedder))
-            yield from readers.map_batches(segments, request, part.config.encoding, convert)
+            yield from readers.map_batches(segments, request, part.config.encoding, part.add_decryption(convert))
 
     def list_other_space_ids(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> set[int]:
         """Return the query ID hashes of the rows that have only a vector of another space. A missing ID is 0."""
@@ -460,7 +493,7 @@ class FileLog:
         embedder = load_embedder(previous_spec, fetch_file=self._fetch_file) if previous_spec else None
         self._listed_parts = self._list_parts()
 
-        def select_rows(batch: ConvertedBatch, texts: dict[int, str]) -> LogBatch:
+        def select_rows(batch: ConvertedBatch, texts: Mapping[int, str]) -> LogBatch:
             batch = self._add_earlier_vectors(batch, texts, previous_space, embedder)
             return batch.add_text_digests().select_usable_rows()
 
@@ -499,6 +532,8 @@ class FileLog:
         for index, batch in self.convert_batches(models, embedding_space, selection, omits_erased_rows):
             if problem := self.report.find_blocking_problem(self.config.max_invalid_rows):
                 raise self._create_invalid_row_error(problem, batch, embedding_space)
+            if self._accepts_any_model and (summary := self.report.problems.get(Problem.MISSING_FEEDBACK_KEY)):
+                raise InvalidLogError(f"{summary.first_rows[0]}: {summary.description}")  # A reset would miss the row.
             if self.cached_texts and batch.texts:
                 digests = batch.add_text_digests().rows.text_digests
                 assert digests is not None
@@ -597,6 +632,7 @@ class FileLog:
             embedding_join=embedding_join,
             langfuse_index=index,
             accepts_any_model=self._accepts_any_model,
+            embeds_texts=self._embeds_texts,
         )
 
     def _record_batch(self, batch: ConvertedBatch, models: Sequence[str]) -> None:
@@ -640,13 +676,15 @@ class FileLog:
             default_costs=config.default_costs,
             embedding_space=config.embedding_space,
         )
-        verified = self._digests.start_listing()
+        verified, keys = self._digests.start_listing(), find_feedback_keys(feedback_files, self._cache_directory)
         segments, other_segments = (
             readers.list_segments(group, self._get_max_size, verified) for group in (files, other_files)
         )
+        # The main log can hold feedback that the firm has renamed or converted. No preset has its columns.
+        main_keys = () if config.preset else keys
         return [
-            _Part(name, files, segments, config, 0, score_paths, list(trace_files.values())),
-            _Part("the feedback log", other_files, other_segments, feedback_config, len(segments)),
+            _Part(name, files, segments, config, 0, score_paths, list(trace_files.values()), main_keys),
+            _Part("the feedback log", other_files, other_segments, feedback_config, len(segments), keys=keys),
         ]
 
     def _check_embedding_space(self, expected_space: EmbeddingSpace) -> None:

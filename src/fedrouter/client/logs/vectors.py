@@ -7,7 +7,8 @@ import pybase64
 from numpy.typing import NDArray
 
 from fedrouter.client.logs.report import Problem, mark_rows
-from fedrouter.client.logs.scalars import convert_to_text, convert_type, get_string_buffers
+from fedrouter.client.logs.scalars import convert_to_text, convert_type
+from fedrouter.client.string_arrays import get_string_buffers
 from fedrouter.formats.federation import MAX_DIMENSION
 from fedrouter.numerics.clustering import compute_squared_norms
 from fedrouter.numerics.compilation import compile_inline, njit

@@ -37,9 +37,9 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 from fedrouter.numerics.ordered_tasks import Ticket, map_ordered_tasks
 
-_HASH_MULTIPLIER = np.uint64(0x9E3779B97F4A7C15)
 _PART_RECORD_COUNT = 1 << 19
 _SECTIONS = _REGISTERING, _CLUSTERING, _GROUPING = range(3)
 # glibc keeps the freed arrays of a fit in each thread's arena. Returning them lowers the peak by about 35 MiB.
@@ -308,7 +308,7 @@ def _remove_duplicate_identifiers(identifiers: GrowableArray, is_repeated: Array
     parts = records["query"].astype(np.uint8) & np.uint8(part_count - 1)
     for part in range(part_count):
         candidates = np.flatnonzero(is_candidate & (parts == part))
-        keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * _HASH_MULTIPLIER)
+        keys = records["hash"][candidates] ^ (records["query"][candidates].astype(np.uint64) * HASH_MULTIPLIER)
         is_kept[np.delete(candidates, np.unique(keys, return_index=True)[1])] = False
     # Records before the first duplicate stay, so their mapped blocks are not copied.
     identifiers.count = len(records) if is_kept.all() else int(is_kept.argmin())

@@ -1,6 +1,7 @@
 """Adds up whole groups and cells to the arrays of a summary."""
 
-from collections.abc import Sequence
+import logging
+from collections.abc import Mapping, Sequence
 
 import numpy as np
 
@@ -36,6 +37,8 @@ from fedrouter.formats.table import TableHeader
 from fedrouter.formats.tasks import NO_TASK, find_task_numbers
 from fedrouter.numerics.arrays import Array
 
+logger = logging.getLogger(__name__)
+
 
 def sum_live_evidence(
     ledger: Ledger,
@@ -44,7 +47,8 @@ def sum_live_evidence(
     pool: Sequence[ModelSpec],
     table_header: TableHeader | None,
     discarded_periods: Sequence[tuple[int, int]],
-    tasks: tuple[str, ...] = (),
+    tasks: tuple[str, ...],
+    paid_shares: Mapping[str, float],
 ) -> tuple[Summary, Totals]:
     """Return the content of the next release and its sums, and mark the groups and cells that it holds as released."""
     header, groups, models = ledger.header, ledger.groups.values, [model.name for model in pool]
@@ -79,6 +83,13 @@ def sum_live_evidence(
     if not _has_valid_cost(entries, prices).all():
         ledger.require_all_records("a price has put a cost beyond the limit")
     entries["centroid"], entries["cost"] = cluster_indices[entries["centroid"]], entries["cost"] * prices.scales
+    if unknown_names := sorted(paid_shares.keys() - {*models, *header.models}):
+        logger.warning("[paid_shares] of the log config has models=%s, which are not in the pool", unknown_names)
+    # Tokens hold no discount, and a cost that a gateway has computed from the list prices has no span.
+    is_paid = np.isnan(entries["output_tokens"]) & (totals.cells["span_ms"][:, 0] >= 0)
+    entries["cost"][is_paid] /= np.array([paid_shares.get(name, 1) for name in header.models])[
+        entries["model"][is_paid]
+    ]
     _state_costs(ledger, pool, entries, _find_free_cells(ledger, pool, totals.cells), prices)
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[entries["model"]]
     entries = _merge_old_periods(merge_entries(entries), models, table_header)
@@ -160,7 +171,9 @@ def _state_costs(ledger: Ledger, pool: Sequence[ModelSpec], entries: Array, is_f
         entries["cost"][rows] = costs = np.minimum(entries["cost"][rows], max_costs)
         prompt_costs = entries["input_tokens"][rows] * (model.input_price or np.nan) / TOKENS_PER_PRICE_UNIT
         entries["net_cost"][rows] = np.maximum(costs - prompt_costs, -max_costs)
-    entries["net_cost"][has_tokens], entries["input_tokens"][~has_tokens] = np.nan, np.nan
+    # Without an input price, the tokens take the place of the net cost.
+    entries["input_tokens"][~has_tokens & (is_unknown | ~np.isnan(entries["net_cost"]))] = np.nan
+    entries["net_cost"][has_tokens] = np.nan
     for name in ("cost", "net_cost"):
         entries[name] = _fill_sums(entries, name, ~is_unknown, labels)
     entries["flags"][is_missing := np.isnan(entries["cost"])] |= SumFlag.UNPRICED.value

@@ -12,10 +12,9 @@ import numpy as np
 import xxhash
 
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures, encode_rows
-from fedrouter.client.identity.key_index import KeyIndex, extend_keys
+from fedrouter.client.identity.key_index import KeyIndex
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
-from fedrouter.client.identity.repeated_values import list_value_keys
 from fedrouter.client.identity.row_identifier import create_declared_index, key_text_digests, select_declared_keys
 from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.holds import declare_row_identity, get_ledger_sizes, hold_new_queries
@@ -33,6 +32,7 @@ from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, get_time_ms
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.clustering import create_membership_matrix
+from fedrouter.numerics.hashing import extend_keys
 
 # The standard deviation per query, as the norm of a unit embedding's noise.
 REEMBEDDING_NOISE = 1.6
@@ -147,7 +147,8 @@ def _link_columns(ledger: Ledger, quality: Array, cost: Array, id_hashes: Array)
     if np.array_equal(rows["quality"][:count], quality[:count]) and _has_random_order(quality[:count]):
         queries[:count] = old_queries[:count]
     else:
-        old_keys, keys = (next(list_value_keys(*pair)) for pair in ((rows["quality"], rows["cost"]), (quality, cost)))
+        pairs = (rows["quality"], rows["cost"]), (quality, cost)
+        old_keys, keys = (np.column_stack(pair).view(np.uint64).ravel() for pair in pairs)
         # Among rounded values, a new row can have the only such pair of the old log by chance.
         if len(np.unique(old_keys)) >= _MIN_DISTINCT_SHARE * len(np.unique(rows["evaluation"])):
             queries = _link_unique_keys(old_keys, old_queries, keys)

@@ -32,6 +32,7 @@ from fedrouter.client.ledger.holds import (
     declare_row_identity,
     describe_pending_holds,
     get_ledger_sizes,
+    hold_evaluations,
     hold_new_queries,
 )
 from fedrouter.client.ledger.partial import PartialLedger
@@ -320,8 +321,9 @@ def create_summary(
     if isinstance(ledger, PartialLedger):
         check_settled_records(ledger)
 
+    paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
     summary, totals = sum_live_evidence(
-        ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods, tasks
+        ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods, tasks, paid_shares
     )
     counts, withheld_counts = settle_records(ledger, totals, coverage, groups, cells, summary.models)
     has_expired_sums = groups.is_expired.any() or cells.is_expired.any()
@@ -435,9 +437,10 @@ def _freeze_evidence(
     bases = CostBases(ledger, pool, values, cutter.select_waiting_evaluations())
     is_cluster_released = count_grouped_queries(ledger, groups.is_live) >= settings.min_centroid_size
     old_cell_count = ledger.cells.count
-    cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
-    bases.convert_costs()
+    near_copies = cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
+    hold_evaluations(ledger, near_copies, "near_copies")
     mark_shared_queries(ledger)
+    bases.convert_costs()
     round_shared_costs(ledger, old_cell_count)
     cells = coverage.classify_cells()
     if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):

@@ -8,7 +8,7 @@ from pathlib import Path
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.logs.config import load_log_config
 from fedrouter.client.logs.firm_log import open_filtered_log
-from fedrouter.client.upload.session import fetch_status, fetch_table, open_session
+from fedrouter.client.upload.session import fetch_table, open_session
 from fedrouter.errors import FedRouterError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import BLEND_FILE_NAME, write_file_atomically
@@ -32,15 +32,14 @@ class BlendRefresher:
 
     def refresh_blend(self, connection: CoordinatorConnection) -> str | None:
         """Return the digest of the new blend, or None if there is no table yet."""
-        status = fetch_status(connection)
-        if (table := fetch_table(connection, status, self.state_directory)) is None:
-            return None
         # Otherwise, rows that were read before an erasure could be written after it.
         with open_session(connection, self.state_directory, self.store_url) as session:
+            if (table := fetch_table(connection, session.status, self.state_directory)) is None:
+                return None
             # A missing or old ledger lacks the erasures since.
             session.check_ledger(header := session.store.load_header())
             source = open_filtered_log(self.log, self.log_config, session.store, header)
-            source.set_default_embedder(status.embedder, connection.fetch_file)
+            source.set_default_embedder(session.status.embedder, connection.fetch_file)
             source.enable_stored_totals()
             # The ledger tells a retired model from a misspelled name, which `create_blend` refuses.
             retired_names = set(header.models) - {model.name for model in table.header.models}

@@ -12,7 +12,7 @@ from pathlib import Path
 from fedrouter.client.upload.session import fetch_status
 from fedrouter.client.uploader import UploadResult
 from fedrouter.errors import AuthenticationError, FedRouterError, InvalidInputError, LedgerError, RetryLaterError
-from fedrouter.formats.credentials import Credentials, load_credentials
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.messages import MAX_WAIT_SECONDS, Progress, ProgressPoll
 from fedrouter.http.transport import DEFAULT_TIMEOUT_SECONDS, CoordinatorConnection, decode_reply
 
@@ -28,7 +28,7 @@ _REFUSAL_CONFIRMATION_SECONDS = 5.0
 
 def join_rounds(
     credentials_path: Path,
-    upload: Callable[[Credentials], UploadResult],
+    upload: Callable[[CoordinatorConnection], UploadResult],
     stop_event: threading.Event,
     poll_seconds: float,
     max_round_count: int | None = None,
@@ -41,7 +41,7 @@ def join_rounds(
     Outages and bad logs are logged and retried. A revoked credential or an unusable ledger needs a person and raises.
     """
     round_ids: list[int] = []
-    progress = Progress()
+    known = progress = Progress()
     failed_round_id, error_delay_seconds, retry_time = 0, poll_seconds, 0.0
     blend_version, blend_retry_time, refusal_deadline = None, math.inf, math.inf
     with CoordinatorConnection(load_credentials(credentials_path), retry_seconds=0) as connection:
@@ -50,13 +50,21 @@ def join_rounds(
                 connection.credentials = load_credentials(credentials_path)
             round_id = 0
             try:
-                status = fetch_status(connection)
-                round_id = status.open_round.round_id if status.open_round else 0
+                # An upload and a blend each fetch the status, so a change that the poll has reported needs no other.
+                if progress != known and known.round_id:
+                    round_id = progress.round_id if progress.round_id != known.round_id else 0
+                    has_receipt, table_version = False, progress.table_version or None
+                else:
+                    status = fetch_status(connection)
+                    round_id, table_version = (
+                        status.open_round.round_id if status.open_round else 0,
+                        status.table_version,
+                    )
+                    # A store that was put back to an earlier state no longer has the receipt.
+                    has_receipt = status.latest_receipt is not None and status.latest_receipt.round_id == round_id
                 is_delayed = round_id == failed_round_id and time.monotonic() < retry_time
-                # A store that was put back to an earlier state no longer has the receipt.
-                has_receipt = status.latest_receipt is not None and status.latest_receipt.round_id == round_id
                 if round_id and not (has_receipt and round_id in round_ids[-1:]) and not is_delayed:
-                    result = upload(connection.credentials)
+                    result = upload(connection)
                     if result.round_id not in round_ids[-1:]:
                         round_ids.append(result.round_id)
                     error_delay_seconds = poll_seconds
@@ -64,8 +72,8 @@ def join_rounds(
                     logger.info("upload_acknowledged", extra=fields)
                     if result.statistics and (counts := result.statistics.withheld_evaluation_counts):
                         logger.warning("evaluations_withheld", extra={"round_id": result.round_id, **counts})
-                if refresh_blend and (status.table_version != blend_version or time.monotonic() > blend_retry_time):
-                    blend_version, blend_retry_time = status.table_version, _try_refresh(refresh_blend, connection)
+                if refresh_blend and (table_version != blend_version or time.monotonic() > blend_retry_time):
+                    blend_version, blend_retry_time = table_version, _try_refresh(refresh_blend, connection)
                 refusal_deadline = math.inf
             except AuthenticationError as error:
                 if error.code == "token_replaced":
@@ -88,7 +96,8 @@ def join_rounds(
             if len(round_ids) == max_round_count:
                 break
             # The jitter keeps firms that started together from polling together.
-            progress = _wait_for_progress(connection, progress, poll_seconds * random.uniform(0.5, 1), stop_event)
+            wait_seconds = poll_seconds * random.uniform(0.5, 1)
+            known, progress = progress, _wait_for_progress(connection, progress, wait_seconds, stop_event)
     return round_ids
 
 

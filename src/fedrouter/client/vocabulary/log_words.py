@@ -1,17 +1,16 @@
 """Reads the texts, labels and parties of a log for its word list."""
 
 import logging
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.client.logs.columns import RawBatch
+from fedrouter.client.logs.columns import FieldRequest, RawBatch
 from fedrouter.client.logs.config import LogConfig
-from fedrouter.client.logs.labels import list_label_texts
 from fedrouter.client.logs.report import Problem
-from fedrouter.client.logs.rows import RowConverter
-from fedrouter.client.logs.texts import compute_digests, label_texts, read_recorded_digests, read_texts
+from fedrouter.client.logs.rows import RowConverter, create_field_request
+from fedrouter.client.logs.texts import label_texts, read_recorded_digests, read_texts
 from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import LabeledTexts, WordList
 from fedrouter.embedders.word_filter import split_words
@@ -26,7 +25,14 @@ class BatchWords(NamedTuple):
 
     texts: LabeledTexts
     digests: Array
-    labels: list[str]
+    labels: Sequence[str]
+
+
+def create_word_request(config: LogConfig) -> FieldRequest:
+    """Return the fields that `convert_words` needs. The name of a label's or a filter's field has a colon."""
+    names = "model", "query", "trace_id", "text_digest", "encrypted_digests", "excerpt"
+    candidates = create_field_request(config, has_embedder=True).candidates
+    return FieldRequest({name: value for name, value in candidates.items() if name in names or ":" in name}, ["model"])
 
 
 def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
@@ -36,8 +42,8 @@ def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
     problems = converter.filter_rows(batch, labels)
     problems[converter.release_filter.find_erased_rows(labels, None, len(problems))] = Problem.ERASED
     texts = read_texts(batch, np.flatnonzero(problems == Problem.NONE), converter.embedder, problems)
-    digests = compute_digests(texts, read_recorded_digests(batch))
-    return BatchWords(label_texts(texts, labels, converter.embedder, len(problems)), digests, list_label_texts(batch))
+    digests = texts.compute_digests(read_recorded_digests(batch))
+    return BatchWords(label_texts(texts, labels, converter.embedder, len(problems)), digests, labels.names)
 
 
 def create_word_list(counts: WordCounts, config: LogConfig, earlier_common_words: bytes | None) -> WordList:

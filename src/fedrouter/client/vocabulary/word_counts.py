@@ -4,10 +4,8 @@ journal/firm-word-list.md has the options and the measurements.
 """
 
 from collections.abc import Iterable, Iterator, Mapping
-from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
-from scipy.sparse import csr_array
 
 from fedrouter.client.vocabulary.word_list import (
     BUCKET_COUNT,
@@ -17,11 +15,11 @@ from fedrouter.client.vocabulary.word_list import (
     WordUse,
     create_lexicon,
 )
-from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
 from fedrouter.embedders.words import NAME_BIT_COUNT
 from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.compilation import define_kernel
 
 _LABEL_KINDS: tuple[IdentifierKind, ...] = ("client", "matter")
 # A word is concentrated if this many clients or matters hold most of its uses...
@@ -31,13 +29,21 @@ _MIN_RATE_RATIO = 3
 # A party's word, such as "bank", stays if this share of the labeled texts outside its top labels uses it, or if that
 # many texts do in clients and matters that neither capitalize it nor have it in their labels.
 _MIN_ORDINARY_RATE, _MIN_ORDINARY_USE_COUNT = 0.01, 10
+# A party's matter keeps its word at this share of the usual rate. At 1 its presence shows, and at 0 its absence.
+_PARTY_RATE_SHARE = 0.5
 # A word with fewer uses is removed. That needs a log with this many distinct texts.
 _MIN_USE_COUNT, _MIN_TEXT_COUNT = 6, 300
 # The ledger keeps this many of the most frequent words, for a log that rotation leaves with fewer texts.
 _MAX_COMMON_WORD_COUNT = 4096
 # A repeated text is found by its digest's bit. That skips 4% of 20 million distinct texts.
 _SEEN_TEXT_BIT_COUNT = 1 << 28
-_MAX_SPARSE_SHARE, _MIN_SAVED_TEXT_COUNT = 0.1, 5000
+# A word's counts: its uses by bucket for each row of `find_buckets`, its uses as a name by matter, and its uses by
+# each name of an unlabeled text.
+_KIND_SIZE = BUCKET_COUNT + 1
+_NAME_COLUMN, _NAME_BIT_COLUMN = 3 * _KIND_SIZE, 4 * _KIND_SIZE
+# The first rows are that of every word without a count, and that which counts all texts.
+_EMPTY_ROW, _TEXT_ROW = range(2)
+_MAX_SPARSE_SHARE, _MIN_SAVED_TEXT_COUNT = 0.01, 5000
 
 
 class WordCounts:
@@ -46,12 +52,9 @@ class WordCounts:
     def __init__(self, word_filter: WordFilter) -> None:
         self._word_filter, self._lexicon = word_filter, create_lexicon(word_filter)
         word_count = len(self._lexicon.indices)
-        # The first axis is for the rows of `find_buckets`.
-        self._use_counts = np.zeros((3, word_count, BUCKET_COUNT + 1), np.uint32)
-        self._text_counts = np.zeros((3, BUCKET_COUNT + 1), np.int64)
-        self._name_counts = np.zeros((word_count, BUCKET_COUNT + 1), np.uint32)  # By matter.
-        # By each name of an unlabeled text. The last row counts the texts.
-        self._counts_by_name = np.zeros((word_count + 1, NAME_BIT_COUNT), np.int64)
+        # A word gets the next row when it first occurs, so the pages of the other rows are never touched.
+        self._counts = np.zeros((word_count + 2, _NAME_BIT_COLUMN + NAME_BIT_COUNT), np.uint32)
+        self._word_rows = np.full(word_count, _EMPTY_ROW, np.uint32)
         self._sparse_text_count = np.zeros(1, np.int64)
         # By client and by matter, a bit for each bucket in which a word may be a party.
         self._party_buckets, self._is_forced = np.zeros((2, word_count), np.uint64), np.zeros(word_count, np.bool_)
@@ -72,8 +75,8 @@ class WordCounts:
         self._is_forced[words] |= is_forced
 
     def _find_words(self, names: Iterable[str]) -> Iterator[tuple[str, list[int]]]:
-        for name, content in zip(names := list(names), self._word_filter.encode_texts(names), strict=True):
-            indices = (self._lexicon.indices.get(fold_word(word)) for word in split_words(content.decode()))
+        for name in names:
+            indices = map(self._lexicon.indices.get, map(fold_word, split_words(self._word_filter.prepare_text(name))))
             yield name, [index for index in indices if index is not None]
 
     def add_texts(self, batch: LabeledTexts, digests: Array) -> None:
@@ -83,70 +86,56 @@ class WordCounts:
         masks = (1 << (bits & 7)).astype(np.uint8)
         rows = rows[self._seen_text_bits[bits >> 3] & masks == 0]
         np.bitwise_or.at(self._seen_text_bits, bits >> 3, masks)
-        batch = LabeledTexts([batch.texts[row] for row in rows.tolist()], *(hashes[rows] for hashes in batch[1:]))
-        contents = self._word_filter.encode_texts(batch.texts)
-        _, sizes, notes = self._word_filter.table.filter_texts(contents)
-        restore_name_hashes(batch.texts, notes)
-        self._sparse_text_count += np.count_nonzero((notes[:, 0] < 0) | (sizes == 0))
-        text_indices, forms, opens_sentence = lexicon.table.find_words(contents)
-        words, is_use = lexicon.form_words[forms], (forms >= 0) & ~lexicon.is_name_form[forms]
-        is_name = (forms >= 0) & ~opens_sentence & (~is_use | lexicon.is_capitalized[words])
-        name_keys = (text_indices[is_name] * 2 + 1) << 32 | lexicon.folded_words[words[is_name]]
-        keys = np.sort(np.append(text_indices[is_use] << 33 | words[is_use], name_keys))
-        keys = keys[np.diff(keys, prepend=-1) > 0]
-        text_indices, is_name, words = keys >> 33, keys >> 32 & 1 == 1, keys & 0xFFFFFFFF
-        all_buckets = batch.find_buckets(notes[:, 1])
-        np.add.at(self._name_counts, (words[is_name], all_buckets[1, text_indices[is_name]]), np.uint32(1))
-        text_indices, words = text_indices[~is_name], words[~is_name]
-        name_rows, name_bits = np.nonzero(
-            notes[:, 2:] >> np.arange(NAME_BIT_COUNT) & (all_buckets[1:2].T == BUCKET_COUNT)
-        )
-        names = csr_array((np.ones_like(name_rows), (name_rows, name_bits)), (len(rows), NAME_BIT_COUNT))
-        uses = csr_array((np.ones_like(words), (words, text_indices)), (len(self._counts_by_name), len(rows)))
-        products = (uses @ names).tocoo()
-        self._counts_by_name[products.row, products.col] += products.data
-        self._counts_by_name[-1] += np.bincount(name_bits, minlength=NAME_BIT_COUNT)
-        for kind, buckets in enumerate(all_buckets):
-            self._text_counts[kind] += np.bincount(buckets, minlength=BUCKET_COUNT + 1)
-            cells = words * (BUCKET_COUNT + 1) + buckets[text_indices]
-            np.add.at(self._use_counts[kind].reshape(-1), cells, np.uint32(1))
+        content, sizes = (batch := batch.select_rows(np.sort(rows))).encode_texts(self._word_filter)
+        starts, forms, opens_sentence, notes = lexicon.find_original_forms(content, sizes)
+        self._sparse_text_count += _load_counting_kernel()(
+            starts, forms, opens_sentence, notes, batch.find_buckets(notes[:, 1]), lexicon.allowed_count,
+            lexicon.form_words, lexicon.folded_words, self._word_rows, self._count_rows(),
+            np.zeros((len(self._counts), 2), np.int32), np.empty(3 + NAME_BIT_COUNT, np.uint64), self._counts,
+        )  # fmt: skip
+
+    def _count_rows(self) -> int:
+        return int(self._word_rows.max(initial=_TEXT_ROW)) + 1
 
     def is_worth_saving(self) -> bool:
         return self._added_text_count >= _MIN_SAVED_TEXT_COUNT
 
     def export_arrays(self) -> dict[str, Array]:
         """Return each array, or the nonzero entries of a sparse one and their indices."""
-        arrays = self._get_arrays()
+        arrays = self._get_arrays() | {"_counts": self._counts[: self._count_rows()].reshape(-1)}
         for name, array in list(arrays.items()):
-            if _MAX_SPARSE_SHARE * len(array) > np.count_nonzero(is_nonzero := array != 0):
-                arrays[f"{name}.indices"] = indices = np.flatnonzero(is_nonzero).astype(np.uint32)
+            if _MAX_SPARSE_SHARE * len(array) > np.count_nonzero(array):
+                arrays[f"{name}.indices"] = indices = np.flatnonzero(array != 0).astype(np.uint32)
                 arrays[name] = array[indices]
         return arrays
 
     def import_arrays(self, arrays: Mapping[str, Array]) -> None:
         """Continue from a result of `export_arrays`. Call this first."""
         for name, array in self._get_arrays().items():
-            array[arrays.get(f"{name}.indices", slice(None))] = arrays[name]
+            if len(arrays[name]) == len(array):  # A copy would cost a page fault for each page.
+                setattr(self, name, arrays[name].reshape(getattr(self, name).shape))
+            else:
+                array[arrays.get(f"{name}.indices", slice(len(arrays[name])))] = arrays[name]
 
     def _get_arrays(self) -> dict[str, Array]:
         return {name: value.reshape(-1) for name, value in vars(self).items() if isinstance(value, np.ndarray)}
 
     def create_word_list(self, earlier_common_words: bytes | None = None) -> WordList:
         """`earlier_common_words` are the `common_words` of the latest list that had them."""
-        lexicon, text_count = self._lexicon, int(self._text_counts[0].sum())
-        use_counts, name_counts = self._use_counts[0].sum(axis=1, dtype=np.int64), self._name_counts.sum(axis=1)
+        lexicon, counts = self._lexicon, self._counts[: self._count_rows()]
+        text_counts, text_count = counts[_TEXT_ROW].astype(np.int64), int(counts[_TEXT_ROW, :_KIND_SIZE].sum())
+        kinds = [slice(start, start + _KIND_SIZE) for start in range(0, _NAME_BIT_COLUMN, _KIND_SIZE)]
+        use_counts, name_counts = (counts[:, kinds[kind]].sum(1, np.int64)[self._word_rows] for kind in (0, -1))
         # A capitalized term that mostly stands inside a sentence is tested like any other word.
         may_be_name = lexicon.is_capitalized & (2 * name_counts[lexicon.folded_words] >= np.maximum(use_counts, 1))
         is_general, is_term = lexicon.is_general & ~may_be_name, lexicon.is_term & ~may_be_name
-        used = np.flatnonzero(use_counts)
-        with ThreadPoolExecutor(len(self._text_counts), "word-list") as executor:
-            kind_counts = (counts[used].astype(np.int64) for counts in self._use_counts)
-            clients, matters, names = executor.map(_Concentration, kind_counts, self._text_counts)
+        counts = counts[self._word_rows[used := np.flatnonzero(use_counts)]]
+        clients, matters, names = (_Concentration(counts[:, kind], text_counts[kind]) for kind in kinds[:-1])
         # A matter's unlabeled texts have several names, so the other names are no evidence of a usual rate.
         is_suspect = names.step_counts > 0
         # The greatest hash misses a name that stands among changing ones.
-        name_bits = np.flatnonzero(self._counts_by_name[-1])
-        named_uses, named_texts = self._counts_by_name[np.ix_(used, name_bits)], self._counts_by_name[-1, name_bits]
+        name_columns = _NAME_BIT_COLUMN + np.flatnonzero(text_counts[_NAME_BIT_COLUMN:])
+        named_uses, named_texts = counts.take(name_columns, axis=1).astype(np.int64), text_counts[name_columns]
         other_uses = use_counts[used, None] - named_uses
         is_suspect |= np.any(_is_concentrated(named_uses, named_texts, other_uses, text_count - named_texts), axis=1)
         # The test for concentration needs enough other texts. Without them, nothing shows a word to be ordinary.
@@ -155,17 +144,20 @@ class WordCounts:
         keep_rates[is_general[used]], is_ordinary = 1, np.zeros_like(is_general)
         is_ordinary[used] = clients.is_ordinary & matters.is_ordinary & names.is_ordinary
         party_buckets = self._party_buckets[:, lexicon.folded_words]
-        is_in_label = party_buckets[:, used, None] >> np.arange(BUCKET_COUNT, dtype=np.uint64) & 1 == 1
+        label_bytes = party_buckets.take(used, axis=1).astype("<u8")[..., None].view(np.uint8)
+        is_in_label = np.unpackbits(label_bytes, axis=2, bitorder="little").view(np.bool_)
         # Removing such a word from all texts would show the party by its absence.
         has_other_use = clients.has_other_use(is_in_label[0])
-        has_other_use &= matters.has_other_use(is_in_label[1] | (self._name_counts[used, :-1] > 0))
+        has_other_use &= matters.has_other_use(is_in_label[1] | (counts[:, kinds[-1]][:, :-1] > 0))
         is_ordinary[used] |= has_other_use
         # Where a word is mostly capitalized, its lower case is probably a name too, even if the glossary has it.
-        is_named = self._name_counts[used] >= np.maximum(self._use_counts[1, used], 1)
+        is_named = counts[:, kinds[-1]] >= np.maximum(counts[:, kinds[1]], 1)
         is_named[:, :-1] |= is_in_label[1] & (has_other_use & ~is_term[used])[:, None]
         is_concentrated, is_rare = np.zeros_like(is_general), (use_counts < _MIN_USE_COUNT) & ~is_general
         is_concentrated[used] = np.any(keep_rates.max(axis=2) == 0, axis=1)
-        np.minimum(keep_rates[:, 1], matters.thin_buckets(is_named), out=keep_rates[:, 1])
+        rows = np.flatnonzero(is_named.any(axis=1))
+        party_rates = matters.thin_buckets(rows, is_named[rows]) * np.where(is_named[rows], _PARTY_RATE_SHARE, 1)
+        keep_rates[rows, 1] = np.minimum(keep_rates[rows, 1], party_rates)
         shows_vocabulary = text_count >= _MIN_TEXT_COUNT and 2 * use_counts[is_rare].sum() < use_counts.sum()
         if not shows_vocabulary:
             # Without an earlier vocabulary, the texts of so small a log would lose most of their words.
@@ -197,6 +189,49 @@ class WordCounts:
         )  # fmt: skip
 
 
+@define_kernel(
+    (np.int64, 1), (np.int32, 1), (np.bool_, 1), (np.int64, 2), (np.int64, 2), int, (np.int32, 1), (np.int64, 1),
+    (np.uint32, 1), int, (np.int32, 2), (np.uint64, 1), (np.uint32, 2), nogil=True,
+)  # fmt: skip
+def _load_counting_kernel(
+    starts: Array, forms: Array, opens_sentence: Array, notes: Array, buckets: Array, allowed_count: int,
+    form_words: Array, folded_words: Array, word_rows: Array, row_count: int, last_texts: Array, columns: Array,
+    counts: Array,
+) -> int:  # fmt: skip
+    """Return the number of texts that lose most words. `last_texts` keeps a row from counting twice in a text."""
+    sparse_count = 0
+    for text in range(len(notes)):
+        for kind in range(3):
+            columns[kind] = kind * _KIND_SIZE + buckets[kind, text]
+        column_count, has_use, name_bits = 3, False, notes[text, 2] * (buckets[1, text] == BUCKET_COUNT)
+        for bit in range(NAME_BIT_COUNT if name_bits else 0):
+            columns[column_count] = _NAME_BIT_COLUMN + bit
+            column_count += name_bits >> bit & 1
+        for column in range(column_count):
+            counts[_TEXT_ROW, columns[column]] += 1
+        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
+            if forms[index] < 0:
+                continue
+            word, is_use = np.uint64(form_words[np.uint64(forms[index])]), forms[index] < allowed_count
+            folded = np.uint64(folded_words[word])
+            for new_word in (word, folded):
+                if word_rows[new_word] == _EMPTY_ROW:
+                    word_rows[new_word], row_count = row_count, row_count + 1
+            row, has_use = word_rows[word], has_use | is_use
+            is_new_use = is_use & (last_texts[row, 0] <= text)
+            last_texts[row, 0] = max(last_texts[row, 0], (text + 1) * is_use)
+            for column in range(3):
+                counts[row, columns[column]] += is_new_use
+            for column in range(3, column_count):
+                counts[row, columns[column]] += is_new_use
+            row = word_rows[folded]
+            if ((folded != word) | (not is_use)) & (not opens_sentence[index]) and last_texts[row, 1] <= text:
+                last_texts[row, 1] = text + 1
+                counts[row, _NAME_COLUMN + buckets[1, text]] += 1
+        sparse_count += notes[text, 0] < 0 or not has_use
+    return sparse_count
+
+
 def _is_concentrated(top_uses: Array, top_texts: Array, other_uses: Array, other_texts: Array) -> Array:
     has_higher_rate = top_uses * (other_texts + 1) > _MIN_RATE_RATIO * (other_uses + 1) * top_texts
     return np.asarray(has_higher_rate & (top_uses > np.maximum(other_uses, 1)))
@@ -208,26 +243,29 @@ class _Concentration:
     def __init__(self, use_counts: Array, text_counts: Array) -> None:
         self._use_counts, self._text_counts = use_counts, text_counts
         # Sorting one key for count and bucket is five times faster than a stable argsort.
-        self._order = np.sort(np.arange(BUCKET_COUNT) - BUCKET_COUNT * use_counts[:, :-1], axis=1) & BUCKET_COUNT - 1
-        ranked_uses, starts = (
-            np.take_along_axis(use_counts, self._order, axis=1),
-            np.arange(0, BUCKET_COUNT, _TOP_COUNT),
-        )
-        # Axis 1 is for the steps. Each compares _TOP_COUNT buckets with the later ones.
-        top_uses = np.add.reduceat(ranked_uses, starts, axis=1)
-        top_texts = np.add.reduceat(text_counts[self._order] * (ranked_uses > 0), starts, axis=1)
-        other_uses = ranked_uses.sum(axis=1, keepdims=True) - top_uses.cumsum(axis=1)
-        other_texts = text_counts[:-1].sum() - top_texts.cumsum(axis=1)
-        # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
-        is_step = _is_concentrated(top_uses, top_texts, other_uses, other_texts)
-        is_step |= _is_concentrated(top_uses, top_texts, other_uses + use_counts[:, -1:], other_texts + text_counts[-1])
-        is_step &= ranked_uses[:, starts] > 1
-        self.step_counts, self.top_uses = np.logical_and.accumulate(is_step, axis=1).sum(axis=1), ranked_uses[:, 0]
-        self.is_ordinary = other_uses[:, 0] >= np.maximum(
-            _MIN_ORDINARY_RATE * other_texts[:, 0], _MIN_ORDINARY_USE_COUNT
-        )
+        key_type: type[np.signedinteger] = np.int32 if BUCKET_COUNT * text_counts.max() < 2**31 else np.int64
+        self._keys = np.arange(BUCKET_COUNT, dtype=key_type) - BUCKET_COUNT * use_counts[:, :-1].astype(key_type)
+        self._keys.sort(axis=1)
+        self.step_counts, self.top_uses = np.zeros(len(use_counts), np.int64), -(self._keys[:, 0] // BUCKET_COUNT)
+        rows, other_uses = np.arange(len(use_counts)), use_counts[:, :-1].sum(1, np.int64)
+        other_texts = text_counts[:-1].sum()
+        # Each step compares _TOP_COUNT buckets with the later ones, for the words that have passed all earlier steps.
+        for start in range(0, BUCKET_COUNT, _TOP_COUNT):
+            negated_uses, buckets = np.divmod(self._keys[rows, start : start + _TOP_COUNT], BUCKET_COUNT)
+            top_uses, top_texts = -negated_uses.sum(axis=1), (text_counts[buckets] * (negated_uses < 0)).sum(axis=1)
+            other_uses, other_texts = other_uses - top_uses, other_texts - top_texts
+            if start == 0:
+                self.is_ordinary = other_uses >= np.maximum(_MIN_ORDINARY_RATE * other_texts, _MIN_ORDINARY_USE_COUNT)
+            # Unlabeled texts may be about other matters or about the same ones, so either view suffices.
+            is_step = _is_concentrated(top_uses, top_texts, other_uses, other_texts)
+            is_step |= _is_concentrated(
+                top_uses, top_texts, other_uses + use_counts[rows, -1], other_texts + text_counts[-1]
+            )
+            is_step &= negated_uses[:, 0] < -1
+            rows, other_uses, other_texts = rows[is_step], other_uses[is_step], other_texts[is_step]
+            self.step_counts[rows] += 1
         # A repeat client or opponent is in a dozen matters, and an ordinary word in a part of all.
-        self.is_ordinary &= 2 * np.count_nonzero(ranked_uses, axis=1) > np.count_nonzero(text_counts[:-1])
+        self.is_ordinary &= 2 * np.count_nonzero(use_counts[:, :-1], axis=1) > np.count_nonzero(text_counts[:-1])
 
     def has_other_use(self, is_party: Array) -> Array:
         """Return whether several labeled buckets outside `is_party` [word, bucket] use each word."""
@@ -240,18 +278,19 @@ class _Concentration:
 
         A word for which `is_suspect` holds counts as concentrated in its first buckets.
         """
-        step_counts, is_thinned = np.maximum(self.step_counts, is_suspect), np.ones(self._use_counts.shape, np.bool_)
-        np.put_along_axis(is_thinned, self._order, np.arange(BUCKET_COUNT) < _TOP_COUNT * step_counts[:, None], axis=1)
-        keep_rates = self.thin_buckets(is_thinned)
-        keep_rates[np.sum(self._use_counts, axis=1, where=~is_thinned) < _MIN_USE_COUNT] = 0
-        keep_rates[step_counts == 0] = 1
+        rows = np.flatnonzero(step_counts := np.maximum(self.step_counts, is_suspect))
+        keep_rates, is_thinned = np.ones(self._use_counts.shape), np.ones((len(rows), _KIND_SIZE), np.bool_)
+        is_top = np.arange(BUCKET_COUNT) < _TOP_COUNT * step_counts[rows, None]
+        np.put_along_axis(is_thinned, self._keys[rows] % BUCKET_COUNT, is_top, axis=1)
+        has_usual_rate = (self._use_counts[rows] * ~is_thinned).sum(axis=1, keepdims=True) >= _MIN_USE_COUNT
+        keep_rates[rows] = self.thin_buckets(rows, is_thinned) * has_usual_rate
         return keep_rates
 
-    def thin_buckets(self, is_thinned: Array) -> Array:
-        """Return the keep rates that give the cells of `is_thinned` a word's rate in its other labeled buckets."""
-        is_usual = ~is_thinned[:, :-1]
+    def thin_buckets(self, rows: Array, is_thinned: Array) -> Array:
+        """Return the keep rates that give the cells `is_thinned` of `rows` the word's rate in other labeled buckets."""
+        is_usual, use_counts = ~is_thinned[:, :-1], self._use_counts[rows]
         # A thinned bucket without the word still shows how rare it is.
-        text_counts = (is_usual | (self._use_counts[:, :-1] == 0)) @ self._text_counts[:-1]
-        usual_rates = np.sum(self._use_counts[:, :-1], axis=1, where=is_usual) / np.maximum(text_counts, 1)
-        keep_rates = usual_rates[:, None] * self._text_counts / np.maximum(self._use_counts, 1)
+        text_counts = (is_usual | (use_counts[:, :-1] == 0)) @ self._text_counts[:-1]
+        usual_rates = (use_counts[:, :-1] * is_usual).sum(axis=1) / np.maximum(text_counts, 1)
+        keep_rates = usual_rates[:, None] * self._text_counts / np.maximum(use_counts, 1)
         return np.where(is_thinned, np.minimum(keep_rates, 1), 1)

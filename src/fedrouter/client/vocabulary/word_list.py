@@ -1,23 +1,29 @@
 """The firm's word list, and its application to the texts of an upload. Routing does not use it."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from enum import Enum
 from functools import lru_cache
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.compute as pc
 import xxhash
 
+from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
+from fedrouter.embedders.excerpts import restore_name_hashes
 from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
-from fedrouter.embedders.words import WordTable
+from fedrouter.embedders.words import FIRST_FORM_COLUMN, FilteredTexts, Occurrences, WordTable
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.caching import cached_property
+from fedrouter.numerics.compilation import define_kernel
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # Labels are hashed into buckets. Labels that share one make a word seem more concentrated, which is the safe side.
 # A further bucket is for the texts without a label.
 BUCKET_COUNT = 64
 _MAX_SPARSE_SHARE = 0.2
-_HASH_FACTOR = np.uint64(0x9E3779B97F4A7C15)
 
 
 class RemovalReason(Enum):
@@ -35,11 +41,24 @@ class WordUse(NamedTuple):
 
 
 class LabeledTexts(NamedTuple):
-    """`texts` are samples, as `Embedder.sample_text` gives. A hash is that of a text's first such label, or 0."""
+    """`texts` are samples, as `Embedder.sample_texts` gives. A hash is that of a text's first such label, or 0."""
 
-    texts: Sequence[str]
+    texts: pa.Array
     client_hashes: Array
     matter_hashes: Array
+
+    def select_rows(self, rows: Array) -> "LabeledTexts":
+        """`rows` must ascend."""
+        return LabeledTexts(select_strings(self.texts, rows), self.client_hashes[rows], self.matter_hashes[rows])
+
+    def encode_texts(self, word_filter: WordFilter) -> tuple[bytes, Array]:
+        """Return `word_filter.encode_texts`, which leaves a text with lower case and with spaces as it is."""
+        may_change = pc.invert(pc.match_substring_regex(self.texts, "[a-z]"))
+        if word_filter.unspaced_words:
+            may_change = pc.or_(may_change, pc.invert(pc.string_is_ascii(self.texts)))
+        return join_strings(
+            convert_strings(self.texts, may_change, lambda texts: [*map(word_filter.prepare_text, texts)])
+        )
 
     def find_buckets(self, name_hashes: Array | None = None) -> Array:
         """Return a row each for the client and the matter, and with `name_hashes` for the matter or else a name."""
@@ -62,17 +81,39 @@ class Lexicon:
         words += [word.capitalize() for word in words if word != word.capitalize() in allowed_words]
         self.indices = {word: index for index, word in enumerate(words)}
         name_forms = {form.capitalize(): form for form in forms if form.capitalize() not in allowed_words}
-        self.table = WordTable([*forms, *name_forms])
+        self._table, self.allowed_count = WordTable([*forms, *name_forms]), len(forms)
+        self._word_filter, self._name_forms = word_filter, list(name_forms)
         self.form_words = np.array(
-            [self.indices.get(form, self.indices[fold_word(form)]) for form in (*forms, *name_forms.values())]
+            [self.indices.get(form, self.indices[fold_word(form)]) for form in (*forms, *name_forms.values())], np.int32
         )
-        self.is_name_form = np.arange(len(self.form_words)) >= len(forms)
         self.folded_words = np.array([self.indices.get(fold_word(word), index) for index, word in enumerate(words)])
         self.is_capitalized = self.folded_words != np.arange(len(words))
         # Function words, requests and legal terms.
         self.is_term = np.isin(self.folded_words, self.folded_words[self.is_capitalized])
         self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in words), "<u4")
         self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, words), np.bool_)
+
+    def find_forms(self, content: bytes, sizes: Array) -> Occurrences:
+        """A word index from `allowed_count` on is that of a capitalized form which the allowlist removes."""
+        return self._table.find_words(content, sizes, self.allowed_count)
+
+    def find_original_forms(self, content: bytes, sizes: Array) -> Occurrences:
+        """Return `find_forms`, with the names and the capitalized words that each excerpt records of its text."""
+        starts, forms, opens_sentence, notes = occurrences = self.find_forms(content, sizes)
+        rows, hashes = restore_name_hashes(content, sizes, notes)
+        if not rows:
+            return occurrences
+        positions = starts[1:][rows]
+        forms = np.insert(forms, positions, [self._forms_by_hash.get(value, -1) for value in hashes])
+        starts = starts + np.searchsorted(rows, np.arange(len(starts)))
+        return Occurrences(starts, forms, np.insert(opens_sentence[: occurrences.starts[-1]], positions, False), notes)
+
+    @cached_property
+    def _forms_by_hash(self) -> dict[int, int]:
+        texts = self._word_filter.encode_texts([f"0 {form}" for form in self._name_forms])
+        hashes = self._word_filter.table.filter_texts(*texts).notes[:, FIRST_FORM_COLUMN].tolist()
+        forms = sorted(enumerate(self._name_forms), key=lambda entry: entry[1])  # A collision has one outcome.
+        return {hashes[index]: self.allowed_count + index for index, _ in forms}
 
 
 create_lexicon = lru_cache(2)(Lexicon)
@@ -112,20 +153,40 @@ class WordList(NamedTuple):
 
     def filter_texts(self, batch: LabeledTexts) -> list[str]:
         """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""
-        word_filter, lexicon = self.word_filter, create_lexicon(self.word_filter)
-        contents = word_filter.encode_texts(batch.texts)
-        word_surpluses = word_filter.table.filter_texts(contents).notes[:, 0]
-        text_indices, forms, _ = lexicon.table.find_words(contents)
-        is_allowed = (forms >= 0) & ~lexicon.is_name_form[forms]
-        text_indices, words = text_indices[is_allowed], lexicon.form_words[forms[is_allowed]]
-        rows, word_hashes = self.word_rows[words], (words + 1).astype(np.uint64) * _HASH_FACTOR
+        return self.filter_into_bytes(batch).decode()
+
+    def filter_into_bytes(self, batch: LabeledTexts) -> FilteredTexts:
+        content, sizes = batch.encode_texts(self.word_filter)
+        lexicon = create_lexicon(self.word_filter)
+        starts, forms, _, notes = lexicon.find_forms(content, sizes)
+        is_removed, form_words = np.empty(len(forms), np.bool_), lexicon.form_words[: lexicon.allowed_count]
+        _load_removal_kernel()(
+            starts, forms, notes, form_words, self.word_rows, self.keep_rates, batch.find_buckets(), is_removed
+        )
+        return self.word_filter.table.filter_texts(content, sizes, is_removed)
+
+
+@define_kernel(
+    (np.int64, 1), (np.int32, 1), (np.int64, 2), (np.int32, 1), (np.int64, 1), (np.float64, 3), (np.int64, 2),
+    (np.bool_, 1), nogil=True,
+)  # fmt: skip
+def _load_removal_kernel(
+    starts: Array, forms: Array, notes: Array, form_words: Array, word_rows: Array, keep_rates: Array, buckets: Array,
+    is_removed: Array,
+) -> None:  # fmt: skip
+    """Set `is_removed` for each of `forms`. `form_words` has only the allowed ones."""
+    for text in range(len(notes)):
         # A draw depends only on the words that always stay, so every pass repeats it, and no name affects it.
-        seeds, drawn = np.zeros(len(contents), np.uint64), np.flatnonzero(rows)
-        np.add.at(seeds, text_indices, word_hashes * (rows == 0))
-        draws = ((seeds[text_indices[drawn]] >> 32 ^ word_hashes[drawn]) * _HASH_FACTOR >> 40) / 2**24
-        buckets = batch.find_buckets()[:, text_indices[drawn]]
-        is_removed = word_surpluses[text_indices] < 0
-        is_removed[drawn] |= draws >= self.keep_rates[rows[drawn], [[0], [1]], buckets].min(axis=0)
-        content, sizes, _ = word_filter.table.filter_texts(contents, is_removed)
-        ends = np.cumsum(sizes).tolist()
-        return [content[start:end].decode() for start, end in zip([0, *ends], ends, strict=False)]
+        seed, is_sparse = np.uint64(0), notes[text, 0] < 0
+        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
+            is_allowed = np.uint32(forms[index]) < len(form_words)
+            word = np.uint64(form_words[np.uint64(forms[index] * is_allowed)])
+            is_removed[index] = is_allowed & (word_rows[word] != 0)
+            seed += (word + np.uint64(1)) * HASH_MULTIPLIER * np.uint64(is_allowed ^ is_removed[index])
+        for index in range(np.uint64(starts[text]), np.uint64(starts[text + 1])):
+            if is_removed[index]:
+                row, word_hash = word_rows[form_words[forms[index]]], np.uint64(form_words[forms[index]] + 1)
+                draw = (seed >> np.uint64(32) ^ word_hash * HASH_MULTIPLIER) * HASH_MULTIPLIER >> np.uint64(40)
+                rate = min(keep_rates[row, 0, buckets[0, text]], keep_rates[row, 1, buckets[1, text]])
+                is_removed[index] = draw / 2**24 >= rate
+            is_removed[index] = is_removed[index] | is_sparse

@@ -1,7 +1,5 @@
 """The stored origin of each table, and the questions that it answers. See journal/table-origin.md."""
 
-from collections.abc import Iterator
-
 import msgspec
 from sqlalchemy import func, insert, select
 
@@ -28,13 +26,6 @@ def find_first_version(transaction: Transaction, origin: TableOrigin) -> int:
     """Return the earliest stored table of the build of `origin`: the round's own, unless a restore has lost that."""
     query = select(func.min(_origins.version)).filter_by(round_id=origin.round_id, built_version=origin.built_version)
     return int(transaction.execute(query).scalar_one())
-
-
-def list_builds(transaction: Transaction) -> Iterator[tuple[int, int]]:
-    """Yield the result of `find_first_version` and the `sealed_ms` of each build, latest first."""
-    query = select(func.min(_origins.version), func.min(_origins.sealed_ms))
-    query = query.group_by(_origins.round_id, _origins.built_version)
-    yield from transaction.execute(query.order_by(_origins.round_id.desc(), _origins.built_version)).all()
 
 
 def find_latest_estimates(transaction: Transaction) -> int | None:

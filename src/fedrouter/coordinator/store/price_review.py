@@ -20,7 +20,7 @@ def add_model(transaction: Transaction, request: NewModel) -> PoolChange:
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
-    """Change the price of a model, which may be retired, and publish. An implausible price needs `confirm`."""
+    """Change the price of a model, which may be retired, and publish. An implausible or late price needs `confirm`."""
     return _apply_confirmed_change(transaction, tables.set_price, request)
 
 
@@ -36,7 +36,7 @@ def preview_pool_change(transaction: Transaction, request: PoolRequest) -> PoolP
         raise InvalidInputError("give exactly one of add, retire and set_price")
     old_state = transaction.state
     with transaction.connection.begin_nested() as savepoint:
-        change, warnings = _apply_change(transaction, *options[0])
+        change, warnings, _ = _apply_change(transaction, *options[0])
         effect = _compute_effect(transaction, change)
         savepoint.rollback()
     transaction.state = old_state
@@ -45,7 +45,7 @@ def preview_pool_change(transaction: Transaction, request: PoolRequest) -> PoolP
 
 def _apply_confirmed_change(transaction: Transaction, target: Any, request: NewModel | NewPrice) -> PoolChange:
     """The error rolls the transaction back."""
-    change, warnings = _apply_change(transaction, target, request)
+    change, warnings, code = _apply_change(transaction, target, request)
     if request.confirm or not warnings:
         return change
     message = f"{'; '.join(warnings)}."
@@ -58,14 +58,18 @@ def _apply_confirmed_change(transaction: Transaction, target: Any, request: NewM
             )
     raise ConflictError(
         f"{message} Nothing has changed; if the price is right, add --confirm (in the API, confirm=true)",
-        "implausible_price",
+        code,
     )
 
 
-def _apply_change(transaction: Transaction, target: Any, request: Any) -> tuple[PoolChange, tuple[str, ...]]:
-    """Return the change and the warnings about its prices."""
+def _apply_change(transaction: Transaction, target: Any, request: Any) -> tuple[PoolChange, tuple[str, ...], str]:
+    """Return the change, the warnings about its prices, and the code of their refusal."""
     old_models, change = list(transaction.state.get_known_models().values()), target(transaction, request)
-    return change, tuple(list_price_warnings(old_models, transaction.state.get_known_models()[request.name]))
+    warnings = tuple(list_price_warnings(old_models, transaction.state.get_known_models()[request.name]))
+    for old in (model for model in old_models if model.name == request.name):
+        if late_warning := tables.find_late_price_warning(transaction, old):
+            return change, (*warnings, late_warning), "implausible_price" if warnings else "ambiguous_price"
+    return change, warnings, "implausible_price"
 
 
 def _compute_effect(transaction: Transaction, change: PoolChange) -> dict[str, Any] | None:

@@ -1,6 +1,8 @@
 """Published tables, and the changes of the model pool that publish one without a round."""
 
 import math
+import operator
+from collections.abc import Sequence
 from contextlib import suppress
 from itertools import compress
 
@@ -8,10 +10,10 @@ import msgspec
 from sqlalchemy import func, insert, select
 
 from fedrouter.coordinator.commands import Federation, apply_command, list_effective_commands
-from fedrouter.coordinator.prices import change_price, list_price_corrections
+from fedrouter.coordinator.prices import change_price, compute_ratio_range, list_price_corrections
 from fedrouter.coordinator.store.change_log import IS_PUBLIC, log_commands, read_changes
 from fedrouter.coordinator.store.members import list_removed_firms
-from fedrouter.coordinator.store.origins import find_first_version, insert_origin, list_builds, read_origin
+from fedrouter.coordinator.store.origins import find_first_version, insert_origin, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     find_round,
@@ -42,15 +44,7 @@ from fedrouter.formats.migrations.change_entries import list_earlier_price_chang
 from fedrouter.formats.proofs import TableOrigin
 from fedrouter.formats.signatures import SIGNATURE_SIZE, compute_digest, derive_public_key
 from fedrouter.formats.table import TableData, TableHeader, decode_table
-from fedrouter.policy.derivation import (
-    PriceCorrection,
-    derive_table_data,
-    estimate_cost_scale,
-    get_cost_levels,
-    raise_free_costs,
-    scale_costs,
-)
-from fedrouter.policy.table.pricing import renew_assumed_split
+from fedrouter.policy.derivation import derive_table_data, raise_free_costs, scale_costs
 
 # A change that clients have restated stays in the table, with a size near 0.
 _MIN_FOLLOWED_SIZE = 0.1
@@ -113,7 +107,7 @@ def publish_table(
     else:
         origin = read_origin(transaction, source.header.version)
         origin = msgspec.structs.replace(origin, estimates_version=version) if is_chosen else origin
-    source = _restate_backdated_costs(transaction, source, origin, cause, {})
+    source = _bound_backdated_costs(transaction, source, origin, round_row is not None)
     data = derive_table_data(source, transaction.state.models, version=version, parent_digest=parent_digest)
     # A build does not know its table's version, and gives 0 to the changes that it detects.
     model_changes = tuple(
@@ -151,125 +145,62 @@ def _list_published_spaces(transaction: Transaction, next_version: int) -> list[
     return sorted(spaces, key=msgspec.structs.astuple)
 
 
-def _restate_backdated_costs(
-    transaction: Transaction, source: TableData, origin: TableOrigin, cause: str, cache: dict[int, TableData]
+def _bound_backdated_costs(
+    transaction: Transaction, source: TableData, origin: TableOrigin, is_build: bool
 ) -> TableData:
-    """Keep a price from applying twice if the uploads of `origin` show it, but did not know of the change.
+    """Give each model whose uploaded dollars did not know of a price the highest cost that they allow.
 
-    Each such price restates the round's own table, so the order of the entries and any corrected entry have no effect.
-    If no table shows a model's cost before such a change, an operator's command is refused. A publication that cannot
-    be refused drops the model's evidence. `cache` holds the earlier rounds' restated tables, by version.
+    Only the clients know how many rows paid that price. Their next uploads allow for it. See journal/late-prices.md.
     """
-    sealed_ms = origin.sealed_ms
-    built_version = origin.built_version if cause == "round" else find_first_version(transaction, origin)
-    replaced_prices = _read_replaced_prices(transaction, origin) if built_version == origin.built_version else []
-    round_corrections = _list_corrections(transaction, source, sealed_ms, replaced_prices)
-    original = built = source
-    if cause == "round":
-        built = raise_free_costs(source, [model for model, _ in replaced_prices])
-        corrections, new_names, applied_corrections = round_corrections, set(round_corrections), {}
-    elif new_names := set(_list_corrections(transaction, source, sealed_ms)):
-        if built_version != source.header.version:
-            original = read_table_data(transaction, built_version)
-            built = _drop_evidence(original, _list_evaluated_models(original) - _list_evaluated_models(source))
-        corrections, applied_corrections = _list_corrections(transaction, built, sealed_ms), round_corrections
-    else:
+
+    def compute_scales(known_prices: Sequence[tuple[ModelSpec, int]], pool: Sequence[ModelSpec]) -> list[float]:
+        models, scales = {model.name: model for model in pool}, dict.fromkeys(_list_dollar_models(source), 1.0)
+        for old, replaced_ms in known_prices:
+            if old.name in scales and old.name in models:
+                min_ratio = compute_ratio_range(old, models[old.name], min(replaced_ms, origin.sealed_ms))[0]
+                scales[old.name] = max(scales[old.name], 1 / min_ratio)
+        return [scales.get(model.name, 1.0) for model in source.header.models]
+
+    pool, old_pool = transaction.state.models, source.header.models
+    if is_build:
+        known_prices = _read_replaced_prices(transaction, origin)
+        source = raise_free_costs(source, [model for model, _ in known_prices])
+        return scale_costs(source, compute_scales(known_prices, pool))
+    models = {model.name: model for model in pool}
+    if not any(list_price_corrections(old, models.get(old.name, old), origin.sealed_ms) for old in old_pool):
         return source
-    restated = built
-    for name, correction in (applied_corrections | corrections).items():
-        if name not in get_cost_levels(built):
-            continue
-        earlier, has_lost_successor = _read_table_before(transaction, correction.time_ms, cache)
-        earlier = earlier if name in get_cost_levels(earlier) else None
-        if name in new_names and (earlier is None or has_lost_successor) and cause.startswith("set-price "):
-            raise _create_ambiguity_error(
-                name,
-                "the table in force",
-                "retire the model, repeat this command and add the model again; the next round then learns its cost",
-            )
-        if earlier is None and cause.startswith("republish "):
-            raise _create_ambiguity_error(name, "this table", "republish a later table, or run another round")
-        if earlier is None:
-            restated = _drop_evidence(restated, {name})
-        else:
-            scale = estimate_cost_scale(built, earlier, name, corrections, applied_corrections)
-            restated = scale_costs(restated, name, scale)
-    if not new_names:
-        return restated
-    pool, version = transaction.state.models, source.header.version
-    restated = derive_table_data(restated, pool, version=version, parent_digest="")
-    # The models whose uploads measured the lengths may have left the pool.
-    return renew_assumed_split(restated) if corrections and not original.arrays.has_measured_lengths() else restated
+    # Each scale refers to the build's first table, so an entry that was corrected since has no effect.
+    first_pool = read_table_data(transaction, find_first_version(transaction, origin)).header.models
+    known_prices = [(model, origin.sealed_ms) for model in first_pool]
+    scales = compute_scales(known_prices, pool), compute_scales(known_prices, old_pool)
+    return scale_costs(source, list(map(operator.truediv, *scales)))
 
 
-def _list_corrections(
-    transaction: Transaction, table: TableData, sealed_ms: int, known_prices: list[tuple[ModelSpec, int]] | None = None
-) -> dict[str, PriceCorrection]:
-    """Return, by model, how its price before `sealed_ms` differs from `known_prices`, or else from that in `table`."""
-    if known_prices is None:
-        known_prices = [(model, transaction.now_ms) for model in table.header.models]
-    has_token_counts = table.arrays.has_measured_lengths()
-    corrections, token_models = {}, _list_token_models(table)
-    for model in (model for model in transaction.state.models if model.name not in token_models):
-        entries = [
-            entry
-            for old_model, replaced_ms in known_prices
-            if old_model.name == model.name
-            for entry in list_price_corrections(old_model, model, min(replaced_ms, sealed_ms), has_token_counts)
-        ]
-        if entries:
-            times_ms, ratios = zip(*entries, strict=True)
-            corrections[model.name] = PriceCorrection(min(times_ms), min(1, *ratios), max(1, *ratios))
-    return corrections
+def _list_dollar_models(table: TableData) -> list[str]:
+    """Return the models whose costs come from logged dollars, which depend on the prices of the past."""
+    has_dollars = (table.arrays.sample_counts[-1] > 0) & (table.arrays.has_token_costs == 0)
+    return [model.name for model in compress(table.header.models, has_dollars)]
 
 
-def _list_token_models(table: TableData) -> set[str]:
-    """Return the models whose costs are tokens, so that no price of the past has entered them."""
-    return {model.name for model in compress(table.header.models, table.arrays.has_token_costs)}
-
-
-def _create_ambiguity_error(name: str, subject: str, advice: str) -> ConflictError:
-    return ConflictError(
-        f"{subject} may hold costs of model={name!r} at both the old and the backdated price, and no table shows "
-        f"how many of each; {advice}",
-        "ambiguous_price",
+def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | None:
+    """Return how far `_bound_backdated_costs` may overstate the costs of `old` at its present prices, if at all."""
+    row, latest = find_unfinished_round(transaction), find_table_record(transaction)
+    table = latest and read_table_data(transaction, latest.version)
+    if table and old.name in [model.name for model in compress(table.header.models, table.arrays.has_token_costs)]:
+        return None
+    if row and old.name in get_model_names(row):
+        subject, end_ms = f"the uploads of round_id={row.round_id}", row.sealed_ms or transaction.now_ms
+    elif table and old.name in _list_dollar_models(table):
+        subject, end_ms = "the table in force", read_origin(transaction, table.header.version).sealed_ms
+    else:
+        return None
+    min_ratio, max_ratio = compute_ratio_range(old, transaction.state.get_known_models()[old.name], end_ms)
+    if min_ratio == max_ratio:
+        return None
+    return (
+        f"{subject} may already hold this price for model={old.name!r}, so its expected costs will be up to "
+        f"{max_ratio / min_ratio:.3g} times too high until a new round is opened and published"
     )
-
-
-def _list_evaluated_models(table: TableData) -> set[str]:
-    return {model.name for model in compress(table.header.models, table.arrays.sample_counts.sum(axis=0))}
-
-
-def _drop_evidence(source: TableData, names: set[str]) -> TableData:
-    header = source.header
-    if names and (others := [model for model in header.models if model.name not in names]):
-        return derive_table_data(source, others, version=header.version, parent_digest=header.parent_digest)
-    return source
-
-
-def _read_table_before(
-    transaction: Transaction, time_ms: int, cache: dict[int, TableData]
-) -> tuple[TableData | None, bool]:
-    """Return the table of the last round that was sealed by `time_ms`, restated for the current price histories.
-
-    Also return whether a restore may have lost a later round that was sealed by then.
-    """
-    has_lost_successor = False
-    for version, sealed_ms in list_builds(transaction):
-        if sealed_ms > time_ms:
-            # Only the parent of an adopted table shows that no round before it is lost.
-            has_lost_successor = (
-                record := find_table_record(transaction, version)
-            ) is not None and record.cause == "adopted"
-            if has_lost_successor:
-                parent = _SELECT_RECORDS.filter_by(digest=read_table_data(transaction, version).header.parent_digest)
-                has_lost_successor = transaction.execute(parent).first() is None
-            continue
-        if version not in cache:
-            data, origin = read_table_data(transaction, version), read_origin(transaction, version)
-            cache[version] = _restate_backdated_costs(transaction, data, origin, "", cache)
-        return cache[version], has_lost_successor
-    return None, has_lost_successor
 
 
 def _read_replaced_prices(transaction: Transaction, origin: TableOrigin) -> list[tuple[ModelSpec, int]]:
@@ -385,17 +316,7 @@ def set_price(transaction: Transaction, request: NewPrice) -> PoolChange:
     if request.effective_time_ms is None:
         _check_followed_change(transaction, model.name, model.price_factor / old_model.price_factor)
     log_commands(transaction, [_create_price_command(transaction, request)])
-    cause, record = f"set-price {request.name} {model.price_factor:g}", find_table_record(transaction)
-    if record and record.cause == "adopted" and transaction.state.restore_alarm is not None:
-        # The recovery publishes this price and cannot be refused, so an ambiguous one must fail here.
-        _restate_backdated_costs(
-            transaction,
-            read_table_data(transaction, record.version),
-            read_origin(transaction, record.version),
-            cause,
-            {},
-        )
-    return _publish_pool_change(transaction, cause)
+    return _publish_pool_change(transaction, f"set-price {request.name} {model.price_factor:g}")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -417,7 +338,6 @@ def set_family(transaction: Transaction, request: NewFamily) -> PoolChange:
 
 def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:
     (new_model,) = parse_model_pool([change_price(model, request, transaction.now_ms)])
-    _check_unfinished_round(transaction, model, new_model)
     return new_model
 
 
@@ -438,22 +358,6 @@ def _check_followed_change(transaction: Transaction, name: str, price_ratio: flo
                 "could apply twice; give the time of the provider's change with --since, even if that is now",
                 "ambiguous_price",
             )
-
-
-def _check_unfinished_round(transaction: Transaction, old_model: ModelSpec, model: ModelSpec) -> None:
-    """Refuse a backdated price that the round's table could not be restated for. An upload may be in progress."""
-    row = find_unfinished_round(transaction)
-    if row is None or model.name not in get_model_names(row):
-        return
-    corrections = list_price_corrections(old_model, model, min(row.sealed_ms or transaction.now_ms, transaction.now_ms))
-    latest = find_table_record(transaction)
-    if not corrections or (latest and model.name in _list_token_models(read_table_data(transaction, latest.version))):
-        return
-    earlier, has_lost_successor = _read_table_before(transaction, min(corrections)[0], {})
-    if has_lost_successor or model.name not in get_cost_levels(earlier):
-        raise _create_ambiguity_error(
-            model.name, f"the uploads of round_id={row.round_id}", "run `round cancel` and repeat this command"
-        )
 
 
 def _require_model(transaction: Transaction, name: str) -> ModelSpec:

@@ -3,8 +3,10 @@
 import asyncio
 import collections
 import errno
+import functools
 import math
 from collections.abc import Awaitable, Callable, Iterable
+from typing import Protocol
 
 import httptools
 
@@ -35,6 +37,16 @@ class LocalResourceError(ConnectError):
     """This process has no descriptor or memory for a connection."""
 
 
+class BodyRelay(Protocol):
+    """Consumes the body of a reply in the socket's callback, which spares a task switch. No method may raise."""
+
+    def relay_part(self, part: bytes) -> bytes:
+        """Return the end of `part` that is left to the reply's reader."""
+
+    def relay_chunk(self, data: bytes) -> bool:
+        """`data` starts at a chunk's size line. Either consume it, if it is whole chunks but not the last, or none."""
+
+
 class PendingReply:
     """What a connection has received of one reply. Header names are in lower case."""
 
@@ -63,9 +75,10 @@ class ClientConnection(asyncio.Protocol):
     """
 
     __slots__ = (
-        "__weakref__", "_complete_replies", "_connect_task", "_deadline", "_is_keep_alive", "_is_paused", "_new_parts",
-        "_on_close", "_on_reply", "_parser", "_timer", "_timer_time", "_transport", "has_invalid_input", "is_reused",
-        "loop", "on_body", "relay_part", "replies",
+        "__weakref__", "_chunk_relay", "_chunk_state", "_complete_replies", "_connect_task", "_deadline",
+        "_is_keep_alive", "_is_paused", "_new_parts", "_on_close", "_on_reply", "_parser", "_timer", "_timer_time",
+        "_transport", "has_invalid_input", "is_reused", "loop", "on_body", "on_chunk_complete", "on_chunk_header",
+        "relay", "replies",
     )  # fmt: skip
 
     def __init__(
@@ -76,14 +89,19 @@ class ClientConnection(asyncio.Protocol):
         # Whether the server may close the connection without having failed: it has replied, or the connection was idle.
         self.is_reused = False
         self.has_invalid_input = False
-        # It gets new parts of the first reply's body before that does, and returns what it has not consumed.
-        self.relay_part: Callable[[bytes], bytes] | None = None
+        # The second is the same as the first while the parser is between two chunks, and else None.
+        self.relay: BodyRelay | None = None
+        self._chunk_relay: BodyRelay | None = None
         self._on_reply, self._on_close = on_reply, on_close
         self._transport: asyncio.Transport | None = None
         self._connect_task: asyncio.Task[None] | None = None
         # The parser calls `on_body` for each chunk. A built-in method spares a Python call per event of a stream.
         self._new_parts: list[bytes] = []
         self.on_body = self._new_parts.append
+        # It has an element from the end of a chunk until the next size line or reply.
+        self._chunk_state: list[None] = []
+        self.on_chunk_header = self._chunk_state.clear
+        self.on_chunk_complete = functools.partial(self._chunk_state.append, None)
         self._parser = httptools.HttpResponseParser(self)
         self._complete_replies: list[PendingReply] = []
         self._is_keep_alive, self._is_paused = True, False
@@ -131,6 +149,10 @@ class ClientConnection(asyncio.Protocol):
             self._is_paused = is_paused
             (self._transport.pause_reading if is_paused else self._transport.resume_reading)()
 
+    def set_relay(self, relay: BodyRelay | None) -> None:
+        """`relay` gets new input of the first reply's body before that does."""
+        self.relay, self._chunk_relay = relay, relay if self._chunk_state else None
+
     def close(self, error: TransferError | None = None) -> None:
         self._is_keep_alive = False
         self._on_close(self)
@@ -146,17 +168,21 @@ class ClientConnection(asyncio.Protocol):
             self.replies.popleft().finish(error or TransferError("the connection closed before the end of the reply"))
 
     def data_received(self, data: bytes) -> None:
+        if self._chunk_relay is not None and self._chunk_relay.relay_chunk(data):
+            return
         error = None
         try:
             self._parser.feed_data(data)
         except (httptools.HttpParserError, httptools.HttpParserUpgrade):
             error, self.has_invalid_input = TransferError("the reply is not valid HTTP"), True
+        if data[-1:] != b"\n":  # The parser may have a part of a size line.
+            self._chunk_state.clear()
         if parts := self._new_parts:
-            if self.relay_part is not None and error is None:
+            if self.relay is not None and error is None:
                 part = b"".join(parts)
                 parts.clear()
-                if not (part := self.relay_part(part)):
-                    return
+                if not (part := self.relay.relay_part(part)):
+                    return self.set_relay(self.relay)
                 parts.append(part)
             self._move_new_parts()
         if complete_replies := self._complete_replies:
@@ -181,6 +207,7 @@ class ClientConnection(asyncio.Protocol):
     # The parser's callbacks. Input that no request asked for raises IndexError, which closes the connection.
 
     def on_message_begin(self) -> None:
+        self._chunk_state.clear()
         self.replies[0].headers.clear()  # Those of an interim reply, such as 103.
 
     def on_header(self, name: bytes, value: bytes) -> None:

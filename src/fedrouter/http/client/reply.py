@@ -3,9 +3,8 @@
 import asyncio
 import math
 import time
-from collections.abc import Callable
 
-from fedrouter.http.client.connection import ClientConnection, PendingReply, TransferError
+from fedrouter.http.client.connection import BodyRelay, ClientConnection, PendingReply, TransferError
 
 MAX_BODY_SIZE = 256 << 20
 # Reading from the socket pauses while this many bytes wait for the reader.
@@ -34,21 +33,20 @@ class HttpReply(PendingReply):
         while not self.status:
             await self._wait_for_data()
 
-    async def read_chunk(self, relay_part: Callable[[bytes], bytes] | None = None) -> bytes:
+    async def read_chunk(self, relay: BodyRelay | None = None) -> bytes:
         """Return the part of the body that has arrived since the last call, or b"" at its end.
 
-        While this waits, the socket's callback offers each part to `relay_part`, which spares a task switch. That
-        returns what it leaves to this call, and must not raise. No timeout applies then.
+        While this waits, the input goes to `relay` first. What that consumes does not extend the timeout.
         """
         while not self.parts and (self._connection is not None or self._error is not None):
             waiter, connection = self._wait_for_data(), self._connection
             assert connection is not None
-            connection.relay_part = relay_part
+            connection.set_relay(relay)
             try:
                 await waiter
             finally:
                 if self._connection is not None:
-                    connection.relay_part = None
+                    connection.set_relay(None)
         chunk, self.buffered_size = b"".join(self.parts), 0
         self.parts.clear()
         return chunk
@@ -82,7 +80,7 @@ class HttpReply(PendingReply):
 
     def extend_timeout(self, is_late: bool) -> None:
         """Neither the time that a reader spends on earlier data nor this process's lag counts toward the timeout."""
-        if self._connection and self._waiter and (is_late or self._connection.relay_part or self._waiter.done()):
+        if self._connection and self._waiter and (is_late or self._waiter.done()):
             self._connection.set_timeout(self._timeout_seconds)
 
     def finish(self, error: TransferError | None) -> None:
@@ -101,7 +99,7 @@ class HttpReply(PendingReply):
         return self._waiter
 
     def _wake_reader(self) -> None:
-        if self._connection is not None:
-            self._connection.relay_part = None  # No later part may overtake the reader.
+        if self._connection is not None and self._connection.relay is not None:
+            self._connection.set_relay(None)  # No later part may overtake the reader.
         if self._waiter is not None and not self._waiter.done():
             self._waiter.set_result(None)

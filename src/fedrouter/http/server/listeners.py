@@ -1,6 +1,8 @@
 """Listening sockets, the TLS context and bearer tokens."""
 
+import contextlib
 import errno
+import fcntl
 import hmac
 import mmap
 import os
@@ -52,6 +54,18 @@ def bind_listeners(host: str, port: int, count: int) -> list[Listener]:
     for index, listener in enumerate(listeners):
         listener.worker_index, listener.connection_counts = index, connection_counts
     return listeners
+
+
+def expand_descriptor_table(descriptor: int) -> None:
+    """Call this with any open `descriptor`, before the process starts a thread.
+
+    Linux doubles the table when it is full. In a process with threads, that `accept` or `socket` then waits for an RCU
+    grace period, which stops the event loop for 30 ms or more. See journal/gateway-profile.md.
+    """
+    soft_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+    count = soft_limit if 0 <= soft_limit < _OPEN_FILE_LIMIT else _OPEN_FILE_LIMIT
+    with contextlib.suppress(OSError):
+        os.close(fcntl.fcntl(descriptor, fcntl.F_DUPFD, count - 1))
 
 
 def _bind_socket(host: str, port: int) -> socket.socket:

@@ -133,9 +133,9 @@ def encode_json_reply(value: object) -> bytes:
     return encode_reply(200, msgspec.json.encode(value))
 
 
-def get_json_head() -> bytes:
+def get_json_head(headers: bytes = b"") -> bytes:
     """Return the start of a 200 reply with a JSON body, up to the value of its Content-Length."""
-    return encode_head(200, b"application/json", int(time.time())) + b"Content-Length: "
+    return encode_head(200, b"application/json", int(time.time())) + headers + b"Content-Length: "
 
 
 @functools.lru_cache(64)

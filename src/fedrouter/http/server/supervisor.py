@@ -17,6 +17,7 @@ from collections.abc import Callable, Collection, Mapping
 from typing import NoReturn
 
 from fedrouter.http.server.background import BackgroundScheduler, lower_priority
+from fedrouter.http.server.listeners import expand_descriptor_table
 
 _MIN_RESTART_INTERVAL_SECONDS = 0.25
 _STOP_SIGNALS = {signal.SIGTERM, signal.SIGINT}
@@ -143,6 +144,7 @@ def _reap_workers(names_by_pid: dict[int, str]) -> list[tuple[str, int]]:
 def _run_worker(function: Callable[[], None], lifeline: tuple[int, int], stop_timeout_seconds: float) -> NoReturn:
     exit_code = 1
     try:
+        expand_descriptor_table(lifeline[1])
         os.close(lifeline[1])
         threading.Thread(target=_watch_supervisor, args=(lifeline[0], stop_timeout_seconds), daemon=True).start()
         # A terminal sends SIGINT to the whole process group, and the supervisor decides how to stop.

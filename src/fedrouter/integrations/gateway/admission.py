@@ -9,6 +9,8 @@ import msgspec
 
 # One iteration of the event loop starts this many requests, so that those in progress always come first.
 _MAX_START_COUNT = 16
+# In an overload, the starts of several iterations accumulate for up to this time, because larger groups cost less.
+_MAX_BATCH_COUNT, _MAX_BATCH_DELAY_SECONDS = 64, 0.015
 # Each such part of a body counts as another request.
 _SIZE_PER_START = 64 << 10
 # A burst may make a request wait for the first time. From a refusal on the second applies, until a second has none.
@@ -27,13 +29,16 @@ class Ticket(msgspec.Struct, eq=False):
 
 
 class Admission:
+    """While `is_shedding`, `find_refusal` would repeat its last refusal, because the queue has not moved since."""
+
     def __init__(self, max_request_count: int, max_size: int) -> None:
         self.set_limits(max_request_count, max_size)
         self._request_count = self._size = self._start_count = self._queued_count = 0
         self._queue: deque[Ticket] = deque()
         # Since the queue was last empty. The count includes the starts that were under way then.
         self._queue_start_time, self._dequeued_count = 0.0, 0
-        self._overload_end_time = -math.inf
+        self._overload_end_time = self._batch_time = -math.inf
+        self._saved_count, self.is_shedding = 0, False
         self._loop = asyncio.get_running_loop()
 
     def set_limits(self, max_request_count: int, max_size: int) -> None:
@@ -47,7 +52,7 @@ class Admission:
             if now >= self._overload_end_time:
                 max_wait_seconds = _MAX_BURST_WAIT_SECONDS if queue_seconds >= _MIN_QUEUE_SECONDS else math.inf
             if self._queued_count * queue_seconds > self._dequeued_count * max_wait_seconds:
-                self._overload_end_time = now + _OVERLOAD_SECONDS
+                self._overload_end_time, self.is_shedding = now + _OVERLOAD_SECONDS, True
                 return "requests arrive faster than the worker can serve them"
         if self._request_count >= self._max_request_count:
             return f"the worker has max_open_requests={self._max_request_count}"
@@ -86,8 +91,14 @@ class Admission:
         self._start_count += ticket.start_count
 
     def _start_queued_requests(self) -> None:
-        self._start_count = 0
-        while self._queue and self._start_count < _MAX_START_COUNT:
+        self._saved_count += _MAX_START_COUNT
+        now, is_partial = time.monotonic(), self._saved_count < min(self._queued_count, _MAX_BATCH_COUNT)
+        if is_partial and now < min(self._batch_time + _MAX_BATCH_DELAY_SECONDS, self._overload_end_time):
+            self._loop.call_soon(self._start_queued_requests)
+            return
+        max_count, self._batch_time = self._saved_count, now
+        self._start_count, self._saved_count, self.is_shedding = 0, 0, False
+        while self._queue and self._start_count < max_count:
             ticket = self._queue.popleft()
             self._queued_count -= ticket.start_count
             self._dequeued_count += ticket.start_count

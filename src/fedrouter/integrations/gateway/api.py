@@ -13,9 +13,9 @@ from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.openapi import Model, ModelList, create_openapi_document
 from fedrouter.integrations.gateway.report_page import ReportPage
-from fedrouter.integrations.gateway.requests import HeadFields, read_head_fields
+from fedrouter.integrations.gateway.requests import read_head_fields
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
-from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.numerics.compilation import is_compiling
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -59,7 +59,8 @@ class GatewayApi:
         fields, endpoint = read_head_fields(head), find_endpoint(self._endpoints, head.method, path)
         if path in _APIS_BY_PATH:
             return Endpoint(
-                functools.partial(self._start_completion, _APIS_BY_PATH[path], fields, digest), MAX_BODY_SIZE
+                functools.partial(self._completions.start_completion, _APIS_BY_PATH[path], fields, digest),
+                MAX_BODY_SIZE,
             )
         if permission == "owner":  # The token never changes.
             return endpoint
@@ -73,12 +74,6 @@ class GatewayApi:
 
     def count_error(self, http_status: int) -> None:
         self._metrics.request_counters.count_error(http_status)
-
-    def _start_completion(
-        self, api: Api, fields: HeadFields, digest: str, connection: HttpConnection, head: RequestHead, body: bytes
-    ) -> None:
-        grant = self._access.get_grant(digest, "caller")
-        self._completions.start_completion(api, fields, grant, connection, head, body)
 
     def _handle_with_key(
         self, handle: Handler, digest: str, connection: HttpConnection, head: RequestHead, body: bytes

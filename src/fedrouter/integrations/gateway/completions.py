@@ -15,7 +15,7 @@ from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.client import TransferError, encode_headers
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, convert_exception, encode_reply
-from fedrouter.integrations.gateway.access import Grant
+from fedrouter.integrations.gateway.access import AccessControl, Grant
 from fedrouter.integrations.gateway.admission import Admission, Ticket
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error, encode_error_event, encode_overload_reply
@@ -23,7 +23,6 @@ from fedrouter.integrations.gateway.event_stream import EVENT_END, get_event_dat
 from fedrouter.integrations.gateway.metrics import GatewayMetrics, Outcome
 from fedrouter.integrations.gateway.pacing import LoopPacer
 from fedrouter.integrations.gateway.permissions import restrict_request
-from fedrouter.integrations.gateway.rate_limits import RateLimiter
 from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.requests import HeadFields, ModelRequest, decode_request
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
@@ -42,12 +41,13 @@ from fedrouter.integrations.rules.provider_errors import (
 )
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
+from fedrouter.integrations.shared_step import has_active_group
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.trials import HoldoutRequest, ShadowRequest
 
 _WATCH_INTERVAL_SECONDS = 0.1
-# The deadlines of 1,000 streams are checked once a second.
-_STREAM_CHECK_SECONDS_PER_STREAM = 0.001
+# The deadlines of 1,000 calls are checked once a second.
+_DEADLINE_CHECK_SECONDS_PER_CALL = 0.001
 # Per interval, so that a backlog leaves time for new requests.
 _MAX_NEW_HEDGE_COUNT = 100
 _TOKEN_COUNT_SUFFIX = TOKEN_COUNT_PATH.encode()
@@ -100,16 +100,17 @@ class CompletionService:
     grader: Grader | None = None
 
     def __init__(
-        self, router: TextRouter, config: ActiveConfig, metrics: GatewayMetrics, rate_limiter: RateLimiter
+        self, router: TextRouter, config: ActiveConfig, metrics: GatewayMetrics, access: AccessControl
     ) -> None:
-        self._router, self._metrics, self._rate_limiter = router, metrics, rate_limiter
+        self._router, self._metrics, self._rate_limiter = router, metrics, access.rate_limiter
+        self._get_grant, self._count_error, self._refusal = access.get_grant, metrics.request_counters.count_error, b""
         self._admission = Admission(0, 0)
         self.apply_config(config)
         # Those that have yet to produce content, and those whose stream is being forwarded.
         self._calls: dict[_Call, None] = {}
         self._streams: dict[_Call, None] = {}
         self._pacer = LoopPacer(self._streams.__len__, self._has_urgent_work)
-        self._stream_check_time, self._output = 0.0, StreamOutput()
+        self._deadline_check_time, self._output = 0.0, StreamOutput()
         self._loop = asyncio.get_running_loop()
         self._is_interrupting = self._was_late = False
         self._watch_calls()
@@ -120,12 +121,17 @@ class CompletionService:
         self._admission.set_limits(config.settings.max_open_requests, config.settings.max_request_mib << 20)
 
     def start_completion(
-        self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes
+        self, api: Api, fields: HeadFields, digest: str, connection: HttpConnection, head: RequestHead, body: bytes
     ) -> None:
+        """`digest` is that of the caller's credential."""
+        if self._admission.is_shedding:
+            self._count_error(503)
+            return connection.write(self._refusal)
+        grant = self._get_grant(digest, "caller")
         if (cause := self._admission.find_refusal(len(body))) is not None:
-            self._metrics.request_counters.count_error(503)
-            connection.write(encode_overload_reply(cause, int(time.time())))
-            return
+            self._count_error(503)
+            self._refusal = encode_overload_reply(cause, int(time.time()))
+            return connection.write(self._refusal)
         ticket = self._admission.admit_request(len(body))
         connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
 
@@ -261,20 +267,22 @@ class CompletionService:
         now = self._router.clock.get_time()
         self._router.record_stalls()
         self._pacer.start_if_needed()
-        if now >= self._stream_check_time:
-            self._stream_check_time = now + _STREAM_CHECK_SECONDS_PER_STREAM * len(self._streams)
-            for call in self._streams:
+        if now >= self._deadline_check_time:
+            self._deadline_check_time = now + _DEADLINE_CHECK_SECONDS_PER_CALL * (len(self._calls) + len(self._streams))
+            for call in (*self._calls, *self._streams):
                 call.upstream.enforce_deadline(now)
-        failing_names, stalled_calls = self._router.get_failing_endpoints(), []
-        for call in self._calls:
-            call.upstream.enforce_deadline(now)
-            if call.is_waiting and call.attempt.call.needs_hedge(failing_names, call.upstream.timeout_seconds, now):
-                stalled_calls.append(call)
+        if stalled_calls := [call for call in self._calls if call.attempt.call.has_stalled and call.is_waiting]:
+            names = self._router.get_failing_endpoints()
+            stalled_calls = [
+                call
+                for call in stalled_calls
+                if call.attempt.call.needs_hedge(names, call.upstream.timeout_seconds, now)
+            ]
         for call in stalled_calls[:_MAX_NEW_HEDGE_COUNT]:
             call.is_waiting, call.hedge = False, self._loop.create_task(self._hedge_call(call))
 
     def _has_urgent_work(self) -> bool:
-        return self._admission.has_starts() or self._router.decisions.is_active() or self._router.usage.is_flushing()
+        return self._admission.has_starts() or has_active_group()
 
     async def _hedge_call(self, stalled_call: _Call) -> _Call | None:
         call = await self._find_answer(stalled_call.exchange, await self._start_fallback(stalled_call.exchange))
@@ -307,7 +315,7 @@ class CompletionService:
                     stream.write(EVENT_END.join(events) + EVENT_END)
                     events.clear()
                 await stream.connection.drain()
-                await upstream.read_events(stream.continue_body)
+                await upstream.read_events(stream)
             content = EVENT_END.join(events) + EVENT_END
             if upstream.ending is EventKind.ERROR:
                 error_kind = classify_error(find_error_status(data := get_event_data(events[-1])), data)

@@ -69,12 +69,12 @@ class Upstream(ModelEndpoint):
         return self._post_document(TOKEN_COUNT_PATH, request, {**request.document, "model": self.upstream_model}, True)
 
     def _post_document(self, path: str, request: ModelRequest, document: dict[str, Any], may_reuse: bool) -> HttpReply:
-        """A header of the endpoint replaces the caller's."""
+        """A header of the endpoint replaces the caller's. The caller times the reply, by a clock that omits pauses."""
         lines = self._header_lines[request.api.name]
         for line in request.header_lines.splitlines(keepends=True):
             if line.partition(b":")[0].decode() not in self._headers[request.api.name]:
                 lines += line
-        return self._clients[path].post(lines, msgspec.json.encode(document), self.timeout_seconds, may_reuse)
+        return self._clients[path].post(lines, msgspec.json.encode(document), math.inf, may_reuse)
 
 
 def create_upstreams(model: str, settings: UpstreamSettings) -> list[Upstream]:

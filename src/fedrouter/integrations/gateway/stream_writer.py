@@ -5,7 +5,8 @@ import time
 
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import encode_head
-from fedrouter.integrations.gateway.upstream import STREAM_TYPE
+from fedrouter.integrations.gateway.event_stream import STREAM_TYPE, match_event_chunk, match_plain_event
+from fedrouter.integrations.rules.answers import Answer
 
 # `x-accel-buffering` keeps nginx in front of the gateway from holding events back.
 _HEADER_LINES = b"cache-control: no-cache\r\nx-accel-buffering: no\r\n"
@@ -34,15 +35,24 @@ class StreamOutput:
 
 
 class StreamWriter:
-    """The head goes out with the first part, and has the `header_lines` of that time."""
+    """The head goes out with the first part, and has the `header_lines` of that time.
 
-    __slots__ = ("_is_chunked", "_keep_alive_time", "_output", "connection", "has_started", "header_lines")
+    After that part it is a BodyRelay, which forwards the events that are mere increments of `answer`, and then sets
+    `has_relayed`. It leaves everything to the reader while the connection must drain.
+    """
+
+    __slots__ = (
+        "_is_chunked", "_keep_alive_time", "_output", "answer", "connection", "has_relayed", "has_started",
+        "header_lines",
+    )  # fmt: skip
+
+    answer: Answer
 
     def __init__(
         self, connection: HttpConnection, output: StreamOutput, accepts_chunks: bool, start_time: float
     ) -> None:
         self.connection, self._keep_alive_time = connection, start_time + MAX_HEAD_DELAY_SECONDS
-        self._output, self.header_lines, self.has_started = output, b"", False
+        self._output, self.header_lines, self.has_started, self.has_relayed = output, b"", False, False
         # HTTP/1.0, which nginx speaks by default, has no chunks. Its body ends when the connection closes,
         # so only a reset can show that it is incomplete.
         self._is_chunked = accepts_chunks
@@ -53,12 +63,25 @@ class StreamWriter:
             self._keep_alive_time = now + 1
             self.write(_KEEP_ALIVE_EVENT)
 
-    def continue_body(self, content: bytes) -> bool:
-        """`write` for a part that is neither the first nor the last. Return False if the connection must drain."""
-        if not (parts := self._output.parts):
-            self._output.loop.call_soon(self._output.write_parts)
-        parts.append((self.connection, b"%x\r\n%b\r\n" % (len(content), content) if self._is_chunked else content))
-        return not self.connection.is_write_paused
+    def relay_chunk(self, data: bytes) -> bool:
+        """A provider's chunk with one event is also the caller's, so it passes without the HTTP parser or a copy."""
+        if (match := match_event_chunk(data)) is None or not self._is_chunked or self.connection.is_write_paused:
+            return False
+        size_text, event_data = match.groups()
+        if int(size_text, 16) + len(size_text) + 4 != len(data) or not self.answer.read_increment(event_data):
+            return False
+        self._queue_content(data)
+        return True
+
+    def relay_part(self, part: bytes) -> bytes:
+        if self.connection.is_write_paused:
+            return part
+        end = 0
+        while (match := match_plain_event(part, end)) and self.answer.read_increment(match[1]):
+            end = match.end()
+        if end:
+            self._queue_content(b"%x\r\n%b\r\n" % (end, part[:end]) if self._is_chunked else part[:end])
+        return part[end:]
 
     def write(self, content: bytes, is_last: bool = False) -> None:
         """`content` must not be empty."""
@@ -72,3 +95,9 @@ class StreamWriter:
             content = b"%b%b\r\n%b" % (encode_head(200, STREAM_TYPE, int(time.time())), lines, content)
             self.has_started = True
         self.connection.write(content)
+
+    def _queue_content(self, content: bytes) -> None:
+        if not (parts := self._output.parts):
+            self._output.loop.call_soon(self._output.write_parts)
+        parts.append((self.connection, content))
+        self.has_relayed = True

@@ -9,8 +9,9 @@ import msgspec
 from fedrouter.http.client import ConnectError, LocalResourceError, TransferError
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.errors import encode_error
-from fedrouter.integrations.gateway.event_stream import EVENT_END, EventBuffer, get_event_data, match_plain_event
+from fedrouter.integrations.gateway.event_stream import EVENT_END, STREAM_TYPE, EventBuffer, get_event_data
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
+from fedrouter.integrations.gateway.stream_writer import StreamWriter
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API
 from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS
@@ -30,7 +31,7 @@ _MAX_ANNOUNCEMENT_COUNT = 16
 # After the last event, the connection is reused if the reply ends within this time.
 _DISCARD_TIMEOUT_SECONDS = 0.25
 _NO_RETRY_LINE = b"x-should-retry: false\r\n"
-_JSON_TYPE, STREAM_TYPE = b"application/json", b"text/event-stream"
+_JSON_TYPE = b"application/json"
 _FORWARDED_HEADERS = (b"x-request-id", b"request-id", b"retry-after", b"retry-after-ms", b"x-should-retry")
 
 
@@ -60,7 +61,7 @@ class UpstreamCall:
 
     __slots__ = (
         "_buffer", "_choice_count", "_deadline", "_get_time", "_has_content", "_has_expired", "_hides_usage",
-        "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream", "_write_events",
+        "_is_reading", "_may_substitute", "_on_keep_alive", "_reply", "_request", "_upstream", "_writer",
         "answer", "body", "ending", "events", "header_lines", "is_interrupted", "timeout_seconds",
     )  # fmt: skip
 
@@ -73,7 +74,7 @@ class UpstreamCall:
         self.body = self.header_lines = b""
         self.is_interrupted = self._has_content = self._has_expired = self._is_reading = False
         self.ending: EventKind | None = None
-        self._write_events: Callable[[bytes], bool] | None = None
+        self._writer: StreamWriter | None = None
         # The Messages API states a substitution in its usage.
         self._may_substitute = request.api is not MESSAGES_API and bool(list_upstream_fallbacks(request.fields))
         self.answer = Answer(request.api)
@@ -108,24 +109,26 @@ class UpstreamCall:
             body = self._encode_error(502, "upstream_unreachable", str(error))
             raise UpstreamError(str(error), 502, body, b"", retry_after_seconds=_RECONNECT_SECONDS) from None
         except TransferError as error:
-            if error.is_timeout or self._has_expired:
+            if self._has_expired:
                 raise self._create_error(504, "upstream_interrupted", "no content within timeout_seconds") from None
             raise self._create_error(502, "upstream_interrupted", str(error)) from None
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             raise self._create_error(502, "upstream_invalid_reply", "the reply is not JSON") from None
 
-    async def read_events(self, write_events: Callable[[bytes], bool] | None = None) -> None:
+    async def read_events(self, writer: StreamWriter | None = None) -> None:
         """Add the events that arrive next to `events`. Only content moves the deadline. Raise TransferError.
 
-        Until then, `write_events` gets each mere increment at once, for as long as it returns True.
+        Until then, `writer` relays each mere increment at once.
         """
         if self._deadline == math.inf:
             self._deadline = self._get_time() + self.timeout_seconds
-        self._write_events, self._is_reading = write_events if self._buffer.is_empty() else None, True
+        self._writer, self._is_reading = writer, True
+        if writer is not None:
+            writer.answer = self.answer
         try:
-            chunk = await self._reply.read_chunk(self._write_events and self._relay_increments)
+            chunk = await self._reply.read_chunk(writer if self._buffer.is_empty() else None)
         finally:
-            self._write_events, self._is_reading = None, False
+            self._is_reading = False
         events = self._buffer.take_events(chunk) if chunk else self._buffer.take_final_events()
         if not chunk and not events and len(self.answer.finished_choices) >= self._choice_count:
             events = [b"data: " + DONE_DATA]  # Some servers send none, and the clients need none.
@@ -137,6 +140,8 @@ class UpstreamCall:
         return self._reply.has_connected()
 
     def enforce_deadline(self, now: float) -> None:
+        if self._writer is not None and self._writer.has_relayed:
+            self._writer.has_relayed, self._deadline = False, math.inf
         if now > self._deadline:
             self._has_expired = True
             self.close()
@@ -153,18 +158,6 @@ class UpstreamCall:
         if self.ending is EventKind.LAST:
             self._reply.discard_rest(_DISCARD_TIMEOUT_SECONDS)
         self._reply.close()
-
-    def _relay_increments(self, part: bytes) -> bytes:
-        """Return the rest of `part`."""
-        end, size = 0, len(part)
-        while self._write_events and (match := match_plain_event(part, end)) and self.answer.read_increment(match[1]):
-            if (end := match.end()) == size:
-                break
-        if end:
-            self._deadline = math.inf
-            if not self._write_events(part[:end]):  # type: ignore[misc]
-                self._write_events = None
-        return part[end:]
 
     def _add_events(self, events: list[bytes]) -> None:
         """The time that the caller takes to read the content does not count toward the deadline."""

@@ -32,6 +32,7 @@ from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
+from fedrouter.formats.tasks import hash_task
 from fedrouter.formats.usage import create_free_record
 from fedrouter.integrations.gateway.endpoints import Upstream
 from fedrouter.integrations.gateway.settings import GatewayConfig
@@ -276,8 +277,9 @@ class Calibration:
             cached_tokens=usage.cached_tokens, cost_source=usage.cost_source, price_version=usage.price_version,
             price_factor=usage.price_factor, embedding=base64.b64encode(embedding.data).decode(),
             possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
-            text_digest=format_hash(compute_text_digest(query.text)),
+            text_digest=compute_text_digest(query.text),
             excerpt=create_excerpts([query.text], word_filter)[0].decode() if word_filter else None,
+            task=next((task for task in self._status.tasks if hash_task(task) == query.task_hash), None),
         )  # fmt: skip
         day = str(row.timestamp.date())
         if self._is_plan_current() and not await asyncio.to_thread(self._feedback.append_rows, day, [row]):

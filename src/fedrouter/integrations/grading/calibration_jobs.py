@@ -7,9 +7,9 @@ from collections.abc import Collection, Iterable, Sequence
 import msgspec
 import numpy as np
 
-from fedrouter.client.evaluation.blend_sample import BLEND_ROW_COUNT
 from fedrouter.client.evaluation.calibration_planner import BATCH_SIZE, CalibrationPlanner
 from fedrouter.client.logs.queries import LoggedQuery
+from fedrouter.client.logs.row_sample import BLEND_ROW_COUNT
 from fedrouter.embedders.base import Embedder
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import HASH_PREFIX, format_hash

@@ -1,6 +1,7 @@
 """Chat calls that fedrouter makes by itself."""
 
 import asyncio
+import math
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -46,7 +47,7 @@ class ModelCaller:
     async def _call_upstream(self, fields: dict[str, Any]) -> Answer:
         request = ModelRequest(CHAT_API, fields, fields, b"", self.upstream.model, False, RouteOptions())
         call = UpstreamCall(self.upstream, request)
-        timer = asyncio.get_running_loop().call_later(self.upstream.timeout_seconds, call.close)
+        timer = asyncio.get_running_loop().call_later(self.upstream.timeout_seconds, call.enforce_deadline, math.inf)
         try:
             await call.read_start()
             return call.answer

@@ -206,7 +206,7 @@ class Judge:
                 exchange.usage, decision_id=record_id, model=model, outcome="judge", provider=caller.upstream.provider
             )
             fields = compute_usage(answer, tariff, input_tokens, self._last_stated_cost or 0.0)._asdict()
-            return replace(record, time=int(time.time()), **fields)
+            return replace(record, time=int(self._router.usage.get_time()), **fields)
 
         estimate = create_record(Answer(CHAT_API))
         amount = estimate.cost + (tariff.prices.compute_base_cost(0, 0, grades.MAX_GRADE_TOKENS) if tariff else 0.0)

@@ -23,7 +23,9 @@ _TOOLS_BY_ITEM_TYPE: dict[str, Tool] = {
 # The Messages API reports the tokens of these only in `usage.iterations`.
 _OMITTED_ITERATIONS = ("compaction", "advisor_message")
 # Most replies have none of these, and skip the code that reads them.
-_CACHE_WRITE_FIELDS = frozenset(("cache_creation", "cache_creation_input_tokens"))
+_CACHE_FIELDS = frozenset(
+    ("cache_creation", "cache_creation_input_tokens", "prompt_cache_hit_tokens", "cache_read_input_tokens")
+)
 _CACHE_WRITE_DETAILS = frozenset(("cache_write_tokens_details", "cache_creation_token_details", "cache_write_tokens"))
 _BILLING_FIELDS = frozenset(
     ("server_tool_use", "cost", "is_byok", "cost_in_usd_ticks", "iterations", "inference_geo", *TIER_FIELDS)
@@ -119,16 +121,21 @@ class ReportedUsage(msgspec.Struct, eq=False, gc=False):
         )  # fmt: skip
 
     def _read_input(self, fields: dict[str, Any], count: object, details: Any, is_chat: bool) -> None:
-        details = details if isinstance(details, dict) else _NO_DETAILS
-        if not (_CACHE_WRITE_FIELDS.isdisjoint(fields) and _CACHE_WRITE_DETAILS.isdisjoint(details)):
+        cached_tokens = self.audio_input_tokens = 0
+        if details and isinstance(details, dict):
+            cached_tokens = _parse_count(details.get("cached_tokens")) or 0
+            self.audio_input_tokens = _parse_count(details.get("audio_tokens")) or 0
+        else:
+            details = _NO_DETAILS
+        if not (_CACHE_FIELDS.isdisjoint(fields) and _CACHE_WRITE_DETAILS.isdisjoint(details)):
             self.cache_writes = _read_cache_writes(fields, details)
-        cached_tokens = (
-            _parse_count(details.get("cached_tokens"))
-            or _parse_count(fields.get("prompt_cache_hit_tokens"))
-            or _parse_count(fields.get("cache_read_input_tokens"))
-            or 0
-        )
-        self.audio_input_tokens, self._is_inconsistent = _parse_count(details.get("audio_tokens")) or 0, False
+            cached_tokens = (
+                cached_tokens
+                or _parse_count(fields.get("prompt_cache_hit_tokens"))
+                or _parse_count(fields.get("cache_read_input_tokens"))
+                or 0
+            )
+        self._is_inconsistent = False
         if (input_tokens := _parse_count(count)) is None:
             return
         if not (is_chat or details):  # Only in the Messages API does `input_tokens` exclude the cache.

@@ -19,10 +19,11 @@ _MIN_LONE_HEDGE_SECONDS = 300.0
 _LATENCY_DECAY = 0.05
 
 
-class _Latency(msgspec.Struct, gc=False):
+class _Latency(msgspec.Struct):
     peak_seconds: float | None = None
     last_answer_time: float = 0.0
     unanswered_count: int = 0
+    pending_calls: "set[PendingCall]" = msgspec.field(default_factory=set)
 
 
 class PendingCall(msgspec.Struct, eq=False):
@@ -48,13 +49,12 @@ class StallDetector:
 
     def __init__(self) -> None:
         self._latencies: dict[tuple[str, bool], _Latency] = {}
-        self._pending_calls: set[PendingCall] = set()
 
     def start_call(self, endpoint_name: str, is_stream: bool, now: float) -> PendingCall:
         if (latency := self._latencies.get((endpoint_name, is_stream))) is None:
             latency = self._latencies[endpoint_name, is_stream] = _Latency()
         latency.unanswered_count += 1
-        self._pending_calls.add(call := PendingCall(endpoint_name, now, latency, _get_limit(latency)))
+        latency.pending_calls.add(call := PendingCall(endpoint_name, now, latency, _get_limit(latency)))
         return call
 
     def exempt_call(self, call: PendingCall) -> None:
@@ -73,11 +73,17 @@ class StallDetector:
         latency.last_answer_time, latency.unanswered_count = now, 0
 
     def discard_call(self, call: PendingCall) -> None:
-        self._pending_calls.discard(call)
+        call.latency.pending_calls.discard(call)
 
     def take_stalled_calls(self, now: float) -> list[PendingCall]:
         """Return each call once."""
-        calls = [call for call in list(self._pending_calls) if call.is_overdue(now)]
+        calls = [
+            call
+            for latency in list(self._latencies.values())
+            if now - latency.last_answer_time > _MIN_BUSY_STALL_SECONDS
+            for call in list(latency.pending_calls)
+            if call.is_overdue(now)
+        ]
         for call in calls:
             self.discard_call(call)
             call.has_stalled = True

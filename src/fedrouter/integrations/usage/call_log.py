@@ -11,7 +11,7 @@ import fcntl
 import itertools
 import os
 import threading
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Iterator, Sequence
 from io import FileIO
 from pathlib import Path
 
@@ -21,6 +21,7 @@ from fedrouter.errors import RetryLaterError
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.usage import Turn, UsageRecord
 from fedrouter.integrations.shared_memory import find_volatile_path
+from fedrouter.integrations.shared_step import has_filling_group
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.storage.log_files import flush_file, write_content
 from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
@@ -110,8 +111,6 @@ class CallLog:
         self._volatile_mutex = threading.Lock()
         self._buffer: list[_Item] = []
         self._buffer_mutex, self._is_scheduled = threading.Lock(), False
-        # While this returns True, somebody is about to submit the entries, together with later ones.
-        self.is_flush_pending: Callable[[], bool] = lambda: False
         self._queue = collections.deque[list[_Item]]()  # What `_log` has yet to write.
         self._log = RecordLog[list[_Item]](
             "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
@@ -164,7 +163,7 @@ class CallLog:
 
     def _submit_unawaited_entries(self) -> None:
         self._is_scheduled = False
-        if self._buffer and not self.is_flush_pending():
+        if self._buffer and not has_filling_group():  # Its step submits them with later ones.
             self.submit_entries()
 
     def _write_group(self, items: list[list[_Item]]) -> None:

@@ -51,6 +51,14 @@ def create_tariff(settings: ModelSettings, spec: ModelSpec, table_version: int |
     return Tariff(prices, table_version, create_prices(input_price, cached_price, output_price))
 
 
+def estimate_usage(tariff: Tariff | None, input_tokens: int, min_cost: float, has_web_search: bool) -> Usage:
+    """Return the usage of a call of whose answer nothing is known."""
+    if tariff is not None:
+        tokens = TokenUsage(input_tokens, 0, 0, tool_counts=(("web_search", 1),) if has_web_search else ())
+        min_cost = max(min_cost, compute_call_cost(tokens, tariff.prices).amount)
+    return Usage(input_tokens, 0, 0, min_cost, True, "estimate")
+
+
 def compute_usage(
     answer: Answer, tariff: Tariff | None, expected_input_tokens: int, expected_cost: float,
     tariffs_by_provider_name: Mapping[str, Tariff] = {},

@@ -21,6 +21,7 @@ from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import FIRM_SCOPE, Caller, Turn, UsageRecord, get_month
 from fedrouter.integrations.usage.budget import BudgetState, update_budget_state
 from fedrouter.integrations.usage.call_log import open_logs
+from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.leases import Reservation, Verdict
 from fedrouter.integrations.usage.migration import migrate_records, migrate_spend
 from fedrouter.integrations.usage.shipping import ship_log
@@ -58,6 +59,8 @@ class UsageRecorder:
     def __init__(self, store: FirmStore, data_directory: Path, node_name: str = "") -> None:
         self._store, self._data_directory, self._node_name = store, data_directory, node_name
         self._erasure_log = open_erasure_log(data_directory)
+        self._clock = UsageClock(store, data_directory)
+        self.get_time = self._clock.get_time
         self._firm_budget: float | None = None
         self._firm_limits: Mapping[str, float] = {}
         self._other_limits: Mapping[str, float] = {}
@@ -103,7 +106,7 @@ class UsageRecorder:
             return None
         writer, start_time = self.start_syncing(), time.monotonic()
         with writer.mutex:
-            reservation = writer.leases.create_reservation(get_month(time.time()), caller.list_scopes(), amount)
+            reservation = writer.leases.create_reservation(get_month(self.get_time()), caller.list_scopes(), amount)
             reservation.likely_amount = likely_amount
             verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
         attempt_index = 0
@@ -149,7 +152,7 @@ class UsageRecorder:
     ) -> None:
         """End a call without an answer, unless it has already ended. `reported` replaces its estimate."""
         if (entry := self.start_syncing().open_entries.get(decision_id)) is not None and entry.record is not None:
-            record = replace(reported or entry.record, time=int(time.time()))
+            record = replace(reported or entry.record, time=int(self.get_time()))
             self.append_record(record.mark_unanswered() if may_be_billed else record.mark_unbilled(is_sent))
 
     def append_record(self, record: UsageRecord) -> None:
@@ -186,9 +189,6 @@ class UsageRecorder:
         """Wait until a shared store has all entries so far, or else the local log. No failure of either raises."""
         await self.start_syncing().flushes.add_item(None)
 
-    def is_flushing(self) -> bool:
-        return self.start_syncing().flushes.is_active()
-
     def close(self) -> None:
         """A later call starts another writer."""
         if self._process_id == _process_id:
@@ -209,7 +209,7 @@ class UsageRecorder:
     def _start_writer(self) -> Writer:
         with self._start_mutex:
             if self._active_writer is None:
-                writer = Writer(self._store, self._data_directory, self._node_name)
+                writer = Writer(self._store, self._data_directory, self._node_name, self.get_time)
                 writer.leases.set_limits({**self._other_limits, **self._firm_limits})
                 self._reservations: dict[str, Reservation] = {}
                 # The cost of this process's records, and that at which the firm's budget is spent in a given month.
@@ -245,6 +245,7 @@ class UsageRecorder:
         while True:
             try:
                 self._check_spent_point()
+                self._clock.read_other_clocks()
                 self._recover_logs(writer)
                 writer.commit_now()
                 self._update_weight()
@@ -288,14 +289,14 @@ class UsageRecorder:
 
     def _check_spent_point(self) -> None:
         """Without the store, the weight only follows whether this process has spent what remained."""
-        if self._spent_point[0] == get_month(time.time()) and self._recorded_cost >= self._spent_point[1]:
+        if self._spent_point[0] == get_month(self.get_time()) and self._recorded_cost >= self._spent_point[1]:
             self.budget_cost_weight = MAX_COST_WEIGHT
         elif self.budget_cost_weight == MAX_COST_WEIGHT:
             self.budget_cost_weight = 0.0
 
     def _update_weight(self) -> None:
         """Advance the controller, whose state all processes share."""
-        budget, now, recorded_cost, state = self._firm_budget, time.time(), self._recorded_cost, BudgetState()
+        budget, now, recorded_cost, state = self._firm_budget, self.get_time(), self._recorded_cost, BudgetState()
         if budget is None:
             self.budget_cost_weight, self._spent_point = 0.0, ("", math.inf)
             return

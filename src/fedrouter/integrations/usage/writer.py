@@ -39,9 +39,10 @@ class Writer:
     One thread runs the transactions, so all requests that wait at one time share a commit.
     """
 
-    def __init__(self, store: FirmStore, data_directory: Path, node_name: str) -> None:
+    def __init__(self, store: FirmStore, data_directory: Path, node_name: str, get_time: Callable[[], float]) -> None:
         self._store, self._data_directory, self._node_name = store, data_directory, node_name
         self.writer_id, self.mutex, self.leases = uuid.uuid4().hex, threading.Lock(), Leases()
+        self._get_time = get_time
         self.open_entries: dict[str, LogEntry] = {}
         # Leases need the spend of earlier releases and of dead writers in the store.
         self.may_lease = self.is_offline = False
@@ -62,8 +63,7 @@ class Writer:
         )
         self.start_logging, self.wait_until_logged = self._log.submit_entries, self._log.wait_until_written
         self.abandon_files = self._log.abandon_files
-        self.flushes = SharedStep[None](self._flush_entries)
-        self._log.is_flush_pending = self.flushes.is_filling
+        self.flushes = SharedStep[None](self._flush_entries, rank=1)
 
     def append_record(self, record: UsageRecord, is_open: bool = False) -> None:
         self._sequence += 1
@@ -206,7 +206,7 @@ class Writer:
 
         def list_due_keys(signals: Collection[leases.Signal]) -> list[leases.AccountKey]:
             with self.mutex:
-                return self.leases.list_due_keys(get_month(time.time()), time.monotonic(), signals)
+                return self.leases.list_due_keys(get_month(self._get_time()), time.monotonic(), signals)
 
         def decide_leases(states: Mapping[leases.AccountKey, leases.ScopeState], count: int) -> list[leases.LeaseRow]:
             nonlocal renewal

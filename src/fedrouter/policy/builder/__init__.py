@@ -1,9 +1,10 @@
 """The coordinator's merge: from one round's summaries to a table.
 
-`evidence` stacks the summaries, and `regions` clusters their centroids. `model` fits quality and cost to convergence,
-while `screening` excludes the sources that contradict the others. `bound` computes the margins, and `assembly` the
-table's arrays. `incremental` adds what depends on the previous table: changed models and exploration. `tasks` and
-`atoms` add the terms that apply to single queries but not to their means.
+`evidence` stacks the summaries, `private_directions` removes from their centroids what only one or two firms have, and
+`regions` clusters them. `model` fits quality and cost to convergence, while `screening` excludes the sources that
+contradict the others. `bound` computes the margins, and `assembly` the table's arrays. `incremental` adds what depends
+on the previous table: changed models and exploration. `tasks` and `atoms` add the terms that apply to single queries
+but not to their means.
 """
 
 from collections.abc import Iterable, Mapping
@@ -31,6 +32,7 @@ from fedrouter.policy.builder.incremental import IncrementalUpdate
 from fedrouter.policy.builder.incremental.periods import list_common_periods
 from fedrouter.policy.builder.model.design import create_design
 from fedrouter.policy.builder.model.regression import CostRegression, QualityRegression, fit_regressions
+from fedrouter.policy.builder.private_directions import remove_private_directions
 from fedrouter.policy.builder.regions import coarsen_evidence, fit_regions
 from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import Fault
@@ -97,9 +99,10 @@ def build_table_data(
     thread_count = min(count_usable_cores(), _MAX_THREAD_COUNT)
     with threadpool_limits(1), ThreadPoolExecutor(thread_count) as executor:
         evidence = stack_summaries(summaries, pool, sample_weights or {}, executor, task_list)
+        evidence = remove_private_directions(evidence, executor)
         if previous and previous.header.embedding_space != evidence.embedding_space:
             previous = None
-        dampings = previous.arrays.slope_dampings if previous else np.zeros(0)
+        damping = previous.arrays.slope_dampings.max(initial=0) if previous else 0.0
         previous = previous and TableData(previous.header, previous.arrays.remove_query_terms())
         header = TableHeader(
             version=version,
@@ -113,21 +116,20 @@ def build_table_data(
         )
         if previous is None and len(list_common_periods(evidence)):
             # Changes show against a table's predictions. A first fit supplies them, as after the removal of a firm.
-            previous = _fit_table(evidence, None, header, settings, executor).data
-        result = _fit_table(evidence, previous, header, settings, executor)
+            previous = _fit_table(evidence, None, header, settings, executor)[0].data
+        result, restated_evidence = _fit_table(evidence, previous, header, settings, executor)
         table = add_task_arrays(result.data, evidence, result.flagged_firms, settings)
-        table = add_atom_arrays(table, evidence, result.flagged_firms, dampings.max(initial=0), settings, executor)
+        table = add_atom_arrays(table, restated_evidence, result.flagged_firms, damping, settings, executor)
     return BuildResult(round_table(table), result.flagged_firms)
 
 
 def _fit_table(
     evidence: Evidence, previous: TableData | None, header: TableHeader, settings: PolicySettings, executor: Executor
-) -> BuildResult:
+) -> tuple[BuildResult, Evidence]:
+    """Also return the evidence at the models' present levels."""
     pool, fit_first = header.models, partial(_fit_table, evidence, None, header, settings, executor)
-    update = IncrementalUpdate(evidence, previous, pool, header.version, lambda: fit_first().data, executor)
-    evidence = update.evidence
-    regions = fit_regions(evidence, settings, executor)
-    evidence, regions = coarsen_evidence(evidence, regions, settings)
+    update = IncrementalUpdate(evidence, previous, pool, header.version, lambda: fit_first()[0].data, executor)
+    evidence, regions = coarsen_evidence(update.evidence, fit_regions(update.evidence, settings, executor), settings)
     design = create_design(evidence, regions, pool, settings, executor)
     is_inverted = find_inverted_firms(design)
     input_costs = separate_input_costs(design, pool, update.changes, evidence)
@@ -145,4 +147,5 @@ def _fit_table(
     faults = [Fault(firm, 0, INVERSION) for firm in np.flatnonzero(is_inverted)]
     faults += [*list_source_faults(screening, quality, cost, input_costs.token_costs, may_be_free), *update.faults]
     fitted = TableData(header, remove_cache_savings(complete_input_costs(arrays, pool), pool))
-    return BuildResult(update.complete_table(fitted, regions.metric), describe_faults(faults, evidence.firm_ids, pool))
+    flagged_firms = describe_faults(faults, evidence.firm_ids, pool)
+    return BuildResult(update.complete_table(fitted, regions.metric), flagged_firms), update.evidence

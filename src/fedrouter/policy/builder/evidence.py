@@ -50,7 +50,7 @@ class Evidence:
     cell_counts: NDArray[np.float64]  # [C]
     cell_quality: NDArray[np.float64]  # [C]; means
     cell_costs: NDArray[np.float64]  # [C]; mean USD, or 0 if unknown. With `has_token_costs`, of the answer alone.
-    cell_input_tokens: NDArray[np.float64]  # [C]; means, or NaN without token counts or a list price
+    cell_input_tokens: NDArray[np.float64]  # [C]; means, or NaN without token counts
     cell_cached_tokens: NDArray[np.float64]  # [C]; means, or 0 if unknown
     # The score of the cell's evaluations minus that of today's model at the centroid, as far as it is known.
     cell_quality_offsets: NDArray[np.float64]  # [C]; logits

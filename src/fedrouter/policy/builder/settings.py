@@ -67,8 +67,8 @@ class PolicySettings:
     # The rank at which the table stores the slopes and the linear term together.
     max_table_feature_count: int = 32
 
-    # The number of directions, among the atoms of matching pursuit, along which their scores vary.
-    atom_rank: int = 48
+    # The atoms of matching pursuit that occur in the same firms form a group, and share their scores.
+    max_atom_group_count: int = 64
 
     # Regression. It ends when an iteration changes the scores by less than `tolerance` standard deviations.
     tolerance: float = 0.05

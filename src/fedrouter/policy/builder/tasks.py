@@ -12,24 +12,19 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.period_sums import TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
-from fedrouter.numerics.clustering import center_clusters, create_membership_matrix
-from fedrouter.policy.builder.bound import compute_excess_shares, compute_pair_limit
+from fedrouter.numerics.clustering import center_clusters
+from fedrouter.policy.builder.bound import compute_pair_limit
 from fedrouter.policy.builder.evidence import Evidence
-from fedrouter.policy.builder.model.shrinkage import Floats, TreeSolver
-from fedrouter.policy.builder.model.similarity import ModelCovariance, Similarity
-from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT
+from fedrouter.policy.builder.model.residual_regression import CellKeys, ResidualRegression, linearize_quality
+from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.model.similarity import Similarity
 from fedrouter.policy.builder.settings import PolicySettings, compute_critical_score
 from fedrouter.policy.builder.slope_arrays import MIN_FEATURE_EFFECT, quantize_features
 from fedrouter.policy.table.reference import compute_center_estimates
 
-_MAX_FEATURE_COUNT, _ITERATION_COUNT = 16, 30
+_MAX_FEATURE_COUNT = 16
 # The ridge penalty of the tags' prediction, in evaluations. It shrinks about as much as the prior of the linear term.
 _PREDICTION_PENALTY = 300.0
-# Of one source's own effect of a task. Its inverse caps the source's weight.
-_SOURCE_VARIANCE = 0.1**2
-# Fewer firms could never agree significantly.
-_MIN_PART_COUNT = 8
-_MIN_DERIVATIVE, _MAX_RESIDUAL = 0.05, 3.5
 _CHUNK_ROW_COUNT, _MAX_CELL_COUNT = 16384, 1 << 20
 
 
@@ -53,15 +48,13 @@ def add_task_arrays(
     surprises = (np.eye(task_count, dtype=np.float32)[tasks] - shares) * purities[:, None].astype(np.float32)
 
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
-    limit, part_count = (
-        compute_pair_limit(len(evidence.firm_ids), settings),
-        -(-_MIN_PART_COUNT // len(evidence.firm_ids)),
-    )
+    limit = compute_pair_limit(len(evidence.firm_ids), settings)
+    keys = CellKeys(firms[centroids], cells["centroid"], cells["model"], tasks, has_flag(cells, SumFlag.ROUTED))
     for metric, (residuals, precisions) in enumerate(_compute_residuals(table, evidence, cells, points, centroids)):
         # A cell's offset includes what an earlier table has attributed to its tag.
         residuals += purities * cells[TASK_OFFSET_FIELDS[metric]] / cells["count"]
-        regression = _TaskRegression(
-            cells, firms[centroids], surprises, residuals, precisions, effects.shape[2], part_count
+        regression = ResidualRegression(
+            keys, surprises, residuals, precisions, effects.shape[2], len(evidence.firm_ids)
         )
         if regression.agreement_score > compute_critical_score():
             effects[:, metric] = regression.fit_effects(similarity, mean_shares, limit)
@@ -108,8 +101,8 @@ def _compute_residuals(
     quality, whole_costs, margins, output_costs = predictions
     counts = counts * (margins < NO_EVIDENCE_MARGIN)
     odds = quality / np.maximum(1 - quality, 1e-3) * np.exp(np.nan_to_num(cells["quality_offset"] / cells["count"]))
-    derivatives = np.maximum(odds / (1 + odds) ** 2, _MIN_DERIVATIVE)
-    quality_residuals = (cells["quality"] / cells["count"] - odds / (1 + odds)) / derivatives
+    quality = odds / (1 + odds)
+    quality_residuals = linearize_quality(cells["quality"] / cells["count"] - quality, quality, counts)
     # The unit cancels within a source, so output tokens stand for the answer's cost.
     has_tokens, has_net_cost = evidence.has_token_costs[models], ~np.isnan(cells["net_cost"])
     costs = np.select([has_tokens, has_net_cost], [cells["output_tokens"], cells["net_cost"]], cells["cost"])
@@ -117,57 +110,4 @@ def _compute_residuals(
     is_paid = (costs > 0) & (expected_costs > 0)
     log_ratios = np.log(np.where(is_paid, costs, 1) / np.where(is_paid, expected_costs, 1))
     cost_residuals = log_ratios - np.nan_to_num(cells["cost_offset"] / cells["count"])
-    return [(quality_residuals, counts * derivatives), (cost_residuals, 1.0 * counts * is_paid)]
-
-
-class _TaskRegression:
-    """The normal equations of one metric's effects [T, M]. A source's routed and other cells each have an intercept.
-
-    `agreement_score` is the standard score of the products of different firms' gradients. Noise gives a mean of 0.
-    Each firm counts as `part_count` firms there, by a split of its centroids.
-    """
-
-    def __init__(
-        self, cells: NDArray[Any], firms: NDArray[np.intp], surprises: Floats, residuals: Floats, precisions: Floats,
-        model_count: int, part_count: int,
-    ) -> None:  # fmt: skip
-        task_count = surprises.shape[1]
-        # With all sources, and without each model's most influential ones.
-        self._grams = np.zeros((2, model_count, task_count, task_count))
-        self._moments, agreement, variance = np.zeros(self._grams.shape[:3]), 0.0, 1e-30
-        for model in np.unique(cells["model"][precisions > 0]):
-            rows = np.flatnonzero((cells["model"] == model) & (precisions > 0))
-            sources, weights = np.unique(firms[rows], return_inverse=True)[1], precisions[rows]
-            groups = 2 * sources + has_flag(cells[rows], SumFlag.ROUTED)
-            values = center_clusters(np.column_stack([residuals[rows], surprises[rows]]), groups, weights)
-            responses, covariates = np.clip(values[:, 0], -_MAX_RESIDUAL, _MAX_RESIDUAL), values[:, 1:]
-            weights = weights * max(len(rows) - len(np.unique(groups)), 1) / (weights @ responses**2 + 1e-3)
-            keys = sources * (task_count + 1) + cells["task"][rows]
-            weights /= 1 + _SOURCE_VARIANCE * np.bincount(keys, weights * (covariates**2).sum(axis=1))[keys]
-            parts = sources * part_count + cells["centroid"][rows] % part_count
-            gradients = (
-                create_membership_matrix(parts, (sources.max() + 1) * part_count, weights * responses) @ covariates
-            )
-            squares = (gradients**2).sum(axis=1)
-            agreement += (gradients.sum(axis=0) ** 2).sum() - squares.sum()
-            variance += 2 * max(((gradients.T @ gradients) ** 2).sum() - squares @ squares, 1e-6 * squares @ squares)
-            influences = (gradients.reshape(-1, part_count, task_count).sum(axis=1) ** 2).sum(axis=1)
-            is_trusted = ~np.isin(sources, np.argsort(-influences, kind="stable")[:MAX_FAULTY_FIRM_COUNT])
-            for index, weighted in enumerate((covariates.T * weights, covariates.T * (weights * is_trusted))):
-                self._grams[index, model], self._moments[index, model] = weighted @ covariates, weighted @ responses
-        self.agreement_score = agreement / np.sqrt(variance)
-
-    def fit_effects(self, similarity: Similarity, task_shares: Floats, limit: float) -> Floats:
-        """Return the posterior means, less what two sources add to a model beyond a root mean square of `limit`."""
-        covariance, effects = ModelCovariance(similarity, 0.03, 0.03, 20.0), np.zeros_like(self._moments.mT)
-        for _ in range(_ITERATION_COUNT):
-            for index in (1, 0):
-                # The tasks are nearly uncorrelated, so damped Jacobi steps converge.
-                precisions = np.einsum("mtt->tm", self._grams[index])
-                sums = self._moments[index].T - np.einsum("mst,tm->sm", self._grams[index], effects[index])
-                solver = TreeSolver([], [covariance.matrix], precisions, similarity)
-                posterior = solver.compute_posterior(sums + precisions * effects[index])
-                effects[index] += 0.7 * (posterior.means - effects[index])
-            covariance.update(posterior.deviations[0])
-        gains = effects[0] - effects[1]
-        return np.asarray(effects[0] - gains * compute_excess_shares(task_shares @ gains**2, limit))
+    return [quality_residuals, (cost_residuals, 1.0 * counts * is_paid)]

@@ -38,7 +38,8 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
     if is_known.any():
         equivalent_length = float(np.median(totals[-1, is_known] / token_costs[is_known]))
     else:
-        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) / _DEFAULT_INPUT_SHARE
+        # The answer is taken to cost as much as a prompt of the default length.
+        equivalent_length = (lengths[-1] or _DEFAULT_INPUT_TOKENS) + _DEFAULT_INPUT_TOKENS
     token_costs = np.where(np.isnan(token_costs), totals[-1] / equivalent_length, token_costs)
     if not lengths.any():
         is_priced = (token_costs > 0) & (totals[-1] > 0)
@@ -73,16 +74,6 @@ def remove_cache_savings(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
 def get_cache_savings(models: Sequence[ModelSpec]) -> NDArray[np.float32]:
     """Return the share [M] of the input price that a cached token saves."""
     return np.array([1 - get_cached_price_share(model) for model in models], np.float32)
-
-
-def renew_assumed_split(table: TableData) -> TableData:
-    """Derive assumed prompt lengths from the typical costs again, after some of those costs were scaled."""
-    arrays = table.arrays
-    if not arrays.has_assumed_split.any() or arrays.has_measured_lengths():
-        return table
-    zeros = {name: np.zeros_like(getattr(arrays, name)) for name in ("input_token_costs", "typical_input_tokens")}
-    arrays = replace(arrays, costs=arrays.compute_typical_costs(), **zeros)
-    return TableData(table.header, complete_input_costs(arrays, table.header.models))
 
 
 def _get_outdated_price_ratio(model: ModelSpec) -> float | None:

@@ -24,9 +24,20 @@ from fedrouter.policy.table.kernels import (
     UNKNOWN_CACHED_TOKENS,
 )
 from fedrouter.router.audit.records import get_record_dtype, get_text_digests, load_record_check
-from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, has_header, read_header
+from fedrouter.router.audit.segments import (
+    HEADER_SIZE,
+    PREALLOCATION_SIZE,
+    Segment,
+    SegmentHeader,
+    SegmentState,
+    has_header,
+    has_writer,
+    read_header,
+)
 from fedrouter.router.audit.source import SegmentSource, open_source
 from fedrouter.router.context import CONTEXT_DTYPE
+
+_SCAN_SIZE = 64 << 10
 
 
 class AuditRecord(NamedTuple):
@@ -43,6 +54,25 @@ class AuditRecord(NamedTuple):
 
 def get_record_size(header: SegmentHeader) -> int:
     return get_record_dtype(header.dimension, header.model_count, header.format_version).itemsize
+
+
+def count_records(file: FileIO, header: SegmentHeader) -> int:
+    """Return the number of whole records, without preallocated zeros and a record that the writer is still copying."""
+    # In this order, a segment that has lost its writer has all its records.
+    is_growing = header.end_sequence == header.first_sequence and has_writer(file)
+    end = size = os.fstat(file.fileno()).st_size - HEADER_SIZE
+    record_size = get_record_size(header)
+    if header.state != SegmentState.OPEN or size < PREALLOCATION_SIZE:
+        return size // record_size
+    while end > 0:
+        start = max(end - _SCAN_SIZE, 0)
+        if (content := os.pread(file.fileno(), end - start, HEADER_SIZE + start)) != bytes(len(content)):
+            end = start + len(content.rstrip(b"\0"))
+            break
+        end = start
+    count = min(-(-end // record_size), size // record_size)
+    # A write proceeds in ascending order, so every record before the last is complete.
+    return count - 1 if is_growing and count and not read_records(file, header, count - 1, 1)[1].any() else count
 
 
 def read_records(file: FileIO, header: SegmentHeader, first_index: int, max_count: int) -> tuple[Array, Array]:

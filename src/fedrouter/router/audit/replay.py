@@ -1,7 +1,6 @@
 """`audit replay`: recomputes every recorded decision from the signed tables, and finds the gaps of the log."""
 
 import itertools
-import os
 from collections.abc import Callable, Iterable
 from io import FileIO
 from pathlib import Path
@@ -16,16 +15,15 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table import kernels
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.reader import (
+    count_records,
     find_erased_records,
     find_unwritten_records,
     get_decisions,
     get_parameters,
     get_queries,
-    get_record_size,
     read_records,
 )
 from fedrouter.router.audit.segments import (
-    HEADER_SIZE,
     Segment,
     SegmentHeader,
     SegmentState,
@@ -130,18 +128,20 @@ def _replay_segment(
     file: FileIO, segment: Segment, header: SegmentHeader, load_table: TableSource, report: ReplayReport
 ) -> int:
     """Return the record count."""
+    total_count = count_records(file, header)
     try:
         table = load_table(*header.get_table_key())
     except ErasedBlendError:
-        record_count = (os.fstat(file.fileno()).st_size - HEADER_SIZE) // get_record_size(header)
-        report.gaps.append(Gap(segment.stream_id, segment.first_sequence, record_count, "erased"))
-        return record_count
+        report.gaps.append(Gap(segment.stream_id, segment.first_sequence, total_count, "erased"))
+        return total_count
     expected = table.embedding_space.dimension, segment.first_sequence, header.model_count and len(table.models)
     if (header.dimension, header.first_sequence, header.model_count) != expected:
         raise FedRouterError(f"the header of audit segment {file.name} contradicts its name or its table")
     record_count = 0
     while True:
-        records, is_intact = read_records(file, header, record_count, _CHUNK_RECORD_COUNT)
+        records, is_intact = read_records(
+            file, header, record_count, min(_CHUNK_RECORD_COUNT, total_count - record_count)
+        )
         if not len(records):
             return record_count
         recorded = get_decisions(records)

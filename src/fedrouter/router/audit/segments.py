@@ -3,6 +3,7 @@
 Each process writes one *stream*, whose decisions have consecutive sequence numbers. A stream is split into
 *segments*, each for one table. A segment is a header followed by fixed-size records, so a decision ID
 (`<stream_id>-<sequence>`) locates its record without an index. The writer holds a lock on its open segment.
+`reader.count_records` finds the end of the records.
 """
 
 import contextlib
@@ -22,6 +23,7 @@ from fedrouter.errors import InvalidAuditLogError
 from fedrouter.formats.federation import MAX_DIMENSION, MAX_MODEL_COUNT
 from fedrouter.formats.files import sync_directory
 from fedrouter.router.state.locks import open_private_file, try_lock_file
+from fedrouter.router.state.retention_clock import delete_clock_offset, record_clock_offset
 from fedrouter.router.storage.log_files import append_content, delete_expired_file
 
 # Version 2 adds each request's context to its record.
@@ -35,6 +37,8 @@ _NAME_PATTERN = re.compile(r"([0-9a-f]{20})-([0-9]{1,20})-([0-9]{1,20})\.audit")
 _ROTATED_STREAMS_FILE_NAME = "rotated-streams.1"
 
 HEADER_SIZE = _HEADER.size
+# An open segment with this many bytes of records may end in up to as many zeros, which its writer overwrites.
+PREALLOCATION_SIZE = 1 << 20
 
 # The table's version, the blend's digest and the audit format version.
 TableKey = tuple[int, str, int]
@@ -154,6 +158,7 @@ def delete_old_segments(
     for time_ns, segment in enumerate(segments, now_ns - len(segments)):
         if statuses[segment].st_mtime_ns > now_ns:
             with contextlib.suppress(OSError):
+                record_clock_offset(data_directory, segment.get_name())
                 os.utime(segment.get_path(data_directory), ns=(time_ns, time_ns))
     last_segments = {segment.stream_id: segment for segment in statuses}
     for segment in segments:
@@ -164,6 +169,7 @@ def delete_old_segments(
             segment.get_path(data_directory), partial(_record_deletion, data_directory, segment, is_last)
         ):
             total_size -= statuses.pop(segment).st_size
+            delete_clock_offset(data_directory, segment.get_name())
     return [segment for segment in segments if segment in statuses]
 
 

@@ -19,15 +19,18 @@ from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.label_sets import LABEL_SETS_FILE_NAME, format_label_set
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
-from fedrouter.router.audit.segments import HEADER_SIZE, Segment, SegmentHeader, SegmentState
+from fedrouter.router.audit.segments import HEADER_SIZE, PREALLOCATION_SIZE, Segment, SegmentHeader, SegmentState
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import upload_closed_stream
 from fedrouter.router.state.locks import hold_lock, open_private_file
+from fedrouter.router.state.retention_clock import record_clock_offset
 from fedrouter.router.storage.log_files import append_content, flush_file
 from fedrouter.router.storage.record_log import RecordLog
 
 _SEGMENTS_PER_LOG = 64
 _MAX_SEGMENT_SIZE = 256 << 20
+# For a larger group, writing each byte twice would cost more than the journal's commit. See journal/routing-profile.md.
+_MAX_PREALLOCATED_GROUP_SIZE = 64 << 10
 _RETRY_SECONDS = 0.25
 _DELETION_CHECK_INTERVAL_SECONDS = 0.1
 
@@ -65,7 +68,9 @@ class AuditWriter:
         self._header: SegmentHeader | None = None
         self._table: RoutingTable | None = None
         self._size = self._written_sequence = 0  # Of the open segment's records, and the end of those.
+        self._zero_size = 0  # Of the durable zeros after those records.
         self._retry_time = self._deletion_check_time = 0.0
+        self._clock_check_key: tuple[int, int] | None = None
         self._pending_label_sets, self._unwritten_label_sets = bytearray(), bytearray()
         self._written_label_sets: set[bytes] = set()
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
@@ -140,13 +145,26 @@ class AuditWriter:
     def _write_parts(self, parts: list[Array], end_sequence: int) -> None:
         """Empty `parts` with one system call, because this thread waits for the interpreter lock after each."""
         if parts:
-            assert self._file is not None
+            assert self._file is not None and self._header is not None
             if self._unwritten_label_sets:
                 self._write_label_sets()
+            self._record_clock_offset(self._header.first_sequence, self._header.table_version)
             content = (np.concatenate(parts) if len(parts) > 1 else parts[0]).data.cast("B")
-            append_content(self._file, HEADER_SIZE + self._size, content)
+            offset = HEADER_SIZE + self._size
+            if self._size >= PREALLOCATION_SIZE and self._zero_size < len(content) <= _MAX_PREALLOCATED_GROUP_SIZE:
+                append_content(self._file, offset + self._zero_size, bytes(PREALLOCATION_SIZE - self._zero_size))
+                self._zero_size = PREALLOCATION_SIZE
+            append_content(self._file, offset, content, len(content) <= self._zero_size)
+            self._zero_size = max(self._zero_size - len(content), 0)
             self._size, self._written_sequence = self._size + len(content), end_sequence
             parts.clear()
+
+    def _record_clock_offset(self, first_sequence: int, table_version: int) -> None:
+        """Call this before a write. It reads the coordinator's time again only in another second of the wall clock."""
+        if (key := (first_sequence, int(time.time()))) != self._clock_check_key:
+            self._clock_check_key, segment = key, Segment(self.stream_id, first_sequence, table_version)
+            with contextlib.suppress(OSError):
+                record_clock_offset(self._settings.data_directory, segment.get_name())
 
     def _note_labels(self, client: str | None, matter: str | None) -> None:
         """Call this, through `note_labels`, before a record with these labels is appended."""
@@ -183,12 +201,13 @@ class AuditWriter:
             raise
         self._update_header(SegmentState.ROTATED, sequence)
         self.abandon_segment()
-        self._file, self._header, self._table, self._size = file, header, table, 0
+        self._file, self._header, self._table, self._size, self._zero_size = file, header, table, 0, 0
 
     def _get_path(self, sequence: int, table_version: int) -> str:
         return f"{self._directory}/{Segment(self.stream_id, sequence, table_version).get_name()}"
 
     def _create_file(self, sequence: int, table_version: int) -> FileIO:
+        self._record_clock_offset(sequence, table_version)
         try:
             return open_private_file(self._get_path(sequence, table_version))
         except FileNotFoundError:
@@ -199,6 +218,11 @@ class AuditWriter:
         """Overwrite the header in place, which needs no free space. If that fails, the segment reads as crashed."""
         if self._file is not None and self._header is not None:
             header = self._header._replace(state=state, end_sequence=end_sequence)
+            self._record_clock_offset(self._header.first_sequence, self._header.table_version)
             with contextlib.suppress(OSError):
+                if self._zero_size:  # Only an open segment may end in zeros, also after a power loss.
+                    self._file.truncate(HEADER_SIZE + self._size)
+                    flush_file(self._file)
+                    self._zero_size = 0
                 os.pwrite(self._file.fileno(), header.to_bytes(), 0)
                 flush_file(self._file)

@@ -11,6 +11,7 @@ from typing import NamedTuple, cast
 from fedrouter.http.client.connection import ClientConnection, PendingReply, TransferError
 from fedrouter.router.client.nodes import Node
 from fedrouter.router.client.wire import Reply, RequestClass
+from fedrouter.router.messages import parse_prepared_version
 
 Outcome = Reply | OSError
 
@@ -61,7 +62,7 @@ class Attempt(PendingReply):
         if self.connection.has_invalid_input:  # Then a complete reply may be that of another request.
             self.report_outcome(ConnectionError("the node sent invalid HTTP, or a reply without a request"))
         elif error is None:
-            self.report_outcome((self.status, b"".join(self.parts)))
+            self.report_outcome((self.status, b"".join(self.parts), parse_prepared_version(self.headers)))
         else:
             self.is_reused = self.connection.is_reused
             self.report_outcome(ConnectionError(str(error)))

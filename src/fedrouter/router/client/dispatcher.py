@@ -5,7 +5,6 @@ cheaper when the process falls behind, and a backlog drains.
 """
 
 import asyncio
-import collections
 import math
 import time
 from typing import Any, TypeVar
@@ -17,14 +16,13 @@ from fedrouter.router.client.async_connections import (
     ConnectionPool,
     Outcome,
 )
+from fedrouter.router.client.call_queue import CallQueue
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
 from fedrouter.router.client.wire import Request
 
 ReplyT = TypeVar("ReplyT")
 
-# Further calls wait without hedges, which bounds the backlog that one client can build on the nodes.
-_MAX_ACTIVE_CALL_COUNT = 512
 # After this many attempts of one iteration, the next node takes its turn. A batch counts once more for each
 # `_RUN_UNIT_SIZE` bytes, so that large ones are spread over the nodes.
 _MAX_RUN_LENGTH = 32
@@ -40,24 +38,28 @@ _MIN_EXPIRY_INTERVAL_SECONDS = 0.02
 
 
 class _ActiveCall(Call[Any]):
-    __slots__ = ("attempts", "dispatcher", "future")
+    __slots__ = ("active_size", "attempts", "dispatcher", "future", "queue")
 
     future: "asyncio.Future[Any]"
     attempts: list[Attempt]
     dispatcher: "Dispatcher"
+    queue: CallQueue
+    active_size: int  # That of `queue` at the start.
 
     def record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
+        now = time.monotonic()
         try:
             if isinstance(outcome, OSError):
-                self.record_failure(attempt.pool.node, outcome, attempt.is_reused, time.monotonic())
+                self.record_failure(attempt.pool.node, outcome, attempt.is_reused, now)
             else:
-                self.record_reply(attempt.pool.node, outcome[0], outcome[1], time.monotonic())
+                self.record_reply(attempt.pool.node, outcome[0], outcome[1], now, outcome[2])
         except FedRouterError as error:
             self.dispatcher.finish_call(self, error)
             return
         if self.reply is None:
             self.dispatcher.resume_call(self)
         else:
+            self.queue.record_duration(self.active_size, (now - self._start_time) / self._pool.timeout_seconds)
             self.dispatcher.finish_call(self)
 
 
@@ -74,20 +76,21 @@ class Dispatcher:
             for node in pool.nodes
             for request_class, limits in LIMITS_BY_CLASS.items()
         }
-        self._queue: collections.deque[tuple[Request[Any], asyncio.Future[Any], float]] = collections.deque()
+        # Indexed by `Request.is_batch`, so that no other call waits behind batches.
+        self._queues = CallQueue(len(pool.nodes), False), CallQueue(len(pool.nodes), True)
+        self._queued_count = 0
         self._active_calls: dict[_ActiveCall, None] = {}
         self._due_calls: list[_ActiveCall] = []
         self._query_call_count = 0
         self._is_dispatch_scheduled = False
         self._is_coalescing = False
-        # From a timeout until the queue is empty, the newest call starts first. The oldest has too little time left.
-        self._is_overloaded = False
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
     def submit_request(self, request: Request[ReplyT]) -> "asyncio.Future[ReplyT]":
         future = self.loop.create_future()
-        self._queue.append((request, future, time.monotonic()))
+        self._queues[request.is_batch].calls.append((request, future, time.monotonic()))
+        self._queued_count += 1
         if not self._is_dispatch_scheduled:
             self._schedule_queued_calls()
         return future
@@ -98,18 +101,21 @@ class Dispatcher:
 
     def finish_call(self, call: _ActiveCall, error: FedRouterError | None = None) -> None:
         del self._active_calls[call]
+        call.queue.finish_call(call.request)
         self._query_call_count -= call.request.request_class == "query"
         for attempt in call.attempts:
             if attempt.report is not None:
                 attempt.pool.abandon_attempt(attempt)
         _complete_future(call.future, call.reply, error)
-        if self._queue and not self._is_dispatch_scheduled:
+        if self._queued_count and not self._is_dispatch_scheduled:
             self._schedule_queued_calls()
 
     def close(self) -> None:
         error = RetryLaterError("the client was closed")
-        while self._queue:
-            _complete_future(self._queue.popleft()[1], None, error)
+        for queue in self._queues:
+            while queue.calls:
+                _complete_future(queue.calls.popleft()[1], None, error)
+        self._queued_count = 0
         for call in list(self._active_calls):
             self.finish_call(call, error)
         for connections in self._connection_pools.values():
@@ -118,7 +124,7 @@ class Dispatcher:
             self._timer.cancel()
 
     def _schedule_queued_calls(self) -> None:
-        if _COALESCING_FACTOR * len(self._queue) >= self._query_call_count:
+        if _COALESCING_FACTOR * self._queued_count >= self._query_call_count:
             self._schedule_dispatch()
         elif not self._is_coalescing:
             self._is_coalescing = True
@@ -127,7 +133,7 @@ class Dispatcher:
 
     def _end_coalescing(self) -> None:
         self._is_coalescing = False
-        if self._queue:
+        if self._queued_count:
             self._schedule_dispatch()
 
     def _schedule_dispatch(self) -> None:
@@ -137,23 +143,21 @@ class Dispatcher:
 
     def _dispatch_calls(self) -> None:
         self._is_dispatch_scheduled = False
-        now, queue, active_calls = time.monotonic(), self._queue, self._active_calls
-        calls, self._due_calls = self._due_calls, []
-        timeout_seconds = self._pool.timeout_seconds
-        while queue:
-            is_expired = now >= queue[0][2] + timeout_seconds  # Such a call fails without an attempt.
-            if not is_expired and len(active_calls) >= _MAX_ACTIVE_CALL_COUNT:
-                break
-            request, future, queued_time = queue.pop() if self._is_overloaded and not is_expired else queue.popleft()
-            call = _ActiveCall(self._pool, request, now, queued_time)
-            call.future, call.attempts, call.dispatcher = future, [], self
-            active_calls[call] = None
-            self._query_call_count += request.request_class == "query"
-            calls.append(call)
+        now, active_calls, timeout_seconds = time.monotonic(), self._active_calls, self._pool.timeout_seconds
+        calls, self._due_calls, wake_time = self._due_calls, [], math.inf
+        for queue in self._queues:
+            for request, future, queued_time in queue.start_calls(now - timeout_seconds):
+                call = _ActiveCall(self._pool, request, now, queued_time)
+                call.future, call.attempts, call.dispatcher = future, [], self
+                call.queue, call.active_size = queue, queue.active_size
+                active_calls[call] = None
+                self._queued_count -= 1
+                self._query_call_count += request.request_class == "query"
+                calls.append(call)
+            if queue.calls:
+                wake_time = min(wake_time, max(queue.calls[0][2] + timeout_seconds, now + _MIN_EXPIRY_INTERVAL_SECONDS))
         used_pools: dict[ConnectionPool, None] = {}
-        self._is_overloaded &= bool(queue)
         node, run_length = None, 0
-        wake_time = max(queue[0][2] + timeout_seconds, now + _MIN_EXPIRY_INTERVAL_SECONDS) if queue else math.inf
         for call in calls:
             if call not in active_calls:
                 continue
@@ -177,7 +181,10 @@ class Dispatcher:
         try:
             node = None if call.future.cancelled() else call.advance(now, preferred_node)
         except FedRouterError as error:
-            self._is_overloaded |= bool(self._queue) and isinstance(error, RetryLaterError)
+            if isinstance(error, RetryLaterError):
+                call.queue.note_timeout()
+                if call.attempts:
+                    call.queue.record_duration(call.active_size, 1)
             self.finish_call(call, error)
             return None
         if call.reply is not None or call.future.cancelled():

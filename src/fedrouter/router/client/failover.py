@@ -109,7 +109,7 @@ class Call(Generic[ReplyT]):
             raise self._error
         return None
 
-    def record_reply(self, node: Node, http_status: int, body: bytes, now: float) -> None:
+    def record_reply(self, node: Node, http_status: int, body: bytes, now: float, prepared_version: int = 0) -> None:
         """Raises the error of a request that no node would accept."""
         if http_status != 200:
             refusal = decode_error_reply(http_status, body)
@@ -124,6 +124,10 @@ class Call(Generic[ReplyT]):
             return
         pool = self._pool
         version = getattr(reply, "table_version", None)
+        if version is not None:
+            node.prepared_version = max(version, prepared_version)
+            if node.prepared_version > pool.prepared_version:
+                pool.update_prepared_version(now)
         # No function call separates the comparison from the assignment, so no other thread runs between them.
         if version is not None and version < pool.highest_version:
             message = f"{node.url} has table_version={version}, and this client has returned {pool.highest_version}"
@@ -183,7 +187,9 @@ class Call(Generic[ReplyT]):
         if not isinstance(error, RetryLaterError | AuthenticationError):
             raise error
         self._running_nodes.remove(node)
-        node.suspend(now)
+        # A node that has prepared the table activates it within milliseconds.
+        if error.code != "table_too_old" or node.prepared_version < self._pool.highest_version:
+            node.suspend(now)
         if isinstance(error, RetryLaterError):
             self._retriable_nodes += (node,)
         self.wake_time, self._error = now, error

@@ -12,6 +12,7 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.files import PathLike
 from fedrouter.http.transport import is_loopback_host
 from fedrouter.router.client.wire import Request
+from fedrouter.router.messages import PREPARED_VERSION_HEADER
 
 DEFAULT_TIMEOUT_SECONDS = 10.0
 DEFAULT_HEDGE_SECONDS = 0.02
@@ -45,7 +46,9 @@ class Node:
             raise InvalidInputError(f"url={url} is not on loopback, so it must use https")
         self.url = url
         self._path = parts.path.rstrip("/").encode()
-        self._headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        self._headers = self._fixed_headers = f"Host: {parts.netloc}\r\nAuthorization: Bearer {token}".encode()
+        # The highest table version that the node serves or has prepared, as of its last reply.
+        self.prepared_version = 0
         # 0 for a healthy node, and otherwise the monotonic time of the next probe.
         self.probe_time = 0.0
         self._first_failure_time = 0.0
@@ -62,6 +65,14 @@ class Node:
             self._first_failure_time = now
         failure_seconds = now - self._first_failure_time
         self.probe_time = now + min(max(failure_seconds, _MIN_SUSPENSION_SECONDS), _MAX_SUSPENSION_SECONDS)
+
+    def has_failed(self, now: float) -> bool:
+        """Return False for a node that is suspended because it is slow."""
+        return self.probe_time > 0 and self.reply_time < now - _MAX_SUSPENSION_SECONDS
+
+    def request_version(self, version: int) -> None:
+        """Later requests ask the node to activate `version`, and to hold the table after it."""
+        self._headers = b"%b\r\n%b: %d" % (self._fixed_headers, PREPARED_VERSION_HEADER, version)
 
     def take_turn(self, pool_latency_ratio: float) -> bool:
         """Return False for the turns that this node passes on because it is slow."""
@@ -107,6 +118,8 @@ class NodePool:
         self.timeout_seconds, self.hedge_seconds = min(timeout_seconds, _MAX_SECONDS), min(hedge_seconds, _MAX_SECONDS)
         # No call returns a lower table version than this, the highest that a call has returned.
         self.highest_version = 0
+        # Every node that answers has prepared this version.
+        self.prepared_version = 0
         # Like `Node.mean_latency_ratio`, over all nodes.
         self.mean_latency_ratio = 0.0
         # The same for whole calls, and without an upper limit.
@@ -118,6 +131,14 @@ class NodePool:
                 self.tls_context = ssl.create_default_context(cafile=ca_certificate_path)
             except (OSError, TypeError, ValueError) as error:
                 raise InvalidInputError(f"cannot read ca_certificate_path={ca_certificate_path}: {error}") from error
+
+    def update_prepared_version(self, now: float) -> None:
+        """Let the nodes switch to a table together. See `TableHold`."""
+        version = min((node.prepared_version for node in self.nodes if not node.has_failed(now)), default=0)
+        if version > self.prepared_version:
+            self.prepared_version = version
+            for node in self.nodes if len(self.nodes) > 1 else ():
+                node.request_version(version)
 
     def record_latency(self, node: Node, latency_ratio: float) -> None:
         node.mean_latency_ratio += _NODE_LATENCY_WEIGHT * (latency_ratio - node.mean_latency_ratio)

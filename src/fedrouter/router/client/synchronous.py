@@ -179,14 +179,21 @@ class RouterClient(NodePool):
 
         self._send_to_all_nodes(send_to_node, "the blend")
 
-    def send_erasures(self, entries_by_id: Mapping[str, ErasureEntry], public_key: str) -> None:
-        """Give every node the entries of the client's erasure log that it lacks, as `send_blend` does."""
+    def send_erasures(
+        self,
+        entries_by_id: Mapping[str, ErasureEntry],
+        public_key: str,
+        save_key: Callable[[bytes], None] = lambda _: None,
+    ) -> None:
+        """Give every node the erasure entries that it lacks, as `send_blend` does, and `save_key` its feedback keys."""
         signature = sign_erasures(erasure_ids := list(entries_by_id), public_key)
 
         def send_to_node(node_index: int) -> None:
             receipt = self._send_request(
                 wire.create_erasure_request(ErasureDelivery(erasure_ids, signature), node_index)
             )
+            for feedback_key in receipt.feedback_keys:
+                save_key(feedback_key)
             if entries := [entry for key, entry in entries_by_id.items() if key in receipt.missing_ids]:
                 delivery = ErasureDelivery(erasure_ids, signature, entries)
                 self._send_request(wire.create_erasure_request(delivery, node_index))
@@ -224,8 +231,8 @@ class RouterClient(NodePool):
                 descriptor, event = next(attempt.exchange)
             except StopIteration as stop:
                 attempt.close()
-                http_status, body = stop.value
-                call.record_reply(attempt.node, http_status, body, time.monotonic())
+                http_status, body, prepared_version = stop.value
+                call.record_reply(attempt.node, http_status, body, time.monotonic(), prepared_version)
             except OSError as error:
                 attempt.close()
                 call.record_failure(attempt.node, error, attempt.is_reused, time.monotonic())

@@ -22,12 +22,13 @@ from fedrouter.router.messages import (
     FeedbackReceipt,
     TableInfo,
     create_feedback,
+    parse_prepared_version,
 )
 from fedrouter.router.options import BatchKeywords, RouteKeywords, RouteOptions, check_text, check_texts, create_options
 
 ReplyT = TypeVar("ReplyT")
-# The status and the body.
-Reply = tuple[int, bytes]
+# The status, the body, and the version that the node has prepared or 0.
+Reply = tuple[int, bytes, int]
 # Requests of one class share connections. Quick queries are pipelined, and so is feedback, which waits for the disk.
 # A large request has a connection to itself.
 RequestClass = Literal["query", "feedback", "large"]
@@ -51,6 +52,7 @@ class Request(msgspec.Struct, Generic[ReplyT], gc=False):
     request_class: RequestClass = "query"
     node_hash: int | None = None
     node_index: int | None = None
+    is_batch: bool = False
 
 
 def _add_field(content: bytes, field: bytes) -> bytes:
@@ -85,7 +87,7 @@ def create_text_batch_request(
     fields = {"queries": check_texts(texts), **msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))}
     fields |= _convert_token_counts(len(fields["queries"]), input_tokens=input_tokens, cached_tokens=cached_tokens)
     body = _encode_json(fields)
-    return Request(b"POST", b"/v1/route/batch", b"application/json", body, _BATCH_DECODER, _classify_body(body))
+    return _create_batch_request(b"/v1/route/batch", b"application/json", body)
 
 
 def create_batch_request(
@@ -110,7 +112,7 @@ def create_batch_request(
         fields[f"has_{name}"] = "true"
         body += np.array(counts, "<u4").tobytes()
     target = b"/v1/route/batch?" + urlencode(fields, errors="surrogatepass").encode()
-    return Request(b"POST", target, b"application/octet-stream", body, _BATCH_DECODER, _classify_body(body))
+    return _create_batch_request(target, b"application/octet-stream", body)
 
 
 def create_blend_request(content: bytes, node_index: int) -> Request[BlendReceipt]:
@@ -147,6 +149,7 @@ class ReplyParser:
     def __init__(self) -> None:
         self._parser = httptools.HttpResponseParser(self)
         self._parts: list[bytes] = []
+        self._headers: dict[bytes, bytes] = {}
         self._replies: list[Reply] = []
         self.is_keep_alive = True
 
@@ -159,14 +162,17 @@ class ReplyParser:
         replies, self._replies = self._replies, []
         return replies
 
+    def on_header(self, name: bytes, value: bytes) -> None:
+        self._headers[name.lower()] = value
+
     def on_body(self, content: bytes) -> None:
         self._parts.append(content)
 
     def on_message_complete(self) -> None:
         if (status := self._parser.get_status_code()) < 200:
             return  # A proxy may send an interim reply, such as 100 or 103, before the final one.
-        self._replies.append((status, b"".join(self._parts)))
-        self._parts = []
+        self._replies.append((status, b"".join(self._parts), parse_prepared_version(self._headers)))
+        self._parts, self._headers = [], {}
         self.is_keep_alive = self._parser.should_keep_alive()
 
 
@@ -176,6 +182,10 @@ def _create_options(cost_weight: float | None, keywords: BatchKeywords, min_vers
     if min_version > (options.min_table_version or 0):
         return msgspec.structs.replace(options, min_table_version=min_version)
     return options
+
+
+def _create_batch_request(target: bytes, content_type: bytes, body: bytes) -> Request[BatchDecision]:
+    return Request(b"POST", target, content_type, body, _BATCH_DECODER, _classify_body(body), is_batch=True)
 
 
 def _classify_body(body: bytes) -> RequestClass:

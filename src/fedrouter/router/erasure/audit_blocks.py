@@ -13,7 +13,7 @@ from fedrouter.formats.erasure_log import RecordSelection
 from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.label_sets import LabelTable
-from fedrouter.router.audit.reader import get_contexts, get_record_size, parse_records, read_records
+from fedrouter.router.audit.reader import count_records, get_contexts, get_record_size, parse_records, read_records
 from fedrouter.router.audit.records import get_text_digests, load_checksum_update
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, has_writer, read_header
 from fedrouter.router.storage.log_files import redact_content
@@ -126,8 +126,9 @@ def read_segment_blocks(
     header, first_index = read_header(file), 0
     # A running writer raises `end_sequence` once it has stopped appending to the segment.
     is_finished = is_writable and (header.end_sequence > header.first_sequence or not has_writer(file))
+    record_count = count_records(file, header)
     while True:
-        records, is_intact = read_records(file, header, first_index, CHUNK_ROW_COUNT)
+        records, is_intact = read_records(file, header, first_index, min(CHUNK_ROW_COUNT, record_count - first_index))
         write_content = functools.partial(_write_at, file, offset := HEADER_SIZE + first_index * records.itemsize)
         if not len(records):
             break

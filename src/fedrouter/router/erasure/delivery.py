@@ -4,8 +4,10 @@ import hmac
 from collections.abc import Collection
 from pathlib import Path
 
+from fedrouter.embedders.text_encryption import get_key_directory
 from fedrouter.errors import AuthorizationError, RetryLaterError
 from fedrouter.formats.erasure_log import ErasureEntry
+from fedrouter.formats.key_files import load_keys
 from fedrouter.router.erasure.log import append_erasures, open_erasure_log, record_delivery
 from fedrouter.router.messages import ErasureDelivery, ErasureReceipt, sign_erasures
 from fedrouter.router.state.locks import get_file_signature
@@ -35,6 +37,7 @@ class ErasureInbox:
         }.issubset(delivery.erasure_ids):
             raise AuthorizationError("the erasures are not signed with a credential of this node's federation")
         try:
-            return ErasureReceipt(self.add_entries(delivery.erasure_ids, delivery.entries))
+            missing_ids = self.add_entries(delivery.erasure_ids, delivery.entries)
+            return ErasureReceipt(missing_ids, load_keys(get_key_directory(self._data_directory)))
         except OSError as error:
             raise RetryLaterError(f"the erasure log cannot be written: {error}", "erasure_failed") from error

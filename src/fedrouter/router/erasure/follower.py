@@ -14,6 +14,7 @@ from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, FeedbackStore
 from fedrouter.router.erasure.stored import finish_store_erasures
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import hold_lock, open_private_file
 
@@ -24,7 +25,12 @@ _logger = logging.getLogger(__name__)
 
 
 def list_node_stores(data_directory: Path) -> list[ErasableStore]:
-    return [BlendStore(data_directory), FeedbackStore(data_directory), AuditStore(data_directory)]
+    return [
+        BlendStore(data_directory),
+        FeedbackStore(data_directory),
+        AuditStore(data_directory),
+        KeyDirectory(data_directory),
+    ]
 
 
 def apply_erasure(entry: ErasureEntry, stores_by_directory: Mapping[Path, Sequence[ErasableStore]]) -> None:

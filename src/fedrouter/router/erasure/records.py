@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, RecordSelection, StoreMatches, select_erased_records
@@ -26,8 +27,8 @@ from fedrouter.formats.identifiers import (
     IdentifierKind,
     hash_identifier,
     hash_short_decision_ids,
-    parse_hash,
 )
+from fedrouter.formats.key_files import load_keys
 from fedrouter.numerics.arrays import Array
 from fedrouter.router.audit.label_sets import LabelTable, get_label_value, parse_label
 from fedrouter.router.audit.reader import get_queries
@@ -49,7 +50,7 @@ class _StoredRow(msgspec.Struct, frozen=True, gc=False):
     embedding: bytes
     client: str | None = None
     matter: str | None = None
-    text_digest: str | None = None
+    encrypted_digests: str | None = None
 
 
 class RecordChunk(NamedTuple):
@@ -170,9 +171,10 @@ class FeedbackStore(RecordStore):
                 # Waits for a writer that has not seen the entry.
                 fcntl.flock(file, fcntl.LOCK_SH)
                 fcntl.flock(file, fcntl.LOCK_UN)
+                decryptor = DigestDecryptor(load_keys(get_key_directory(self._data_directory)))
                 for _, entries in itertools.groupby(_read_rows(path), lambda entry: len(entry[0].embedding)):
                     while chunk_entries := list(itertools.islice(entries, CHUNK_ROW_COUNT)):
-                        yield _create_file_chunk(file, chunk_entries)
+                        yield _create_file_chunk(file, chunk_entries, decryptor)
                 if is_writable:
                     _erase_torn_rows(path, file)
 
@@ -188,12 +190,13 @@ class GradeStore(RecordStore):
 
     def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
         all_keys = self._store.run(grades.find_keys, selection)
+        decryptor = DigestDecryptor(self._store.run(grades.load_feedback_keys))
         for start in range(0, len(all_keys), CHUNK_ROW_COUNT):
             contents = self._store.run(grades.read_grades, all_keys[start : start + CHUNK_ROW_COUNT]).items()
             entries = ((key, msgspec.json.decode(content, type=_StoredRow)) for key, content in contents)
             for _, group in itertools.groupby(entries, lambda entry: len(entry[1].embedding)):
                 rows_by_key, indices = dict(group), list[int]()
-                yield _create_feedback_chunk(list(rows_by_key.values()), indices.append)
+                yield _create_feedback_chunk(list(rows_by_key.values()), indices.append, decryptor)
                 if indices:
                     keys = list(rows_by_key)
                     self._store.run(grades.delete_grades, [keys[index] for index in indices])
@@ -263,17 +266,21 @@ def _read_rows(path: Path) -> Iterator[tuple[_StoredRow, int, int]]:
             offset += len(line)
 
 
-def _create_file_chunk(file: FileIO, entries: list[tuple[_StoredRow, int, int]]) -> RecordChunk:
+def _create_file_chunk(
+    file: FileIO, entries: list[tuple[_StoredRow, int, int]], decryptor: DigestDecryptor
+) -> RecordChunk:
     def redact_record(index: int) -> None:
         _, offset, size = entries[index]
         # The retention counts from the modification time, and the lock keeps a new row from changing that meanwhile.
         with hold_lock(file):
             redact_content(file, offset, b" " * (size - 1))
 
-    return _create_feedback_chunk([row for row, _, _ in entries], redact_record)
+    return _create_feedback_chunk([row for row, _, _ in entries], redact_record, decryptor)
 
 
-def _create_feedback_chunk(rows: list[_StoredRow], redact_record: Callable[[int], None]) -> RecordChunk:
+def _create_feedback_chunk(
+    rows: list[_StoredRow], redact_record: Callable[[int], None], decryptor: DigestDecryptor
+) -> RecordChunk:
     decision_ids, labels = [row.query_id for row in rows], [[row.client for row in rows], [row.matter for row in rows]]
     label_values = [
         [get_label_value(kind, label) for label in values] for kind, values in zip(LABEL_KINDS, labels, strict=True)
@@ -289,5 +296,5 @@ def _create_feedback_chunk(rows: list[_StoredRow], redact_record: Callable[[int]
     return RecordChunk(
         decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
         np.array(label_values, np.uint64), label_table, embeddings, redact_record,
-        np.array([parse_hash(row.text_digest or "") for row in rows], np.uint64),
+        np.array([decryptor.decrypt_digests(row.encrypted_digests or "")[0] for row in rows], np.uint64),
     )  # fmt: skip

@@ -1,6 +1,7 @@
 """What an erasure must reach in a firm store."""
 
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.decision_keys import StoredDecisionKeys
 from fedrouter.firm_store.erasures import apply_stored_erasures, load_erasures
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import ErasableStore
@@ -11,11 +12,12 @@ from fedrouter.router.shared_store.blend import StoredBlend
 
 
 def list_stored_records(store: FirmStore, blend_filter: BlendFilter | None = None) -> list[ErasableStore]:
-    """A lone node's audit log, grades and blend are files only, because its store is on the same disk."""
+    """A lone node's audit log, grades, blend and keys are files only, because its store is on the same disk."""
     shared_records: list[ErasableStore] = [
         StoredBlend(store, blend_filter),
         StoredAuditStore(store),
         GradeStore(store),
+        StoredDecisionKeys(store),
     ]
     return [*shared_records * store.is_shared, UsageLabels(store)]
 

@@ -5,13 +5,20 @@ stream's key, with the sequence number as its nonce. A record is `_HEADER`, the 
 embedding space, the model, the client, the matter, and for a text its digest and its excerpt, separated by line feeds
 and padded with zeros. A task tag follows the model, after a space.
 
+So that an erasure reaches an ID, the record and the tag are XORed with a secret before and after AES, which makes an
+Even-Mansour cipher for someone who has the stream's key. The secret is the XOR of the key tree's seeds for the decision
+and for each label. The tag covers it only if an odd number of the record's blocks has it, so the first, with the time
+and the table version, may lack it. The labels' hint precedes the record. See journal/erasable-decision-ids.md.
+
 The library decrypts. To encrypt, it computes only the AES blocks, those of many records in one call, because one
 call per record would cost a tenth of a request. See journal/self-contained-decision-ids.md.
 """
 
 import functools
 import itertools
+import os
 import struct
+import threading
 from collections.abc import Iterable, Iterator
 
 import msgspec
@@ -21,6 +28,8 @@ from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers import Cipher, algorithms, modes
 from cryptography.hazmat.primitives.ciphers.aead import AESOCB3
 
+from fedrouter.errors import NotFoundError
+from fedrouter.formats.key_tree import ERASED_SEED, SEQUENCE_ALIGNMENT, KeyTree
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, round_up
 from fedrouter.policy.table.kernels import NO_MODEL
@@ -29,6 +38,15 @@ from fedrouter.router.audit.records import DECISION_ROWS_TYPES, DecisionRows
 from fedrouter.router.byte_kernels import MAX_DIGIT_COUNT, copy_bytes, count_digits, read_uint16, write_digits
 from fedrouter.router.context import LABELS_OFFSET, LABELS_SIZE_OFFSET, MAX_CONTEXT_SIZE
 from fedrouter.router.feedback.keys import derive_stream_key
+from fedrouter.router.feedback.label_secrets import (
+    BLOCK_COUNT_INDEX,
+    HINT_INDEX,
+    MAX_HINT_BLOCK_COUNT,
+    LabelSecrets,
+    combine_label_seeds,
+    count_hint_blocks,
+    find_label_secrets,
+)
 
 MAX_TOKEN_ROW_COUNT = 128
 
@@ -38,7 +56,7 @@ _HEADER_SIZE = _HEADER.size
 _BLOCK_SIZE = 16
 # Whole AES blocks and whole groups of base64, so that one call of each encodes many tokens.
 _TOKEN_ALIGNMENT = 48
-_NONCE_COUNT = 4096
+_NONCE_COUNT, _NONCE_PREFIX = 2048, (1).to_bytes(4)
 _POINT, _QUOTE = b'."'
 
 
@@ -69,48 +87,98 @@ def get_blend_prefix(blend_digest: str | None) -> bytes:
     return bytes.fromhex(blend_digest[:16]) if blend_digest else bytes(8)
 
 
-@functools.lru_cache(4096)
-def _create_cipher(key: bytes, stream_id: str) -> AESOCB3:
-    return AESOCB3(derive_stream_key(key, stream_id))
+class _StreamCipher:
+    """Decrypts the tokens of one audit stream. It is thread-safe."""
 
+    def __init__(self, cipher_key: bytes, stream_id: str) -> None:
+        key = derive_stream_key(cipher_key, stream_id)
+        self._ocb, cipher = AESOCB3(key), Cipher(algorithms.AES(key), modes.ECB())
+        self._encryptor, self._decryptor, self._mutex = cipher.encryptor(), cipher.decryptor(), threading.Lock()
 
-def decrypt_token(keys: Iterable[bytes], stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
-    """Return None if the ID is damaged, or none of `keys` has encrypted it."""
-    for key in keys:
+    def decrypt_hint(self, nonce: bytes, ciphertext: bytes) -> bytes:
+        with self._mutex:
+            offset = int.from_bytes(self._encryptor.update(_NONCE_PREFIX + nonce), "little")
+            hint = _apply_mask(self._decryptor.update(ciphertext[:_BLOCK_SIZE]), offset)
+            for index in range(1, min(count_hint_blocks(hint), len(ciphertext) // _BLOCK_SIZE)):
+                block = ciphertext[index * _BLOCK_SIZE : (index + 1) * _BLOCK_SIZE]
+                hint += _apply_mask(self._decryptor.update(block), offset ^ index)
+        return hint
+
+    def decrypt_record(self, nonce: bytes, ciphertext: bytes, secret: int) -> bytes | None:
+        block_count = len(ciphertext) // _BLOCK_SIZE
+        blocks = bytes(block_count % 2 * _BLOCK_SIZE) + secret.to_bytes(_BLOCK_SIZE, "little") * (block_count & ~1)
+        mask = int.from_bytes(blocks, "little")
         try:
-            ciphertext = pybase64.b64decode(token, altchars=b"-_", validate=True)
-            content = _create_cipher(key, stream_id).decrypt(sequence.to_bytes(12, "little"), ciphertext, None)
-        except (InvalidTag, ValueError):
-            continue
-        *fields, dimension = _HEADER.unpack_from(content)
-        fields.append(content[_HEADER_SIZE : _HEADER_SIZE + dimension])
-        space, choice, *labels = content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n", 5)
-        model, _, task = choice.partition(" ")
-        fields += space, model, *labels
-        return msgspec.structs.replace(DecisionRecord(*fields), task=task)
+            content = self._ocb.decrypt(nonce, _apply_mask(ciphertext, mask), None)
+        except InvalidTag:
+            return None
+        return _apply_mask(content + bytes(_BLOCK_SIZE), mask)[:-_BLOCK_SIZE]
+
+
+_create_cipher = functools.lru_cache(4096)(_StreamCipher)
+os.register_at_fork(after_in_child=_create_cipher.cache_clear)  # Another thread may hold a cipher's mutex.
+
+
+def _apply_mask(content: bytes, mask: int) -> bytes:
+    return (int.from_bytes(content, "little") ^ mask).to_bytes(len(content), "little")
+
+
+def decrypt_token(keys: Iterable[KeyTree], stream_id: str, sequence: int, token: str) -> DecisionRecord | None:
+    """Return None if the ID is damaged, or none of `keys` has encrypted it. Raise NotFoundError if it is erased."""
+    try:
+        ciphertext = pybase64.b64decode(token, altchars=b"-_", validate=True)
+    except ValueError:
+        return None
+    nonce = sequence.to_bytes(12, "little")
+    for key in keys if ciphertext and len(ciphertext) % _TOKEN_ALIGNMENT == 0 else ():
+        cipher, seed = _create_cipher(key.cipher_key, stream_id), key.find_decision_seed(stream_id, sequence)
+        hint = cipher.decrypt_hint(nonce, ciphertext)
+        digests = memoryview(hint[_BLOCK_SIZE:] or hint).cast("Q")
+        if (label_secret := combine_label_seeds(key, digests)) is None or seed == ERASED_SEED:
+            raise NotFoundError(f"the query of decision_id={stream_id}-{sequence} was erased", "erased")
+        content = cipher.decrypt_record(nonce, ciphertext[len(hint) :], label_secret ^ int.from_bytes(seed, "little"))
+        # A token of release 0.3 has neither a hint nor a secret.
+        if content := content or cipher.decrypt_record(nonce, ciphertext, 0):
+            return _parse_record(content)
     return None
 
 
+def _parse_record(content: bytes) -> DecisionRecord:
+    *fields, dimension = _HEADER.unpack_from(content)
+    fields.append(content[_HEADER_SIZE : _HEADER_SIZE + dimension])
+    space, choice, *labels = content[_HEADER_SIZE + dimension :].rstrip(b"\0").decode().split("\n", 5)
+    model, _, task = choice.partition(" ")
+    fields += space, model, *labels
+    return msgspec.structs.replace(DecisionRecord(*fields), task=task)
+
+
 @define_kernel(
-    *((np.uint64, 2), (np.int64, 1), (np.uint64, 2), (np.uint64, 1), bytes, (np.int64, 1), (np.uint64, 2), int),
+    *((np.uint64, 2), (np.int64, 1), (np.uint64, 2), (np.uint64, 1), bytes, (np.int64, 1), (np.uint64, 2)),
+    *((np.uint64, 2), (np.uint64, 2), int, int),
     *(*DECISION_ROWS_TYPES, int, int),
 )
 def load_token_packing(
     buffers: Array, token_ends: Array, increments: Array, table_words: Array, names: bytes, name_offsets: Array,
-    first_offsets: Array, offsets_sequence: int, first_sequence: int, time_ms: int, parameters: Array, contexts: Array,
-    decisions: Array, queries: Array, start: int, end: int,
+    first_offsets: Array, label_rows: Array, label_slots: Array, first_unknown_row: int, offsets_sequence: int,
+    first_sequence: int, time_ms: int, parameters: Array, contexts: Array, decisions: Array, queries: Array,
+    start: int, end: int,
 ) -> int:  # fmt: skip
     """Prepare the tokens of the rows `start` to `end`, and return their size. They are `AES(buffers[0]) ^ buffers[1]`.
 
-    In RFC 7253's terms, row i of `first_offsets` is Offset_0 of the sequence number `offsets_sequence + i`, row i
-    of `increments` is `Offset_0 ^ Offset_(i + 1)`, and its last row is L_$. `token_ends` gets the ends in base64.
+    In RFC 7253's terms, row i of `first_offsets` is Offset_0 and the seed of the sequence `offsets_sequence + i`,
+    row i of `increments` is `Offset_0 ^ Offset_(i + 1)`, and its last row is L_$. `token_ends` gets ends in base64.
     `names` has the space and name of each model, and then the line's end for each task number in descending order.
+    Return `~row` instead if that row needs `LabelSecrets.add_row`.
     """
+    unknown_row = find_label_secrets(label_rows, label_slots, contexts, start, first_unknown_row, end)
+    if unknown_row < end:
+        return ~unknown_row
     blocks, masks = buffers[0], buffers[1]
     content, integers, floats = blocks.view(np.uint8), blocks.view(np.uint32), blocks.view(np.float32)
     position = 0
     for row in range(start, end):
         decision, context, query = decisions[row], contexts[min(row, len(contexts) - 1)], queries[row]
+        position += _BLOCK_SIZE * int(np.int64(label_rows[row - start, BLOCK_COUNT_INDEX]))
         word, model = position // 8, 0 if decision["status"] else decision["ranking"] & NO_MODEL
         blocks[word], blocks[word + 1], blocks[word + 2] = time_ms, table_words[0], table_words[1]
         entry = parameters[min(row, len(parameters) - 1)]
@@ -130,9 +198,15 @@ def load_token_packing(
     # A separate pass reads no word while its store is in flight.
     word = 0
     for row in range(start, end):
-        offset = first_offsets[first_sequence + row - offsets_sequence]
+        offset, labels = first_offsets[first_sequence + row - offsets_sequence], label_rows[row - start]
+        for index in range(np.int64(labels[BLOCK_COUNT_INDEX])):
+            blocks[word] = labels[HINT_INDEX + 2 * index] ^ offset[0] ^ np.uint64(index)
+            blocks[word + 1] = labels[HINT_INDEX + 2 * index + 1] ^ offset[1]
+            masks[word] = masks[word + 1] = 0
+            word += 2
         tag_word = token_ends[row - start] * 3 // 32 - 2
-        low_offset, high_offset = offset[0], offset[1]
+        low_secret, high_secret = labels[0] ^ offset[2], labels[1] ^ offset[3]
+        low_offset, high_offset = offset[0] ^ low_secret, offset[1] ^ high_secret
         low_sum = high_sum = low_mask = high_mask = np.uint64(0)
         for index in range((tag_word - word) // 2):
             low, high = np.uint64(word + 2 * index), np.uint64(word + 2 * index + 1)
@@ -142,7 +216,10 @@ def load_token_packing(
             masks[low], masks[high] = low_mask, high_mask
         blocks[tag_word] = low_sum ^ low_mask ^ increments[-1, 0]
         blocks[tag_word + 1] = high_sum ^ high_mask ^ increments[-1, 1]
-        masks[tag_word] = masks[tag_word + 1] = 0
+        masks[tag_word], masks[tag_word + 1] = low_secret, high_secret
+        if (tag_word - word) % 4 == 0:
+            blocks[word], blocks[word + 1] = blocks[word] ^ low_secret, blocks[word + 1] ^ high_secret
+            masks[word], masks[word + 1] = masks[word] ^ low_secret, masks[word + 1] ^ high_secret
         word = tag_word + 2
     return position
 
@@ -173,30 +250,35 @@ def load_id_writing(
 class TokenEncoder:
     """Encrypts the tokens of one audit stream's decisions from one table."""
 
-    def __init__(self, key: bytes, stream_id: str, table: RoutingTable) -> None:
-        self.stream_id = stream_id
-        self._encrypt_blocks = Cipher(algorithms.AES(derive_stream_key(key, stream_id)), modes.ECB()).encryptor().update
+    def __init__(self, key: KeyTree, stream_id: str, table: RoutingTable) -> None:
+        self.stream_id, self._key, self._labels = stream_id, key, LabelSecrets(key, MAX_TOKEN_ROW_COUNT)
+        cipher = Cipher(algorithms.AES(derive_stream_key(key.cipher_key, stream_id)), modes.ECB())
+        self._encrypt_blocks = cipher.encryptor().update
         names = [f"{table.embedding_space.name}\n{model}".encode() for model in table.models]
         names += [*(f" {task}\n".encode() for task in table.header.tasks[::-1]), b"\n"]
         record_size = _HEADER_SIZE + table.embedding_space.dimension + 2 * max(map(len, names)) + MAX_CONTEXT_SIZE
-        max_size = round_up(record_size + _BLOCK_SIZE, _TOKEN_ALIGNMENT)
+        max_size = round_up(record_size + (MAX_HINT_BLOCK_COUNT + 1) * _BLOCK_SIZE, _TOKEN_ALIGNMENT)
         self.max_token_size = max_size // 3 * 4
         buffers = np.empty((2, MAX_TOKEN_ROW_COUNT * max_size // 8), np.uint64)
         self._blocks, self._masks = buffers[0].data.cast("B"), buffers[1].data.cast("B")
         self._apply_masks = functools.partial(load_mask_application(), buffers[1].view(np.uint8))
         self.token_ends = np.empty(MAX_TOKEN_ROW_COUNT, np.int64)
-        self._first_offsets, self._offsets_sequence = np.empty((_NONCE_COUNT, 2), np.uint64), -_NONCE_COUNT
+        self._first_offsets, self._offsets_sequence = np.empty((_NONCE_COUNT, 4), np.uint64), -_NONCE_COUNT
         table_words = np.array([table.version, int.from_bytes(get_blend_prefix(table.blend_digest), "little")], "<u8")
         self._pack_tokens = functools.partial(
             load_token_packing(), buffers, self.token_ends, self._compute_increments(max_size // _BLOCK_SIZE),
-            table_words, b"".join(names), np.cumsum([0, *map(len, names)]), self._first_offsets,
+            table_words, b"".join(names), np.cumsum([0, *map(len, names)]), self._first_offsets, self._labels.rows,
+            self._labels.slots,
         )  # fmt: skip
 
     def encode_tokens(self, rows: DecisionRows, start: int, end: int) -> bytes:
         """Return the joined tokens of up to MAX_TOKEN_ROW_COUNT rows, and write the end of each to `token_ends`."""
         if not 0 <= rows.first_sequence + start - self._offsets_sequence <= _NONCE_COUNT - MAX_TOKEN_ROW_COUNT:
-            self._compute_first_offsets(rows.first_sequence + start)
-        size = self._pack_tokens(self._offsets_sequence, *rows, start, end)
+            self._compute_first_offsets((rows.first_sequence + start) // SEQUENCE_ALIGNMENT * SEQUENCE_ALIGNMENT)
+        row = start
+        while (size := self._pack_tokens(row, self._offsets_sequence, *rows, start, end)) < 0:
+            self._labels.add_row(~size - start, rows.contexts[min(~size, len(rows.contexts) - 1)])
+            row = ~size + 1
         self._apply_masks(self._encrypt_blocks(self._blocks[:size]))
         return pybase64.b64encode(self._masks[:size], b"-_")
 
@@ -222,7 +304,9 @@ class TokenEncoder:
         """The last 6 bits of each nonce are zero, so Offset_0 is the encrypted nonce block."""
         blocks = np.zeros(_NONCE_COUNT, [("prefix", ">u4"), ("sequence", "<u8"), ("suffix", "<u4")])
         blocks["prefix"], blocks["sequence"] = 1, np.arange(sequence, sequence + _NONCE_COUNT)
-        self._first_offsets.data.cast("B")[:] = self._encrypt_blocks(blocks.tobytes())
+        seeds = self._key.join_decision_seeds(self.stream_id, range(sequence, sequence + _NONCE_COUNT))
+        for column, content in ((0, self._encrypt_blocks(blocks.tobytes())), (2, seeds)):
+            self._first_offsets[:, column : column + 2] = np.frombuffer(content, np.uint64).reshape(-1, 2)
         self._offsets_sequence = sequence
 
     def _compute_increments(self, block_count: int) -> Array:

@@ -4,6 +4,7 @@ import contextlib
 import functools
 import math
 import os
+import secrets
 import sqlite3
 import threading
 import time
@@ -13,11 +14,14 @@ from io import FileIO
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
+from fedrouter.embedders.text_encryption import DigestEncryptor, get_key_directory
 from fedrouter.errors import ConflictError, FedRouterError, NotFoundError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import create_private_directory, sync_directory
 from fedrouter.formats.identifiers import hash_identifier, parse_labels
+from fedrouter.formats.key_files import KEY_SIZE, load_keys, save_key
 from fedrouter.formats.pricing import CostSource
 from fedrouter.router.audit.label_sets import get_label_value
 from fedrouter.router.erasure.log import open_erasure_log
@@ -40,6 +44,8 @@ _indexes_by_path: dict[str, FeedbackIndex] = {}
 
 
 class FeedbackRow(Evaluation):
+    """`encode_row` moves `text_digest`, and the name hashes of `excerpt`, into `encrypted_digests`."""
+
     timestamp: datetime
     embedding_space: str
     client: str | None
@@ -54,13 +60,20 @@ class FeedbackRow(Evaluation):
     cost_source: CostSource | None = None
     price_version: int | None = None
     price_factor: float | None = None
-    text_digest: str | None = None
+    text_digest: int | msgspec.UnsetType = msgspec.UNSET
+    encrypted_digests: str | None = None
     excerpt: str | None = None
     task: str | None = None
     embedding: str = ""
 
 
-_encode_into = msgspec.json.Encoder().encode_into
+def encode_row(row: FeedbackRow, encryptor: DigestEncryptor | None) -> bytes:
+    """Only a row with a `text_digest` needs `encryptor`."""
+    if row.text_digest:
+        assert encryptor is not None
+        digests, excerpt = encryptor.encrypt_digests(row.text_digest, row.excerpt or "")
+        row = replace(row, text_digest=msgspec.UNSET, encrypted_digests=digests, excerpt=excerpt or None)
+    return msgspec.json.encode(row)
 
 
 def list_feedback_files(data_directory: Path) -> list[Path]:
@@ -122,7 +135,7 @@ class FeedbackFiles:
     def __init__(self, data_directory: Path, retention_days: int | None) -> None:
         self._directory, self._index_directory = data_directory / "feedback", data_directory / "feedback-index"
         self._data_directory, self._retention_days = data_directory, retention_days
-        self._erasure_log = open_erasure_log(data_directory)
+        self._erasure_log, self._key = open_erasure_log(data_directory), b""
         # Uploads can name the directory before the first row. A full disk must not stop the node.
         with contextlib.suppress(OSError):
             create_private_directory(self._directory)
@@ -157,16 +170,23 @@ class FeedbackFiles:
             self._delete_expired_files(Path(path))
             sync_directory(self._directory)
         content, offsets, errors = bytearray(), {}, dict[int, FedRouterError]()
+        encryptor = DigestEncryptor(self._save_key()) if any(row.text_digest for row in rows) else None
         stored_rows = index.find_rows(file, [row.get_key() for row in rows])
         # The erasures are read under the file's lock, which an erasure takes after it has appended its entry.
         for key, row_index in select_new_rows(rows, stored_rows, [self._erasure_log.get_erased_set()], errors).items():
             offsets[key] = size + len(content)
-            _encode_into(rows[row_index], content, -1)
-            content += b"\n"
+            content += encode_row(rows[row_index], encryptor) + b"\n"
         record_clock_offset(self._data_directory, os.path.basename(path))
         append_content(file, size, memoryview(content))
         index.add_offsets(file, offsets, size + len(content), content)
         return errors
+
+    def _save_key(self) -> bytes:
+        """Return the key for new rows, once it is durable. A deleted file is written again."""
+        directory = get_key_directory(self._data_directory)
+        self._key = self._key or min(load_keys(directory), default=secrets.token_bytes(KEY_SIZE))
+        save_key(directory, self._key)
+        return self._key
 
     def _is_expired(self, path: Path, status: os.stat_result) -> bool:
         """A file is named after the day of its decisions, and can hold a later grade."""

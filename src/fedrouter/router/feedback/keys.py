@@ -2,21 +2,21 @@
 
 import functools
 import hashlib
-import secrets
 import threading
 from pathlib import Path
 
+from fedrouter.formats.key_files import KEY_SIZE
+from fedrouter.formats.key_tree import KeyTree, derive_key_tree, generate_key_tree
+from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.table_store import save_changed_file
 
-_KEY_SIZE = 32
 _RETRY_SECONDS = 0.25
 _CLOSE_TIMEOUT_SECONDS = 2.0
 
 
 def stretch_secret(secret: bytes, salt: bytes) -> bytes:
     """Scrypt makes it slow to guess a weak secret from a decision ID."""
-    return hashlib.scrypt(secret, salt=salt, n=2**13, r=8, p=1, dklen=_KEY_SIZE)
+    return hashlib.scrypt(secret, salt=salt, n=2**13, r=8, p=1, dklen=KEY_SIZE)
 
 
 @functools.lru_cache(16)
@@ -31,32 +31,32 @@ def derive_key(secret: bytes, public_key: str) -> bytes:
 
 def derive_stream_key(key: bytes, stream_id: str) -> bytes:
     """Each audit stream has its own key, so a sequence number is a unique nonce."""
-    return hashlib.blake2b(stream_id.encode(), key=key, digest_size=_KEY_SIZE).digest()
+    return hashlib.blake2b(stream_id.encode(), key=key, digest_size=KEY_SIZE).digest()
 
 
-def choose_key(settings: NodeSettings) -> bytes:
-    """Return the key for new decision IDs. Without `feedback_secret`, only the node's data directory has that key."""
-    if settings.feedback_secret:
-        # A server strips its token file, and so the file's bytes give the same key.
-        return derive_key(settings.feedback_secret.strip(), settings.credentials.public_key)
-    return min(load_keys(settings.data_directory), default=secrets.token_bytes(_KEY_SIZE))
+def derive_secret_key(settings: NodeSettings) -> KeyTree | None:
+    """A server strips its token file, and so the file's bytes give the same key."""
+    secret = settings.feedback_secret
+    return derive_key_tree(derive_key(secret.strip(), settings.credentials.public_key)) if secret else None
 
 
-def store_key(data_directory: Path, key: bytes) -> bool:
-    """Keep `key`, so that its IDs stay valid after a restart or a new secret. Return False if the disk refuses it."""
-    path = data_directory / "decision-keys" / f"{hashlib.sha256(key).hexdigest()[:16]}.key"
-    try:
-        save_changed_file(path, key)
-    except OSError:
-        return False
-    return True
+def choose_key(settings: NodeSettings) -> KeyTree:
+    """Return the key for new decision IDs.
+
+    Nodes that share only `feedback_secret` must derive it, so no erasure reaches it. A node with a shared store does so
+    only until it has kept the store's key, because a grade must outlive the node's disk.
+    """
+    secret_key = derive_secret_key(settings)
+    if secret_key and not settings.store.is_shared:
+        return secret_key
+    return KeyDirectory(settings.data_directory).find_erasable_key() or secret_key or generate_key_tree()
 
 
 class KeyWriter:
     """Stores `key`. If the disk refuses it, a thread repeats the write until it succeeds, and once more at `close`."""
 
-    def __init__(self, data_directory: Path, key: bytes) -> None:
-        self._store_key, self._close_event = functools.partial(store_key, data_directory, key), threading.Event()
+    def __init__(self, data_directory: Path, key: KeyTree) -> None:
+        self.key, self._directory, self._close_event = key, KeyDirectory(data_directory), threading.Event()
         self._thread = threading.Thread(target=self._repeat_write, name="fedrouter-key", daemon=True)
         if not self._store_key():
             self._thread.start()
@@ -66,6 +66,13 @@ class KeyWriter:
         if self._thread.is_alive() and self._thread is not threading.current_thread():
             self._thread.join(_CLOSE_TIMEOUT_SECONDS)
 
+    def _store_key(self) -> bool:
+        try:
+            self._directory.save_key(self.key)
+        except OSError:
+            return False
+        return True
+
     def _repeat_write(self) -> None:
         while True:
             is_closed = self._close_event.wait(_RETRY_SECONDS)
@@ -73,6 +80,26 @@ class KeyWriter:
                 return
 
 
-def load_keys(data_directory: Path) -> list[bytes]:
-    keys = (path.read_bytes() for path in (data_directory / "decision-keys").glob("*.key"))
-    return [key for key in keys if len(key) == _KEY_SIZE]
+class KeyProvider:
+    """The key of one process. With a shared store, it changes once the node has the store's erasable key."""
+
+    def __init__(self, settings: NodeSettings) -> None:
+        self._settings, self._writers = settings, list[KeyWriter]()
+        if not settings.store.is_shared:
+            self.provide_key()
+
+    def has_new_key(self) -> bool:
+        """Return whether `provide_key` would choose a key. This is thread-safe, and can wait for the disk."""
+        if not self._writers:
+            return True
+        may_change = self._settings.store.is_shared and not self._writers[-1].key.is_erasable
+        return may_change and KeyDirectory(self._settings.data_directory).find_erasable_key() is not None
+
+    def provide_key(self) -> KeyTree:
+        if self.has_new_key():
+            self._writers.append(KeyWriter(self._settings.data_directory, choose_key(self._settings)))
+        return self._writers[-1].key
+
+    def close(self) -> None:
+        for writer in self._writers:
+            writer.close()

@@ -5,6 +5,7 @@ import sqlite3
 from collections.abc import Sequence
 from datetime import UTC, date, datetime
 
+import msgspec
 import numpy as np
 import pybase64
 
@@ -16,7 +17,7 @@ from fedrouter.errors import (
     NotFoundError,
     RetryLaterError,
 )
-from fedrouter.formats.identifiers import IdentifierKind, format_hash
+from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
@@ -95,7 +96,7 @@ class FeedbackLog:
             (record.input_tokens or None) if feedback.input_tokens is None else feedback.input_tokens,
             feedback.output_tokens, record.table_version, is_chosen and record.flags & FLAG_EXPLORED != 0, quality,
             cost, feedback.cached_tokens, feedback.cost_source, feedback.price_version, feedback.price_factor,
-            format_hash(int(record.text_digest, 16)) if record.text_digest else None, record.excerpt or None,
+            int(record.text_digest, 16) if record.text_digest else msgspec.UNSET, excerpt=record.excerpt or None,
             grader=feedback.grader, task=record.task or None,
         ), record.query  # fmt: skip
 

@@ -4,24 +4,28 @@ import contextlib
 import itertools
 import os
 import time
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 
+from fedrouter.embedders.text_encryption import DigestEncryptor, get_key_directory
 from fedrouter.errors import FedRouterError
-from fedrouter.firm_store import grades
+from fedrouter.firm_store import decision_keys, grades
+from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import lock_directory, write_file_atomically
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.feedback.files import (
     FeedbackFiles,
     FeedbackRow,
+    encode_row,
     list_feedback_files,
     mark_recent_feedback,
     select_new_rows,
 )
 from fedrouter.router.feedback.index import StoredEvaluation, parse_row
-from fedrouter.router.feedback.keys import choose_key, load_keys
+from fedrouter.router.feedback.key_directory import KeyDirectory
+from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.retention_clock import get_retention_time
 
@@ -42,7 +46,11 @@ class StoredFeedback:
         self._upkeep_day = 0.0
 
     def append_rows(self, day: str, rows: Sequence[FeedbackRow]) -> dict[int, FedRouterError]:
-        errors = self._add_rows(rows, [msgspec.json.encode(row) for row in rows])
+        def encode_rows(get_key: Callable[[], bytes]) -> list[bytes]:
+            encryptor = DigestEncryptor(get_key()) if any(row.text_digest for row in rows) else None
+            return [encode_row(row, encryptor) for row in rows]
+
+        errors = self._add_rows(rows, encode_rows)
         with contextlib.suppress(FedRouterError, OSError):
             self._run_daily_upkeep()
         return errors
@@ -64,21 +72,30 @@ class StoredFeedback:
                 sizes = msgspec.json.decode(state_path.read_bytes(), type=dict[str, int])
             for path in paths:
                 if sizes.get(key := f"{store_id} {path.name}") != (size := os.path.getsize(path)):
+                    feedback_keys = key_files.load_keys(get_key_directory(self._data_directory))
+                    self._store.run(grades.add_feedback_keys, feedback_keys)
                     with path.open("rb") as file:
                         entries = ((row, line.strip()) for line in file if (row := parse_row(line)))
                         while page := list(itertools.islice(entries, _IMPORT_ROW_COUNT)):
-                            self._add_rows([row for row, _ in page], [line for _, line in page], path.stat().st_mtime)
+                            self._import_rows(page, path.stat().st_mtime)
                     sizes[key] = size
                     write_file_atomically(state_path, msgspec.json.encode(sizes))
 
+    def _import_rows(self, entries: Sequence[tuple[StoredEvaluation, bytes]], write_time: float) -> None:
+        self._add_rows([row for row, _ in entries], lambda _: [line for _, line in entries], write_time)
+
     def _add_rows(
-        self, rows: Sequence[FeedbackRow | StoredEvaluation], lines: Sequence[bytes], write_time: float | None = None
-    ) -> dict[int, FedRouterError]:
+        self, rows: Sequence[FeedbackRow | StoredEvaluation], encode_rows: Callable[[Callable[[], bytes]], list[bytes]],
+        write_time: float | None = None,
+    ) -> dict[int, FedRouterError]:  # fmt: skip
         errors: dict[int, FedRouterError] = {}
 
-        def select_rows(contents: Mapping[str, str], erased_set: ErasedSet) -> dict[str, str]:
+        def select_rows(
+            contents: Mapping[str, str], erased_set: ErasedSet, get_key: Callable[[], bytes]
+        ) -> dict[str, str]:
             stored_rows = {key: row for key, content in contents.items() if (row := parse_row(content.encode()))}
             indices = select_new_rows(rows, stored_rows, [erased_set, self._erasure_log.get_erased_set()], errors)
+            lines = encode_rows(get_key)
             return {key: lines[index].decode() for key, index in indices.items()}
 
         self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows, write_time)
@@ -97,17 +114,26 @@ class GradeSharing:
     """Gives a shared store the node's keys, so that any node accepts its decision IDs, and then its feedback files."""
 
     def __init__(self, settings: NodeSettings) -> None:
-        self._settings, self._shared_keys, self._repeat_time = settings, set[bytes](), 0.0
+        self._settings, self._directory = settings, KeyDirectory(settings.data_directory)
+        self._shared_ids, self._repeat_time = set[str](), 0.0
+
+    def fetch_key(self) -> None:
+        """Give a node without an erasable key that of the store, so that the loss of its disk invalidates no ID."""
+        if not self._directory.find_erasable_key():
+            with contextlib.suppress(OSError):
+                self._directory.save_key(self._settings.store.run(decision_keys.provide_erasable_key))
 
     def share_keys_and_files(self) -> None:
         """This is repeated now and then, for a store that has come back empty."""
-        settings = self._settings
-        keys = {*load_keys(settings.data_directory), *([choose_key(settings)] if settings.feedback_secret else [])}
-        if keys - self._shared_keys or time.monotonic() >= self._repeat_time:
-            if keys:
-                settings.store.run(grades.add_decision_keys, keys)
+        settings, is_repeat = self._settings, time.monotonic() >= self._repeat_time
+        if is_repeat or self._directory.list_key_ids() - self._shared_ids:
+            key_ids = self._directory.list_key_ids()
+            stored_ids = settings.store.run(decision_keys.list_key_ids)
+            for key in filter(None, (*self._directory.load_keys(stored_ids), derive_secret_key(settings))):
+                if key.key_id not in stored_ids:
+                    settings.store.run(decision_keys.add_decision_key, key)
             StoredFeedback(settings).import_files()
-            self._shared_keys, self._repeat_time = keys, time.monotonic() + _REPEAT_SECONDS
+            self._shared_ids, self._repeat_time = key_ids, time.monotonic() + _REPEAT_SECONDS
 
 
 def open_feedback(settings: NodeSettings) -> FeedbackFiles | StoredFeedback:

@@ -15,7 +15,7 @@ from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.erasure.delivery import ErasureInbox
 from fedrouter.router.feedback.group_commit import FeedbackQueue
 from fedrouter.router.feedback.recorder import FeedbackLog, FeedbackOutcome
-from fedrouter.router.messages import BlendReceipt, ErasureDelivery, Feedback
+from fedrouter.router.messages import BlendReceipt, ErasureDelivery, Feedback, parse_prepared_version
 from fedrouter.router.serving.batch_decoding import is_raw_batch
 from fedrouter.router.serving.batches import MAX_BATCH_BODY_SIZE, BatchRouter
 from fedrouter.router.serving.probes import ProbeEndpoints
@@ -83,6 +83,7 @@ class RouterApi:
     def resolve_endpoint(self, head: RequestHead) -> Endpoint:
         if head.path.startswith(b"/v1/"):
             check_token(head, self._token)
+            self._engine.request_version(parse_prepared_version(head.headers))  # A new value makes a new head.
         endpoint = find_endpoint(self._endpoints, head.method, head.path)
         if head.method == b"POST" and head.query and not is_raw_batch(head):
             # Ignoring `?allowed_models=` would lift the restriction, and ignoring `?client=` would evade an erasure.

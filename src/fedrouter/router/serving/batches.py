@@ -89,7 +89,7 @@ class BatchRouter:
         # Other batches are decided meanwhile, and share the next flush.
         await self._engine.flush_batch_async(batch)
         self._counters.count_duration(time.perf_counter() - start_time, 1)
-        return _encode_batch_reply(batch, id_parts)
+        return _encode_batch_reply(batch, id_parts, self._engine.get_reply_headers(batch.table_version))
 
     async def _wait_for_slice(self) -> float:
         """Return the duration of the slice that may start now."""
@@ -149,10 +149,10 @@ class BatchRouter:
                 yield None
 
 
-def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview]) -> bytes:
+def _encode_batch_reply(batch: BatchDecision, id_parts: list[bytes | memoryview], headers: bytes) -> bytes:
     """The IDs are the last field and most of the reply, and are copied only once."""
     parts = [msgspec.json.encode(batch).removesuffix(b"[]}"), *id_parts, b"}"]
-    return b"".join([get_json_head(), b"%d\r\n\r\n" % sum(map(len, parts)), *parts])
+    return b"".join([get_json_head(headers), b"%d\r\n\r\n" % sum(map(len, parts)), *parts])
 
 
 def _embed_texts(

@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
+from fedrouter.numerics.hashing import HASH_MULTIPLIER
 from fedrouter.policy.table.kernels import PARAMETER_DTYPE
 from fedrouter.router.byte_kernels import copy_bytes, read_uint16
 from fedrouter.router.context import CACHED_TOKENS_OFFSET, INPUT_TOKENS_OFFSET, LABELS_OFFSET, LABELS_SIZE_OFFSET
@@ -218,7 +219,7 @@ def _find_slot(envelope: Array, size: int, slots: Array, entries: Array) -> int:
     digest = np.uint64(0)
     for index in range(size):
         digest = digest * np.uint64(33) + np.uint64(envelope[index])
-    slot = np.int64(digest * np.uint64(0x9E3779B97F4A7C15) >> np.uint64(40)) % SLOT_COUNT
+    slot = np.int64(digest * HASH_MULTIPLIER >> np.uint64(40)) % SLOT_COUNT
     while slots[slot] != 0:
         entry = slots[slot]
         if read_uint16(entries, entry) == size:

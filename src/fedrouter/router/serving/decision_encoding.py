@@ -33,7 +33,7 @@ from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT, TokenEnc
 _HEAD_END, _REGION_KEY, _QUALITY_KEY, _COST_KEY, _ID_KEY, _FIRST_ENDING = range(6)
 _FLAG_MASK = FLAG_UNFAMILIAR | FLAG_EXPLORED
 _FIRST_MODEL = _FIRST_ENDING + _FLAG_MASK + 1
-_MAX_NUMBERS_SIZE = 128
+_MAX_NUMBERS_SIZE, _MAX_HEADERS_SIZE = 128, 64
 _POINT, _MINUS, _EXPONENT = b".-e"
 _SIGNIFICANT_DIGIT_COUNT = 17
 _MIN_BINARY_EXPONENT = -148
@@ -153,7 +153,8 @@ class DecisionEncoder:
             fragments += [b'{"model":%b,"fallback_models":[' % name, name, b"," + name]
         offsets, ends = np.cumsum([0, *map(len, fragments)]), np.empty(MAX_TOKEN_ROW_COUNT, np.int64)
         # The space of one more reply holds each body until its size is known.
-        max_reply_size = len(get_json_head()) + offsets[-1] + _MAX_NUMBERS_SIZE + token_encoder.max_token_size
+        max_head_size = len(get_json_head()) + _MAX_HEADERS_SIZE
+        max_reply_size = max_head_size + offsets[-1] + _MAX_NUMBERS_SIZE + token_encoder.max_token_size
         output = np.empty((MAX_TOKEN_ROW_COUNT + 1) * max_reply_size, np.uint8)
         self._write_replies = functools.partial(
             load_reply_writing(), b"".join(fragments), offsets, output, ends, token_encoder.token_ends
@@ -161,9 +162,10 @@ class DecisionEncoder:
         self._encode_tokens = token_encoder.encode_tokens
         self._output, self._ends = output.data, ends.data
 
-    def encode_replies(self, rows: DecisionRows, row_count: int) -> tuple[bytes, list[int], int]:
+    def encode_replies(self, rows: DecisionRows, row_count: int, headers: bytes = b"") -> tuple[bytes, list[int], int]:
         """Return the replies, the end of each, and the number of failed decisions, whose replies are empty."""
-        tokens = self._encode_tokens(rows, 0, row_count)
-        failure_count = self._write_replies(tokens, get_json_head(), rows.decisions, row_count, rows.first_sequence)
+        assert len(headers) <= _MAX_HEADERS_SIZE
+        tokens, head = self._encode_tokens(rows, 0, row_count), get_json_head(headers)
+        failure_count = self._write_replies(tokens, head, rows.decisions, row_count, rows.first_sequence)
         ends = self._ends[:row_count].tolist()
         return self._output[: ends[-1]].tobytes(), ends, failure_count

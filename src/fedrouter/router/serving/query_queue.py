@@ -14,7 +14,7 @@ import numpy as np
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.http.server.connection import HttpConnection
-from fedrouter.http.server.messages import RequestHead, convert_exception, encode_error_reply, encode_json_reply
+from fedrouter.http.server.messages import RequestHead, convert_exception, encode_error_reply, encode_reply
 from fedrouter.policy.table.routing_table import RoutingTable, create_status_error
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.decision_ids import MAX_TOKEN_ROW_COUNT
@@ -155,8 +155,8 @@ class QueryQueue:
         errors = decoder.decode_bodies(bodies)
         if row_count := len(bodies) - len(errors):
             rows = self._engine.decide_rows(table, decoder.embeddings, decoder.parameters, decoder.contexts, row_count)
-            first_sequence = rows.first_sequence
-            content, ends, failure_count = self._encoder.encode_replies(rows, row_count)
+            first_sequence, headers = rows.first_sequence, self._engine.get_reply_headers(table.version)
+            content, ends, failure_count = self._encoder.encode_replies(rows, row_count, headers)
             if not errors and not failure_count:
                 return _Replies(content, ends, first_sequence, row_count)
             replies = [
@@ -210,8 +210,8 @@ class QueryQueue:
         while request.query is not None and embedder is not engine.get_embedder():
             await asyncio.to_thread(embed_queries, embedder := engine.get_embedder(), [query])
             table = engine.get_table()
-        decision = get_decision(engine.route_queries(table, [query])[0])
-        return encode_json_reply(await engine.flush_decision_async(decision))
+        decision = await engine.flush_decision_async(get_decision(engine.route_queries(table, [query])[0]))
+        return encode_reply(200, msgspec.json.encode(decision), headers=engine.get_reply_headers(table.version))
 
     def _encode_error(self, error: FedRouterError, request_count: int = 1) -> bytes:
         self._counters.count_error(error.http_status, request_count)

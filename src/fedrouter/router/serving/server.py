@@ -17,7 +17,7 @@ from fedrouter.http.server.listeners import bind_listeners, load_token
 from fedrouter.http.server.supervisor import Heartbeat, Worker, supervise_workers
 from fedrouter.http.server.worker import serve_http
 from fedrouter.router.engine import DecisionEngine
-from fedrouter.router.feedback.keys import choose_key
+from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.feedback.recorder import FeedbackLog
 from fedrouter.router.serving.api import RouterApi
 from fedrouter.router.serving.metrics import render_metrics
@@ -63,7 +63,7 @@ class RouterServer:
         self._token = load_token(self.token_path, create=token_path is None)
         self._settings = settings = dataclasses.replace(settings, feedback_secret=self._token)
         settings.store.check_owner()
-        choose_key(settings)  # Cached before the fork, so that a replacement worker does not wait for it.
+        derive_secret_key(settings)  # Cached before the fork, so that a replacement worker does not wait for it.
         self._state = SharedState(settings)
         self._loader = TableLoader(settings)
         self._counters = create_counters(worker_count)

@@ -14,7 +14,7 @@ from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
 from fedrouter.router.audit.label_sets import LabelTable, read_label_table
-from fedrouter.router.audit.reader import get_record_size
+from fedrouter.router.audit.reader import count_records, get_record_size
 from fedrouter.router.audit.segments import (
     HEADER_SIZE,
     Segment,
@@ -32,7 +32,7 @@ from fedrouter.router.erasure.records import AuditStore, create_audit_chunk
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.tables import store_audited_table
 from fedrouter.router.state.locks import get_file_signature
-from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.router.state.retention_clock import get_retention_time, read_clock_offset
 from fedrouter.router.storage.log_files import write_content
 
 _DAY_MS = 86_400_000
@@ -81,14 +81,14 @@ class AuditUploader:
         header, file_status = None, os.fstat(file.fileno())
         with contextlib.suppress(InvalidAuditLogError):  # A replay reports a damaged header.
             header = parse_header(header_content, segment.get_name())
-        expiry_ms = file_status.st_mtime_ns // 1_000_000 + self._settings.audit_retention_days * _DAY_MS
         is_final = header is not None and header.state != SegmentState.OPEN
         record_size = get_record_size(header) if header else 0
-        size = record_size and (file_status.st_size - HEADER_SIZE) // record_size * record_size
+        size = count_records(file, header) * record_size if header else 0
         follower_id = self._follower_id if is_written and not is_final else None
         status, stored = SegmentStatus(size, header_content, is_final, follower_id), self._statuses[segment.get_name()]
         if stored == status or (segment.first_sequence and not has_header(file)):
             return
+        expiry_ms = self._get_write_time_ms(segment, file_status) + self._settings.audit_retention_days * _DAY_MS
         if expiry_ms < 1000 * get_retention_time(self._directory):
             return
         self._upload_label_sets()
@@ -110,6 +110,13 @@ class AuditUploader:
                 raise RetryLaterError("the firm store has lost audit records, which the next upload sends again")
             else:
                 self._statuses[segment.get_name()] = stored = result
+
+    def _get_write_time_ms(self, segment: Segment, status: os.stat_result) -> int:
+        """If the coordinator's clock was ahead of the node's, the store's clock decides between them."""
+        time_ms = status.st_mtime_ns // 1_000_000
+        if offset_seconds := read_clock_offset(self._directory, segment.get_name()):
+            return max(time_ms, min(time_ms + 1000 * offset_seconds, self._store.run(audit.get_server_time_ms)))
+        return time_ms
 
     def _read_records(self, segment: Segment, file: FileIO, header: SegmentHeader, start: int, end: int) -> bytes:
         """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""

@@ -20,6 +20,8 @@ from fedrouter.router.shared_store.audit import StoredSegments, save_redacted_ch
 
 # Small chunks are joined up to these limits, because each block has a fixed cost.
 _MAX_CHUNK_COUNT, _MAX_BLOCK_SIZE = 4096, 8 << 20
+# One transaction reads this many segments, because each new table, blend or block starts a segment in every worker.
+_MAX_SEGMENT_COUNT = 64
 
 
 class StoredAuditStore(AuditStore):
@@ -39,20 +41,37 @@ class StoredAuditStore(AuditStore):
         starts_by_name, sequences = self._store.run(audit.find_chunks, keys), group_sequences(selection)
         segments = [entry for entry in segments if entry.get_name() in starts_by_name or entry.stream_id in sequences]
         statuses = self._store.run(audit.get_statuses, list(map(Segment.get_name, segments)))
-        for segment in segments:
-            if not (status := statuses.get(name := segment.get_name())) or not status.size:
-                continue
-            header, starts = parse_header(status.header, name), starts_by_name.get(name, set())
-            if segment.stream_id in sequences:
-                indices, record_size = sequences[segment.stream_id] - header.first_sequence, get_record_size(header)
-                if len(indices := indices[(indices >= 0) & (indices < status.size // record_size)]):
-                    starts |= self._store.run(audit.locate_offsets, name, (indices * record_size).tolist())
-            remaining = sorted(starts)
-            while chunks := self._store.run(audit.load_chunks, name, remaining[:_MAX_CHUNK_COUNT], _MAX_BLOCK_SIZE):
-                block, content = create_memory_block(segment.stream_id, header, chunks, label_table)
+        segments = [entry for entry in segments if (status := statuses.get(entry.get_name())) and status.size]
+        for index in range(0, len(segments), _MAX_SEGMENT_COUNT):
+            stream_ids = {entry.get_name(): entry.stream_id for entry in segments[index : index + _MAX_SEGMENT_COUNT]}
+            headers = {name: parse_header(statuses[name].header, name) for name in stream_ids}
+            offsets_by_name = {}
+            for name, header in headers.items():
+                if stream_ids[name] in sequences:
+                    indices, record_size = sequences[stream_ids[name]] - header.first_sequence, get_record_size(header)
+                    if len(indices := indices[(indices >= 0) & (indices < statuses[name].size // record_size)]):
+                        offsets_by_name[name] = (indices * record_size).tolist()
+            located_starts = self._store.run(audit.locate_offsets, offsets_by_name) if offsets_by_name else {}
+            locations = [
+                (name, start)
+                for name in stream_ids
+                for start in sorted({*starts_by_name.get(name, ()), *located_starts.get(name, ())})
+            ]
+            for name, chunks in self._load_chunks(locations):
+                block, content = create_memory_block(stream_ids[name], headers[name], chunks, label_table)
                 yield block.erase_torn_records() if is_writable else block
                 if is_writable:
                     ranges = itertools.pairwise(itertools.accumulate(map(len, chunks.values()), initial=0))
                     new_chunks = dict(zip(chunks, (bytes(content[start:end]) for start, end in ranges), strict=True))
-                    save_redacted_chunks(self._store, name, status, chunks, new_chunks)
-                remaining = remaining[remaining.index(max(chunks)) + 1 :]
+                    save_redacted_chunks(self._store, name, statuses[name], chunks, new_chunks)
+
+    def _load_chunks(self, locations: list[tuple[str, int]]) -> Iterator[tuple[str, dict[int, bytes]]]:
+        """Yield a segment's name and the chunks of one block, by their start, in the order of `locations`."""
+        while locations:
+            contents = self._store.run(audit.load_chunks, locations[:_MAX_CHUNK_COUNT], _MAX_BLOCK_SIZE)
+            chunks_by_name: dict[str, dict[int, bytes]] = {}
+            for (name, start), content in zip(locations, contents, strict=False):
+                if content is not None:
+                    chunks_by_name.setdefault(name, {})[start] = content
+            yield from chunks_by_name.items()
+            locations = locations[len(contents) :]

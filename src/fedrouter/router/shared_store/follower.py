@@ -56,7 +56,7 @@ class StoreFollower:
         node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
         self._uploader = AuditUploader(settings, self._report.follower_id)
-        grade_sharing = GradeSharing(settings)
+        self._grade_sharing = grade_sharing = GradeSharing(settings)
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
             "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
@@ -140,6 +140,8 @@ class StoreFollower:
         with contextlib.suppress(OSError):
             self._erasures.renew_lease(start_time)
         has_blend = self._try_step(self._exchange_blend)
+        if not self._has_controls:
+            self._grade_sharing.fetch_key()
         self._has_controls, report.controls_revision = True, state.revision
         if (
             report.erasure_revision != state.revision

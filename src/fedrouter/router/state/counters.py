@@ -23,8 +23,8 @@ DECISION_COUNT, UNFAMILIAR_COUNT, EXPLORATION_COUNT, AUDIT_FAILURE_COUNT = range
 SHED_COUNT, START_COUNT, FEEDBACK_COUNT, DURATION_SUM_US = range(4, 8)
 # Until this value of `time.monotonic_ns`, the worker refuses every decision because of its audit log.
 REFUSAL_END_NS = 8
-# The highest `min_table_version` that the worker has received since it loaded its table, at most the next one.
-REQUESTED_VERSION, FIRST_ERROR_COUNT = range(9, 11)
+# For `TableHold`: the highest version that a client has asked the worker to activate, and the follower's latest.
+REQUESTED_VERSION, PREPARED_VERSION, FIRST_ERROR_COUNT = range(9, 12)
 FIRST_DURATION_BUCKET = FIRST_ERROR_COUNT + len(ERROR_STATUSES)
 # A slot is a hash of a model's name, then its decision count, so counts survive changes of the model pool.
 _FIRST_MODEL_SLOT = FIRST_DURATION_BUCKET + DURATION_BUCKET_COUNT

@@ -9,7 +9,7 @@ from pathlib import Path
 from fedrouter.router.audit.reader import find_start_time_ms
 from fedrouter.router.audit.segments import Segment, TableKey, delete_old_segments, read_table_key
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
-from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.router.state.retention_clock import get_retention_time, is_file_expired
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, AUDIT_START_MS, SharedState
 from fedrouter.router.state.table_loader import get_blended_table_path, save_blended_table
 from fedrouter.router.state.table_store import RETAINED_TABLE_COUNT, TableStore
@@ -44,7 +44,10 @@ class DirectoryRetention:
             # A record is no older than its table, whatever the node's clock said.
             publication_time = segment.table_version / 1000
             age_seconds = now - max(write_time, publication_time if publication_time <= now else 0)
-            key = self._get_key(segment) if age_seconds > 86400 * self._settings.audit_retention_days else None
+            if age_seconds <= (retention_seconds := 86400 * self._settings.audit_retention_days):
+                return False
+            is_old = is_file_expired(self._directory, segment.get_name(), write_time, retention_seconds)
+            key = self._get_key(segment) if is_old else None
             return key is not None and key[2] >= _FIRST_EXPIRING_FORMAT_VERSION
 
         segments = delete_old_segments(self._directory, self._settings.audit_size_mib << 20, is_expired)

@@ -54,7 +54,7 @@ def record_clock_offset(data_directory: Path, name: str) -> None:
         # Every write passes here, and a Path costs several times as much as the system call.
         if os.access(f"{data_directory}/{_OFFSET_DIRECTORY_NAME}", os.F_OK):
             delete_clock_offset(data_directory, name)
-    elif abs(offset_seconds - _read_clock_offset(data_directory, name)) > _MAX_STEP_SECONDS / 2:
+    elif abs(offset_seconds - read_clock_offset(data_directory, name)) > _MAX_STEP_SECONDS / 2:
         create_private_directory((path := _get_offset_path(data_directory, name)).parent)
         write_file_atomically(path, b"%d" % offset_seconds)
 
@@ -63,7 +63,7 @@ def is_file_expired(data_directory: Path, name: str, write_time: float, retentio
     """Return whether each of the two clocks has advanced by `retention_seconds` since the file's last write."""
     time_ms, now = read_stored_word(data_directory, COORDINATOR_TIME_MS), RETENTION_CLOCK.get_time()
     coordinator_now = now if time_ms is None else time_ms / 1000
-    coordinator_write_time = write_time + _read_clock_offset(data_directory, name)
+    coordinator_write_time = write_time + read_clock_offset(data_directory, name)
     if _is_corrected(coordinator_write_time, coordinator_now):
         coordinator_write_time = write_time
     return min(now - write_time, coordinator_now - coordinator_write_time) > retention_seconds
@@ -88,7 +88,8 @@ def _is_corrected(earlier_time: float, coordinator_time: float) -> bool:
     )
 
 
-def _read_clock_offset(data_directory: Path, name: str) -> int:
+def read_clock_offset(data_directory: Path, name: str) -> int:
+    """Return the seconds by which the coordinator's clock was ahead at the file's last write, or 0."""
     try:
         return int(_get_offset_path(data_directory, name).read_bytes())
     except (FileNotFoundError, ValueError):

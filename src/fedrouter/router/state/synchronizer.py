@@ -12,7 +12,7 @@ import httpx
 from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
 from fedrouter.formats.changes import ChangeLog, load_change_log
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
-from fedrouter.formats.messages import Blocks, NodeState, PollReply, TablePoll
+from fedrouter.formats.messages import Blocks, FederationStatus, NodeState, PollReply, TablePoll
 from fedrouter.formats.poll_header import encode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
@@ -23,6 +23,7 @@ from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings, get_default_name
 from fedrouter.router.shared_store.follower import StoreFollower
 from fedrouter.router.state.block_list import BlockList
+from fedrouter.router.state.embedder_store import EmbedderStore
 from fedrouter.router.state.external_files import register_external_file
 from fedrouter.router.state.identity import NodeIdentity, load_identity
 from fedrouter.router.state.release_lock import STATE_FILE_NAME
@@ -83,7 +84,7 @@ class Synchronizer:
         self._set_change_log(ChangeLog())
         self._trusted = TrustedVersion()
         self._table: SignedTable | None = None
-        self._has_delta_failed = False
+        self._has_delta_failed = self._has_embedder_files = False
         self._coordinator_blocks: Blocks = {}
         # The coordinator's last stated time, and this machine's uptime then.
         self._coordinator_clock: tuple[int, float] | None = None
@@ -160,6 +161,8 @@ class Synchronizer:
         with self._lock_changes():
             self._state.set_word(LAST_CONTACT_MS, get_time_ms())
             self._state.set_word(REFUSED_MS, 0)
+        if self._table is None and not self._has_embedder_files:
+            self._prefetch_embedder()
 
     def back_up_blocks(self) -> None:
         """Give the coordinator the node's blocks. Another thread may be inside `poll_coordinator`."""
@@ -169,6 +172,13 @@ class Synchronizer:
             self._send_poll(self._trusted.proof, blocks, 0.0, self._derived_id)
         with self._lock_changes():
             self.block_list.update_copies((reply.blocks if isinstance(reply, PollReply) else None) or blocks)
+
+    def _prefetch_embedder(self) -> None:
+        """Otherwise all nodes download it at the first publication. That table's signed header decides which loads."""
+        with suppress(FedRouterError, OSError):
+            status = self.connection.fetch_json("GET", "/v1/federation", FederationStatus)
+            EmbedderStore(self._settings).fetch_files(status.embedder)
+            self._has_embedder_files = True
 
     def _update_coordinator_time(self, response: httpx.Response | None) -> None:
         """Without `response`, add the time since the last call, so that rows also expire during an outage."""
@@ -268,7 +278,7 @@ class Synchronizer:
     def _activate_table(self, table: SignedTable) -> None:
         version = table.proof.version
         if self._hold is not None:
-            self._hold.start_timeout()
+            self._hold.note_arrival()
         # Persist first: otherwise a restart could load a version below one already served.
         try:
             self.store.save_table(version, table.table.to_bytes())
@@ -295,7 +305,7 @@ class Synchronizer:
         self._state.confirm_floor_directory()
         if version > (active_version := self._state.get_word(ACTIVE_VERSION)):
             if self._hold is not None:
-                self._hold.wait_for_release(active_version)
+                self._hold.wait_for_release(active_version, version)
             self._state.set_word(ACTIVE_VERSION, version)
             _logger.info("table activated", extra={"table_version": version})
 

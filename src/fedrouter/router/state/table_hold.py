@@ -1,21 +1,17 @@
-"""Lets a firm's busy nodes switch to a new table together. See journal/table-hold.md.
+"""Lets a firm's nodes switch to a new table together. See journal/table-hold.md.
 
 A client accepts no version below one that it has returned. So the first node with a new table would get all traffic
-until the others have downloaded and blended it. Instead a busy node prepares the table and waits, and the first node's
-timeout releases the others through their clients' `min_table_version`.
+until the others have downloaded and blended it. Instead a node's replies state the version that it has prepared, and a
+client with several nodes states the version that all of them have prepared. A node activates that version.
 """
 
-import math
 import time
 
 from fedrouter.numerics.arrays import Array
-from fedrouter.router.state.counters import DECISION_COUNT, REQUESTED_VERSION
+from fedrouter.router.state.counters import DECISION_COUNT, PREPARED_VERSION, REQUESTED_VERSION
 
-# From a table's arrival, and at least half of it from the end of its preparation. With the rounding below, the wait
-# stays shorter than the silence that replaces a follower.
-HOLD_SECONDS = 4.0
-# Decisions per second and worker. Below this, one node can carry the traffic of twenty.
-MIN_BUSY_RATE = 1000
+# The client may have stopped, or another node may be unable to get the table.
+HOLD_TIMEOUT_SECONDS = 5.0
 _POLL_SECONDS = 0.002
 
 
@@ -24,22 +20,22 @@ class TableHold:
 
     def __init__(self, counters: Array) -> None:
         self._counters = counters
-        self.start_timeout()
+        self.note_arrival()
 
-    def start_timeout(self) -> None:
-        """Call this when a table arrives."""
-        self._start_time, self._first_count = time.monotonic(), self._count_decisions()
+    def note_arrival(self) -> None:
+        """Call this before a table is prepared."""
+        self._arrival_decision_count = self._count_decisions()
 
-    def wait_for_release(self, active_version: int) -> None:
-        """Wait while the node is busy, and the highest version that its clients require is `active_version`."""
-        now = time.monotonic()
-        end_time, offset = max(self._start_time + HOLD_SECONDS, now + HOLD_SECONDS / 2), time.time() - now
-        # Nodes with synchronized clocks mostly reach the same whole second, and then need no client to release them.
-        end_time = math.ceil(end_time + offset) - offset
-        while active_version == self._counters[:, REQUESTED_VERSION].max() > 0 and (now := time.monotonic()) < end_time:
-            count = (self._count_decisions() - self._first_count) / len(self._counters)
-            if count <= MIN_BUSY_RATE * (now - self._start_time):
-                return
+    def wait_for_release(self, active_version: int, prepared_version: int) -> None:
+        """Wait while the highest version that clients have stated is `active_version`.
+
+        Without a decision since `note_arrival`, no caller would read `prepared_version`, and there is no wait.
+        """
+        if self._count_decisions() == self._arrival_decision_count:
+            return
+        self._counters[:, PREPARED_VERSION] = prepared_version
+        end_time = time.monotonic() + HOLD_TIMEOUT_SECONDS
+        while active_version == self._counters[:, REQUESTED_VERSION].max() > 0 and time.monotonic() < end_time:
             time.sleep(_POLL_SECONDS)
 
     def _count_decisions(self) -> int:

@@ -77,7 +77,7 @@ class TableLoader:
         # Blending takes about half a second, which a restart must not wait for.
         if blend and _read_prepared_table(path, table.version):
             return
-        content = _blend_table(table, blend).to_prepared_bytes()
+        content = self._find_prepared_content(table.version, blend) or _blend_table(table, blend).to_prepared_bytes()
         # A full disk must not stop routing. The next table repeats the attempt.
         with contextlib.suppress(OSError):
             create_private_directory(self._prepared_directory)
@@ -107,8 +107,17 @@ class TableLoader:
         return path != self._loaded_path and os.path.exists(path)
 
     def load_table(self, version: int) -> RoutingTable:
+        """If the blend file has changed since the follower prepared `version`, a running worker takes that result.
+
+        Blending would stall its decisions for a second, and the follower is about to prepare the new blend.
+        """
         path = self._get_prepared_path(version)
+        if self._loaded_table is not None and not os.path.exists(path):
+            with contextlib.suppress(OSError):
+                paths = self._prepared_directory.glob(f"[!.]*{self._price_suffix}-{version}")
+                path = str(max(paths, key=os.path.getmtime, default=path))
         if (table := _read_prepared_table(path, version)) is None:
+            path = self._get_prepared_path(version)
             table = self._store.load_table(version)[0]
             table = _blend_table(table, self._read_blend(table))
         self._loaded_path, self._loaded_table = path, table
@@ -144,6 +153,14 @@ class TableLoader:
                 return None
         with contextlib.suppress(FedRouterError):
             return self._load_served_table(version, blend_digest) if self._store.get_path(version).exists() else None
+        return None
+
+    def _find_prepared_content(self, version: int, blend: Blend | None) -> bytes | None:
+        """A client writes its blend again after each table, also if that is unchanged."""
+        key = version, blend.digest if blend else "", AUDIT_FORMAT_VERSION
+        with contextlib.suppress(InvalidTableError):
+            if blend and (table := find_prepared_table(self._settings.data_directory, key)):
+                return table.to_prepared_bytes()
         return None
 
     def _get_prepared_path(self, version: int) -> str:

@@ -12,23 +12,24 @@ from pathlib import Path
 from fedrouter.router.state.locks import try_lock_file
 
 
-def flush_file(file: FileIO) -> None:
-    """Call `os.fsync`. If it fails, evict the cached pages, which Linux marks as clean although the disk lacks them."""
+def flush_file(file: FileIO, is_data_only: bool = False) -> None:
+    """If the flush fails, evict the cached pages, which Linux marks as clean although the disk lacks them."""
     try:
-        os.fsync(file.fileno())
+        (os.fdatasync if is_data_only else os.fsync)(file.fileno())
     except OSError:
         os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
         raise
 
 
-def append_content(file: FileIO, offset: int, content: bytes | memoryview) -> None:
+def append_content(file: FileIO, offset: int, content: bytes | memoryview, is_preallocated: bool = False) -> None:
     """Make `content` durable at `offset`, the end of the file's records, or remove it and raise OSError.
 
-    The caller is the file's only writer meanwhile, so no record follows a torn one.
+    The caller is the file's only writer meanwhile, so no record follows a torn one. `is_preallocated` means that
+    `content` replaces durable zeros, so the flush need not wait for the file system's journal.
     """
     try:
         write_content(file, offset, memoryview(content))
-        flush_file(file)
+        flush_file(file, is_preallocated)
     except OSError:
         with suppress(OSError):
             file.truncate(offset)

@@ -11,7 +11,7 @@ from fedrouter.coordinator.store.rounds import refuse_unfinished_round
 from fedrouter.coordinator.store.schema import admin_requests, embedder_files, rounds, routing_tables, table_origins
 from fedrouter.coordinator.store.transactions import Transaction
 from fedrouter.errors import InvalidTableError
-from fedrouter.formats.admin_messages import NewEmbeddingSpace
+from fedrouter.formats.admin_messages import MAX_HISTORY_DAYS, NewEmbeddingSpace
 from fedrouter.formats.changes import MEMBER_KEY_PREFIX
 from fedrouter.formats.commands import RevokeToken, SetBaseline, SetMemberBaseline
 from fedrouter.formats.embedder import DEFAULT_ALLOWLIST
@@ -26,6 +26,8 @@ def migrate_store(transaction: Transaction) -> None:
     """Runs once, in the transaction of schema revision 0003."""
     _record_origins(transaction)
     _add_name_filter(transaction)
+    # The default would delete stored rounds at this start, before the operator could change it.
+    transaction.update_state(history_days=MAX_HISTORY_DAYS)
     _record_baseline(transaction)
 
 

@@ -227,8 +227,14 @@ class _ModelHistory:
                 self.shifts[:period] -= np.log1p(change.size) * (not self._table.arrays.has_token_costs[self._model])
             elif first_period < period < len(self._periods):
                 is_in_table = change.detected_version != self._version
-                arguments = self._model, first_period, period, self.shifts
-                steps = self._estimate_steps(self._comparison.compare_periods(*arguments, is_in_table=is_in_table))
+                compare = partial(
+                    self._comparison.compare_periods, self._model, shifts=self.shifts, is_in_table=is_in_table
+                )
+                tests = [compare(first_period, period)]
+                # A loss shows in routed rows, and the tolerance for the first logs would shrink its step.
+                if change.metric == "quality" and change.size < 0 and first_period + 1 < period:
+                    tests.append(compare(first_period + 1, period, tolerance_factor=_ROUTED_TOLERANCE_FACTOR))
+                steps = self._estimate_steps(max(tests, key=lambda test: test(False).precisions.sum()))
                 self.shifts[:period] -= steps
                 self.changes[index] = self._describe_change(change.since_version, change.detected_version, steps)
 

@@ -21,6 +21,10 @@ _MAX_PROMPT_COUNT = 100
 _MAX_LENGTH_RATIO = 20.0
 _FIRMS_PER_SUSPECT = 30
 _MAX_UNDERPAID_SHARE = 0.2
+# The standard error of a median, in median deviations over the root of the count.
+_MEDIAN_ERROR_FACTOR = 1.86
+# A fitted input price leaves every answer a cost, which the regression's logarithm needs.
+_MAX_PROMPT_SHARE = 0.98
 # Below this share of what its list price implies, a model's cost is taken for a discount that all its sources have.
 _MIN_LIST_PRICE_SHARE = 0.25
 # A smaller factor between a cost and the full price is no discount.
@@ -38,7 +42,7 @@ class ListPrices(NamedTuple):
 class InputCosts(NamedTuple):
     """Without token counts, `token_costs` and `typical_tokens` are 0."""
 
-    token_costs: Floats  # [M]; 0 for a model without a list price.
+    token_costs: Floats  # [M]; 0 for a model with neither a list price nor a fitted one.
     typical_tokens: Floats  # [K]
     cached_shares: Floats  # [K]
     net_costs: NDArray[np.float32]  # [C]; each cell's mean cost without the part that `token_costs` cover.
@@ -73,6 +77,9 @@ def separate_input_costs(
     token_costs *= _estimate_paid_shares(
         design, pool, token_costs[design.models] * tokens * (counts > 0), cut_factors < 1
     )
+    is_unlisted = np.array([model.input_price is None for model in pool])
+    if (unlisted_counts := counts * is_unlisted[design.models] * (design.costs * tokens > 0)).any():
+        token_costs += _estimate_input_prices(design, np.flatnonzero(unlisted_counts))
     net_costs = design.costs - token_costs[design.models] * tokens
     net_costs[_find_discounted_sources(design, counts, net_costs).ravel()[design.firm_models]] = 0
     # A cell without token counts is split like its model's median cell, or like that of all models.
@@ -86,6 +93,33 @@ def separate_input_costs(
         net_shares[model] = np.median(shares[models == model] if model in models else shares)
     net_costs = np.where(counts > 0, net_costs, design.costs * net_shares[design.models])
     return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices)
+
+
+def _estimate_input_prices(design: Design, cells: NDArray[np.intp]) -> Floats:
+    """Return the median source's slope [M] of cost on input tokens in `cells`, or 0 where the sources leave it open."""
+    values, counts = np.array([design.input_tokens[cells], design.costs[cells]], np.float64), design.counts[cells]
+    sources, shape = design.firm_models[cells], (design.firm_count, design.model_count)
+    max_prices = np.full(shape, np.inf)
+    np.minimum.at(max_prices.ravel(), sources, values[1] / values[0])
+    # Topics and firms differ in their answers too, so only the lengths within both show the price.
+    regions = (
+        design.centroid_regions[design.centroids[cells]].astype(np.intp) * design.model_count + design.models[cells]
+    )
+    for labels in (regions, sources) * 3:
+        means = (
+            np.array([np.bincount(labels, counts * row)[labels] for row in values])
+            / np.bincount(labels, counts)[labels]
+        )
+        values -= means
+    squares, products = (
+        np.bincount(sources, counts * values[0] * row, max_prices.size).reshape(shape) for row in values
+    )
+    slopes = np.ma.masked_array(products / np.maximum(squares, 1), squares <= 1)
+    prices, source_counts = compute_medians(slopes), slopes.count(axis=0)
+    max_prices = compute_medians(np.ma.masked_array(max_prices, slopes.mask))
+    errors = _MEDIAN_ERROR_FACTOR * compute_medians(np.ma.abs(slopes - prices)) / np.sqrt(np.maximum(source_counts, 1))
+    is_known = (source_counts > 2 * MAX_FAULTY_FIRM_COUNT) & (2 * errors < prices)
+    return np.where(is_known, np.minimum(prices, _MAX_PROMPT_SHARE * max_prices), 0)
 
 
 def _estimate_paid_shares(

@@ -41,18 +41,23 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     dollar_rows = rows.select_rows(~has_tokens)
     stated_factors = get_price_factors(apply_prices(table, prices)) / np.maximum(get_price_factors(table), 1e-30)
     dollar_details = details.select_rows(~has_tokens)
-    factors, length_ratio = _fit_dollars(table, dollar_rows, dollar_details, has_own_price, stated_factors)
+    factors, length_ratio, models = _fit_dollars(table, dollar_rows, dollar_details, has_own_price, stated_factors)
+    typical_lengths = arrays.typical_input_tokens[rows.table_rows].astype(np.float64)
     if has_tokens.any():
-        token_factors = np.nan_to_num(_fit_bills(table, token_rows, token_details), nan=1)
-        token_factors[:, has_own_price] = 1
+        bills = np.where(has_own_price, np.nan, _fit_bills(table, token_rows, token_details))
+        token_factors, paid_factors = np.where(np.isnan(bills), factors[1], bills), np.nan_to_num(bills, nan=1)
         token_factors[0] *= _fit_answer_lengths(table, token_rows, token_details)
-        # A row with tokens has far less noise than one with dollars alone.
-        token_counts, counts = (np.bincount(entry.models, minlength=len(pool)) for entry in (token_rows, rows))
-        uses_tokens = np.where(counts > 0, token_counts / np.maximum(counts, 1), has_tokens.mean()) >= 0.1
-        factors = np.where(uses_tokens & has_prices, token_factors, factors)
+        # Bills show the latest price. The dollar rows paid that or the list price, so they only bound the lengths.
+        bounded_factors = np.median([token_factors[0], factors[0], factors[0] * paid_factors[0]], axis=0)
+        token_counts, counts = (np.bincount(entry, minlength=len(pool)) for entry in (token_rows.models, models))
+        shares = (token_counts + token_counts.sum() / (token_counts.sum() + len(models))) / (token_counts + counts + 1)
+        token_factors[0] = shares * token_factors[0] + (1 - shares) * bounded_factors
+        factors = np.where(has_prices, token_factors, factors)
+        token_ratio = token_details.input_tokens.sum() / max(sum_pairwise(typical_lengths[has_tokens]), 1)
+        paid_factor = sum_pairwise(paid_factors[1, rows.models]) / len(rows.models)
+        length_ratio = float(np.median([token_ratio, length_ratio, length_ratio / paid_factor]))
 
     # Rows with token counts show the firm's typical length, and the costs of the others imply it.
-    typical_lengths = arrays.typical_input_tokens[rows.table_rows].astype(np.float64)
     lengths = np.where(details.input_tokens > 0, details.input_tokens, typical_lengths * length_ratio)
     prior_length = _LENGTH_PRIOR_ROW_COUNT * max(float(arrays.typical_input_tokens[-1]), 1)
     length_factor = (sum_pairwise(lengths) + prior_length) / (sum_pairwise(typical_lengths) + prior_length)
@@ -139,8 +144,8 @@ def _fit_answer_lengths(table: TableData, rows: Predictions, details: RowDetails
 
 def _fit_dollars(
     table: TableData, rows: Predictions, details: RowDetails, has_own_price: Array, stated_factors: Floats
-) -> tuple[Floats, float]:
-    """Return [2, M], the factors on answers and prompts, and the length of prompts without a count over the table's."""
+) -> tuple[Floats, float, Array]:
+    """Return the factors [2, M] on answers and prompts, that on uncounted lengths, and the used rows' models."""
     arrays, pool = table.arrays, table.header.models
     change_times = np.array([model.price_changes[-1].effective_time_ms if model.price_changes else 0 for model in pool])
     # A cost of 0 usually stands for an unknown one. A row without a time may precede the latest price change.
@@ -167,15 +172,57 @@ def _fit_dollars(
         # The cost of an input token is assumed only for a model without a list price.
         is_listed = all(pool[index].input_price is not None for index in np.unique(models))
         variances = _ASSUMED_SPLIT_VARIANCES if is_listed else _ASSUMED_PRICE_VARIANCES
-    # Rows with and without `input_tokens` get an output factor each, or `input_factor` would absorb their difference.
-    parts = np.vstack([parts[0] * (lengths > 0), parts[1:], parts[0] * (lengths == 0)])[:, is_used]
-    model_factors, (known_output_factor, input_factor, unknown_length_factor, unknown_output_factor) = _fit_factors(
-        models, rows.observed_costs[is_used], parts, has_own_price, variances[[0, 1, 2, 0]]
+    answers, prompts, typical_prompts = parts[:, is_used]
+    # The table's differences among answers may not be the firm's, so they must not show what a counted prompt costs.
+    mean_answers = _compute_means(models, answers, is_counted := prompts > 0, len(pool))
+    counted_answers, uncounted_answers = mean_answers[models] * is_counted, answers * ~is_counted
+    costs = rows.observed_costs[is_used] - ratios[models] * (answers * is_counted - counted_answers)
+    slopes, reliabilities, mean_prompts = _fit_slopes(
+        models[is_counted], costs[is_counted], prompts[is_counted], mean_answers, ratios, variances[1]
     )
-    known_share = np.count_nonzero(lengths[is_used]) / max(len(models), 1)
-    output_factor = known_share * known_output_factor + (1 - known_share) * unknown_output_factor
-    price_factors = np.where(has_own_price, 1, model_factors * input_factor)
-    return np.outer([output_factor / input_factor, 1], price_factors), unknown_length_factor / input_factor
+    # Rows with and without a count get an output factor each, or `input_factor` would absorb their difference.
+    parts = np.array([counted_answers, mean_prompts[models] * is_counted, typical_prompts, uncounted_answers])
+    offsets = (slopes + (1 - reliabilities) * ratios)[models] * (prompts - parts[1])
+    model_factors, (counted_factor, input_factor, length_factor, uncounted_factor) = _fit_factors(
+        models, costs, parts, has_own_price, variances[[0, 1, 2, 0]], offsets
+    )
+    # A slope moves cost between the prompt and the answer. What most models show, such as a cache, applies to all.
+    steps = slopes / model_factors - reliabilities * input_factor
+    shared_step = float(np.quantile(steps[np.unique(models)], 0.5, method="higher")) if len(models) else 0.0
+    input_factors = np.maximum(input_factor + steps + (1 - reliabilities) * shared_step, MIN_FACTOR)
+    prompt_ratios = np.full(len(pool), sum_pairwise(mean_prompts) / (sum_pairwise(mean_answers) + 1e-30))
+    np.divide(mean_prompts, mean_answers, prompt_ratios, where=mean_answers > 0)
+    counted_factors = np.maximum(counted_factor - (input_factors - input_factor) * prompt_ratios, MIN_FACTOR)
+    counted_share = np.count_nonzero(is_counted) / max(len(models), 1)
+    factors = np.array([counted_share * counted_factors + (1 - counted_share) * uncounted_factor, input_factors])
+    factors *= np.where(has_own_price, 1 / input_factors, model_factors)
+    return factors, float(length_factor) / max(float(input_factor + shared_step), MIN_FACTOR), models
+
+
+def _fit_slopes(
+    models: Array, costs: Floats, prompts: Floats, answers: Floats, levels: Floats, variance: float
+) -> tuple[Floats, Floats, Floats]:
+    """Regress each model's `costs` on the table's costs of the `prompts`. `levels` [M] times the table's are expected.
+
+    Return the slopes [M] times their reliabilities, those reliabilities, and the mean prompts [M].
+    """
+    totals, model_count = levels[models] * (answers[models] + prompts), len(levels)
+    weights, errors = 1 / (totals * totals), costs - totals
+    means = [_compute_means(models, values, weights, model_count) for values in (prompts, errors)]
+    prompts, errors = (prompts - means[0][models]) / totals, (errors - means[1][models]) / totals
+    counts, squares, products, error_squares = (
+        np.bincount(models, values, model_count)
+        for values in (None, prompts * prompts, prompts * errors, errors * errors)
+    )
+    dispersions = (error_squares - products * products / (squares + 1e-9) + 1) / (counts + 1)
+    # An error of the table that follows the length does not average out.
+    precisions = squares + (dispersions + counts * _MODEL_VARIANCE) / variance
+    return (squares * levels + products) / precisions, squares / precisions, means[0]
+
+
+def _compute_means(models: Array, values: Floats, weights: Array, model_count: int) -> Floats:
+    sums, totals = (np.bincount(models, column, model_count) for column in (weights * values, weights))
+    return np.asarray(sums / np.maximum(totals, 1e-30))
 
 
 def _compute_median_ratios(rows: Predictions, parts: Floats, is_used: Array, model_count: int) -> Floats:
@@ -187,9 +234,10 @@ def _compute_median_ratios(rows: Predictions, parts: Floats, is_used: Array, mod
 
 
 def _fit_factors(
-    models: Array, costs: Floats, parts: Floats, is_fixed: Array, variances: Floats
-) -> tuple[Floats, Floats]:
-    """Fit `costs = model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with errors proportional to it.
+    models: Array, costs: Floats, parts: Floats, is_fixed: Array, variances: Floats,
+    offsets: Floats | float = 0.0,
+) -> tuple[Floats, Floats]:  # fmt: skip
+    """Fit `costs = offsets + model_factors[models] * (factors @ parts)` by Gauss-Newton steps, with relative errors.
 
     A model for which `is_fixed` [M] holds keeps a factor of 1.
     """
@@ -197,10 +245,11 @@ def _fit_factors(
     model_factors, factors, model_variance = np.ones(model_count), np.ones(len(parts)), 1.0
     for _ in range(_STEP_COUNT):
         totals, row_factors = sum_pairwise(parts.T * factors), model_factors[models]
-        covariates, errors = parts / totals * row_factors, costs / totals - row_factors
-        dispersion = (sum_pairwise(np.square(errors / row_factors)) + 1) / (len(errors) + 1)
+        covariates, errors = parts / totals * row_factors, (costs - offsets) / totals - row_factors
+        scales = row_factors + np.maximum(offsets, 0) / totals
+        dispersion = (sum_pairwise(np.square(errors / scales)) + 1) / (len(errors) + 1)
         targets = errors + (row_factors - 1) + sum_pairwise(covariates.T * (factors - 1))
-        weights, columns = 1 / (dispersion * row_factors * row_factors), np.vstack([covariates, targets])
+        weights, columns = 1 / (dispersion * scales * scales), np.vstack([covariates, targets])
         # The models' effects are eliminated from the normal equations.
         sums = np.array([np.bincount(models, weights * values, model_count) for values in columns])
         model_weights = np.bincount(models, weights, model_count)

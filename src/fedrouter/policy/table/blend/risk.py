@@ -17,9 +17,9 @@ from fedrouter.policy.table.reference import apply_cost_link
 
 # The margins maximize the utility less this multiple of the probability of a negative lead. Feedback ends a loss, and a
 # margin delays that, so the multiple is lower while grades are scarce.
-_LOSS_PENALTY = 5.0
+_LOSS_PENALTY = 10.0
 # It applies to the risk from untried models. Among the others, deferring to one own router soon loses to the next.
-_MIN_LOSS_PENALTY = 0.3
+_MIN_LOSS_PENALTY = 0.6
 # An own router can choose a model from the first row count on. At the second, it knows half of how that model's quality
 # depends on the query.
 _MIN_ROW_COUNT, _HALF_KNOWN_ROW_COUNT = 10, 100
@@ -40,17 +40,15 @@ def compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Floats
     precisions = np.maximum(posterior.sum_by_model(posterior.precisions), 1e-12)
     errors = np.sqrt(sum_pairwise(own_gradients * own_gradients / precisions))
     own_utilities, margins = own_utilities - _MIN_NOISE_LOSS - _NOISE_LOSS_SHARE * errors, np.zeros(len(bonuses))
-    iterates, loss_penalty = (
-        [],
-        _LOSS_PENALTY / math.sqrt(1 + _discount_ample_grades(period_row_count, period_row_count)),
-    )
+    loss_penalty = _LOSS_PENALTY / math.sqrt(1 + _discount_ample_grades(period_row_count, period_row_count))
     untried_variances = posterior.covariance.diagonal() * ~_select_tried_models(posterior)
+    iterates = []
     for step in range(_STEP_COUNT):
         utilities, gradients = traffic.evaluate_choices(traffic.bounds - traffic.slopes * margins)
-        differences = (gradients - own_gradients).reshape(-1, len(margins))
+        differences = gradients - own_gradients
         risks = multiply_matrices(differences, posterior.covariance)
         variances = np.maximum(sum_pairwise(risks * differences), 0) + 1e-10
-        leads = np.maximum(utilities - own_utilities, 1e-6).ravel()
+        leads = np.maximum(utilities - own_utilities, 1e-6)
         untried_shares = np.minimum(sum_pairwise(differences * differences * untried_variances) / variances, 1)
         penalties = np.maximum(loss_penalty * untried_shares, _MIN_LOSS_PENALTY)
         densities = 0.4 * penalties / apply_cost_link((leads * leads / variances / 2).astype(np.float32))
@@ -61,7 +59,7 @@ def compute_risk_margins(posterior: Posterior, traffic: Traffic, bonuses: Floats
         iterates.append((float(sum_pairwise(utilities + sum_pairwise(gradients * offsets)) - penalty), margins))
         weights = densities / np.sqrt(variances)
         aversions = weights * leads / variances
-        targets = sum_pairwise((risks.T - sum_pairwise(risks * own_shares.reshape(risks.shape))) * aversions)
+        targets = sum_pairwise((risks.T - sum_pairwise(risks * own_shares)) * aversions)
         targets = (targets - len(utilities) * offsets) / (len(utilities) + sum_pairwise(weights))
         margins = margins + (np.maximum(targets, 0) - margins) / (step / 2 + _INITIAL_DAMPING)
     return max(iterates, key=lambda entry: entry[0])[1]
@@ -76,7 +74,7 @@ def _select_tried_models(posterior: Posterior) -> Array:
 
 
 def _estimate_own_utilities(posterior: Posterior, traffic: Traffic) -> Floats:
-    """Return [2, W, n, M]: what two own routers expect. One has the posterior's levels, and one the mean scores."""
+    """Return [W, n, M]: what an own router expects, whose levels are the firm's mean scores."""
     counts, is_tried = posterior.row_counts, _select_tried_models(posterior)
     means, slopes = (sum_pairwise(values.T) / len(values) for values in (traffic.quality, traffic.slopes))
     variations = traffic.quality - means
@@ -84,4 +82,4 @@ def _estimate_own_utilities(posterior: Posterior, traffic: Traffic) -> Floats:
     utilities = np.where(is_tried, means + variations * (counts / (counts + _HALF_KNOWN_ROW_COUNT)), -np.inf)
     gradients, precisions = map(posterior.sum_by_model, (posterior.gradients, posterior.precisions))
     residuals = slopes * gradients / np.maximum(precisions, 1e-12)
-    return np.asarray(np.stack([utilities, utilities + residuals])[:, None] - traffic.costs)
+    return np.asarray(utilities + residuals - traffic.costs)

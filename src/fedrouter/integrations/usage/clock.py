@@ -1,0 +1,56 @@
+"""The time by which calls are dated, budgets choose their month, and conversations age. See journal/usage-clock.md."""
+
+import contextlib
+import functools
+import time
+from pathlib import Path
+
+from fedrouter.errors import FedRouterError
+from fedrouter.firm_store import usage
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
+
+_TOLERANCE_SECONDS = 1.0
+_get_uptime = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
+# Read at import, so that a replacement worker inherits the supervisor's.
+_INITIAL_OFFSET = time.time() - _get_uptime()
+
+
+class UsageClock:
+    """The wall clock or a reference. If they differ, the one that is nearer to the coordinator's clock applies.
+
+    The reference is a shared store's clock, or else this one's earlier reading. So no single clock's step changes it.
+    """
+
+    def __init__(self, store: FirmStore, data_directory: Path) -> None:
+        self._store, self._data_directory = store, data_directory
+        # Each offset is a clock's Unix time less the uptime.
+        self._reference_offset, self._coordinator_offset, self._coordinator_time_ms = _INITIAL_OFFSET, 0.0, 0
+        self._record_offset: float | None = None  # Of a lone store's latest record at the start.
+
+    def get_time(self) -> float:
+        offset = (now := time.time()) - _get_uptime()
+        if abs(offset - self._reference_offset) < _TOLERANCE_SECONDS or not self._coordinator_time_ms:
+            return now
+        return now - offset + min(offset, self._reference_offset, key=lambda own: abs(own - self._coordinator_offset))
+
+    def read_other_clocks(self) -> None:
+        """Call this about once a second, in a thread that may block."""
+        with contextlib.suppress(OSError):
+            time_ms = read_stored_word(self._data_directory, COORDINATOR_TIME_MS)
+            if time_ms and time_ms != self._coordinator_time_ms:
+                self._coordinator_offset, self._coordinator_time_ms = time_ms / 1000 - _get_uptime(), time_ms
+        with contextlib.suppress(FedRouterError):
+            if not self._store.is_shared:
+                return self._update_lone_reference()
+            start_uptime, store_time = _get_uptime(), self._store.run(usage.get_store_time)
+            if (uptime := _get_uptime()) - start_uptime < _TOLERANCE_SECONDS:
+                self._reference_offset = store_time - uptime
+
+    def _update_lone_reference(self) -> None:
+        """A clock that is behind both the coordinator's and an earlier record was set back before the start."""
+        self._reference_offset = offset = self.get_time() - _get_uptime()
+        if self._record_offset is None:
+            self._record_offset = self._store.run(usage.get_latest_record_time) - _get_uptime()
+        if offset + _TOLERANCE_SECONDS < min(self._record_offset, self._coordinator_offset):
+            self._reference_offset = self._coordinator_offset

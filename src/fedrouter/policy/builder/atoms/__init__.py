@@ -1,0 +1,192 @@
+"""Scores a query by the several atoms that it consists of, instead of by one region. See journal/matching-pursuit.md.
+
+A text's vector is a sum over its phrases, and `dictionary` learns an atom for each. Matching pursuit finds a query's
+atoms, and drops the noise that its other words add to every linear score. Atoms that occur in the same firms tend to
+name the same subject or task, so they form a group with one score per model. See journal/atom-groups.md.
+"""
+
+from collections.abc import Collection
+from concurrent.futures import Executor
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.cluster.hierarchy import average, fcluster
+from scipy.spatial.distance import squareform
+from scipy.special import expit, logit
+
+from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
+from fedrouter.numerics.clustering import center_clusters, create_membership_matrix
+from fedrouter.numerics.linear_systems import center_covariance
+from fedrouter.policy.builder.atoms.dictionary import Dictionary, learn_dictionary, pursue_atoms, solve_ridge
+from fedrouter.policy.builder.bound import compute_pair_limit
+from fedrouter.policy.builder.evidence import Evidence
+from fedrouter.policy.builder.model.residual_regression import CellKeys, ResidualRegression, linearize_quality
+from fedrouter.policy.builder.model.shrinkage import Floats
+from fedrouter.policy.builder.model.similarity import Similarity
+from fedrouter.policy.builder.regions import normalize_rows
+from fedrouter.policy.builder.settings import PolicySettings
+from fedrouter.policy.table.reference import ATOM_STEP_COUNT, ATOM_VALUE_SCALE, OVERLAP_SHIFT, compute_center_estimates
+
+# Of a larger round, every n-th firm is used. The dictionary is learned from every n-th of their centroids.
+_MAX_CENTROID_COUNT, _MAX_LEARNING_COUNT, _MIN_CENTROIDS_PER_DIMENSION = 131072, 32768, 4
+# The steps and the threshold of the pursuit that encodes the centroids.
+_ENCODING = (24, 0.05)
+# Groups merge while the mean correlation of their atoms' frequencies across firms exceeds this.
+_MIN_CORRELATION = 0.5
+# An atom is half present at this share of its height, plus the log odds against it divided by that height. Its
+# presence grows from 0 to 1 over this many deviations.
+_HALF_HEIGHT, _ABSENCE_LOG_ODDS, _RAMP_WIDTH = 0.4, 6.0, 2.5
+# A found atom lowers the others of its group by this share of its product, so that two synonyms count once.
+_GROUP_OVERLAP = 0.5
+# At full strength, the table's other terms lose this share. The gain makes up for the atoms that the pursuit misses.
+_DAMPING, _GAIN = 0.85, 1.1
+# The strength is full once the cells give the atoms this weight. It is that low because
+# a cell is a mean of queries, from which most of the noise that the atoms remove is gone.
+_FULL_CELL_WEIGHT = 0.1
+# If the groups explain less of the table's variance, only a weight beyond doubt counts.
+_MIN_SHARED_SHARE = 0.5
+# Of the corrections. The marginal likelihood would understate it, because the table has fitted the same cells.
+_CORRECTION_VARIANCE, _MIN_SOURCE_VARIANCE = 0.06, 0.05**2
+_MAX_CELL_PRECISION, _MAX_MARGIN = 10.0, 1.0
+
+
+def add_atom_arrays(
+    table: TableData,
+    evidence: Evidence,
+    flagged_firms: Collection[str],
+    previous_damping: float,
+    settings: PolicySettings,
+    executor: Executor,
+) -> TableData:
+    """Return `table` with atoms, if their scores predict the cells' qualities beyond the table's own estimates.
+
+    They keep the strength of the previous table, which `previous_damping` shows, as far as the cells allow it.
+    """
+    is_used = evidence.firms % (1 + len(evidence.firms) // _MAX_CENTROID_COUNT) == 0
+    is_used &= ~np.isin(evidence.firm_ids, list(flagged_firms))[evidence.firms]
+    points, sizes, firms = evidence.centroids[is_used], evidence.sizes[is_used], evidence.firms[is_used]
+    if not settings.max_atom_group_count or len(points) < _MIN_CENTROIDS_PER_DIMENSION * points.shape[1]:
+        return table
+    arrays, center = table.arrays, np.average(points, axis=0, weights=sizes).astype(np.float32)
+    centers = arrays.region_centers[np.argsort(-arrays.region_weights, kind="stable")] - center
+    sample = slice(None, None, 1 + len(points) // _MAX_LEARNING_COUNT)
+    variance = max(1 - float(center @ center), 1e-3)
+    dictionary = learn_dictionary(points[sample] - center, sizes[sample], firms[sample], centers, variance, executor)
+    if not dictionary or len(dictionary.atoms) < 2:
+        return table
+    codes = pursue_atoms((points - center) @ dictionary.whitening, dictionary.atoms, *_ENCODING, executor)
+    codes = (codes / dictionary.heights).tocsr()
+    members = _group_atoms(codes, firms, sizes, settings.max_atom_group_count)
+    if not members.size:
+        return table
+    frequencies = sizes @ codes / sizes.sum()
+    factors = codes @ members - frequencies @ members
+    projection = np.linalg.solve(factors.T @ factors + np.eye(members.shape[1]), factors.T)
+
+    estimates = compute_center_estimates(table, points)
+    scores = logit(np.clip(estimates.quality, 1e-3, 1 - 1e-3))
+    mean_scores = np.average(scores, axis=0, weights=sizes)
+    shared_scores = factors @ (projection @ (scores - mean_scores))
+    cells, residuals, precisions = _compute_residuals(evidence, is_used, scores, estimates.margins, factors)
+    weight, error = np.divide(_fit_cell_weight(cells, residuals, precisions, scores, shared_scores), _FULL_CELL_WEIGHT)
+    shared_variance = _compute_contrasts(shared_scores).var(axis=0).sum()
+    strength = np.clip(previous_damping / _DAMPING, weight, weight + 2 * error)
+    if shared_variance < _MIN_SHARED_SHARE * _compute_contrasts(scores).var(axis=0).sum():
+        strength = weight - 2 * error
+    if not (strength := np.clip(strength, 0, 1)):
+        return table
+    # The table has shrunk each of a group's many atoms alone, so the cells correct the group's scores.
+    residuals += (scores - shared_scores)[cells.centroids, cells.models]
+    firm_count, model_count = len(evidence.firm_ids), evidence.model_count
+    covariance = center_covariance(arrays.firm_covariance.astype(float), np.full(model_count, 1 / model_count))
+    source_variance, covariates = covariance.diagonal().mean() + _MIN_SOURCE_VARIANCE, factors[cells.centroids]
+    regression = ResidualRegression(cells, covariates, residuals, precisions, model_count, firm_count, source_variance)
+    shares, limit = ATOM_STEP_COUNT * frequencies / frequencies.sum(), compute_pair_limit(firm_count, settings)
+    corrections = regression.fit_effects(Similarity(table.header.models), shares @ members, limit, _CORRECTION_VARIANCE)
+
+    # What a margin takes back in its region must not reach other regions.
+    bounds = scores - np.minimum(estimates.margins / (expit(scores) * expit(-scores)), _MAX_MARGIN)
+    targets = np.hstack([bounds, bounds + (points @ arrays.task_vectors.T) @ arrays.task_slopes[:, 0]])
+    targets -= np.average(targets, axis=0, weights=sizes)
+    own_scores = solve_ridge(codes, codes.T @ (targets - factors @ (projection @ targets)), 1)
+    # Deviations from the group that are small beside the groups' own variance are mostly the table's error.
+    own_variance = _compute_contrasts(codes @ own_scores[:, :model_count]).var(axis=0).sum()
+    own_scores *= own_variance / (own_variance + shared_variance + 1e-12)
+    atom_scores = members @ (projection @ targets + np.tile(corrections, 2)) + own_scores
+    atom_scores *= _GAIN
+    # The mean code must add 0.
+    offsets = _DAMPING * (mean_scores - arrays.quality_scores[:-1]) - frequencies @ atom_scores[:, :model_count]
+    contents = {
+        "atom_scores": strength * atom_scores.reshape(len(atom_scores), 2, -1),
+        "atom_offsets": strength * np.pad(offsets, ((0, 1), (0, 0))),
+        "slope_dampings": np.full(len(arrays.task_vectors) + len(arrays.feature_vectors), strength * _DAMPING),
+    }
+    return table.replace_arrays(contents | _quantize_atoms(dictionary, center, members))
+
+
+def _quantize_atoms(dictionary: Dictionary, center: Floats, members: Floats) -> dict[str, Floats]:
+    """Return the arrays with which a decision finds a query's atoms."""
+    whitening, atoms, heights = dictionary
+    scale = 127 / np.abs(filters := atoms @ whitening.T).max()
+    vectors, ramp_width = np.rint(filters * scale), ATOM_VALUE_SCALE * scale * _RAMP_WIDTH
+    midpoints, overlaps = _HALF_HEIGHT * heights + _ABSENCE_LOG_ODDS / heights, atoms @ atoms.T
+    ramps = ramp_width * (midpoints / _RAMP_WIDTH - 0.5), np.full(len(atoms), 1 / ramp_width)
+    overlaps = np.where(members @ members.T, np.maximum(overlaps, _GROUP_OVERLAP), overlaps)
+    return {
+        "atom_vectors": vectors,
+        "atom_means": vectors @ center,
+        "atom_overlaps": np.rint(overlaps * 2**OVERLAP_SHIFT).clip(-127, 127),
+        "atom_ramps": np.column_stack(ramps),
+    }
+
+
+def _compute_residuals(
+    evidence: Evidence, is_used: NDArray[np.bool_], scores: Floats, margins: Floats, factors: Floats
+) -> tuple[CellKeys, Floats, Floats]:
+    """Return the cells of the N centroids `is_used`, their residuals from `scores` [N, M], and their precisions."""
+    cells = np.flatnonzero(is_used[evidence.cell_centroids])
+    rows, models = (np.cumsum(is_used) - 1)[evidence.cell_centroids[cells]], evidence.cell_models[cells]
+    firms, counts = evidence.firms[is_used][rows], evidence.cell_counts[cells]
+    predicted = expit(scores[rows, models] + evidence.cell_quality_offsets[cells])
+    # A lenient grader raises all of its firm's cells.
+    errors = center_clusters((evidence.cell_quality[cells] - predicted)[:, None], firms, counts)[:, 0]
+    keys = CellKeys(firms, rows, models, factors.argmax(axis=1)[rows], evidence.cell_is_routed[cells])
+    return keys, *linearize_quality(errors, predicted, counts * (margins[rows, models] < NO_EVIDENCE_MARGIN))
+
+
+def _group_atoms(codes: Any, firms: NDArray[np.intp], sizes: Floats, max_count: int) -> Floats:
+    """Return the members [A, G] of the largest groups of atoms whose `codes` [N, A] vary together across firms."""
+    totals = np.bincount(firms, sizes)
+    sums = (create_membership_matrix(firms, len(totals), sizes) @ codes).toarray()
+    profiles = normalize_rows((sums - np.outer(totals, sums.sum(axis=0) / totals.sum())).T / np.sqrt(totals + 1))
+    distances = squareform(np.maximum(1 - profiles @ profiles.T, 0), checks=False)
+    labels = fcluster(average(distances), 1 - _MIN_CORRELATION, "distance")
+    counts = np.bincount(labels)
+    groups = np.argsort(-counts, kind="stable")[: min(np.count_nonzero(counts > 1), max_count)]
+    return np.asarray(labels[:, None] == groups, np.float32)
+
+
+def _compute_contrasts(scores: Floats) -> Floats:
+    """Only the differences between models change a decision."""
+    return np.asarray(scores - scores.mean(axis=1, keepdims=True))
+
+
+def _fit_cell_weight(
+    cells: CellKeys, residuals: Floats, precisions: Floats, scores: Floats, atom_scores: Floats
+) -> tuple[float, float]:
+    """Return the weight that the cells give `atom_scores` [N, M] beside the table's `scores`, and its standard error.
+
+    Routed cells are left out, because their offsets already hold what the atoms of an earlier table have found.
+    """
+    is_kept = ~cells.is_routed & (precisions > 0)
+    if np.count_nonzero(is_kept) < len(scores) // 10:
+        return 0.0, np.inf
+    rows, models = cells.centroids[is_kept], cells.models[is_kept]
+    contrasts = [_compute_contrasts(values)[rows, models] for values in (atom_scores, scores)]
+    columns = residuals[is_kept], *contrasts, scores.mean(axis=1)[rows]
+    weights = np.minimum(precisions[is_kept], _MAX_CELL_PRECISION)
+    sources = cells.firms[is_kept] * scores.shape[1] + models
+    values = center_clusters(np.column_stack(columns), sources, weights) * np.sqrt(weights)[:, None]
+    covariance = np.linalg.pinv(values[:, 1:].T @ values[:, 1:])
+    return covariance[0] @ (values[:, 0] @ values[:, 1:]), np.sqrt(covariance[0, 0]) * values[:, 0].std()

@@ -1,0 +1,97 @@
+"""A step of one clock does not change the time by which calls are dated."""
+
+import asyncio
+import contextlib
+import time
+
+import pytest
+
+from fedrouter.firm_store import usage
+from fedrouter.formats.usage import Caller, get_month
+from fedrouter.integrations.usage import clock as clock_module
+from fedrouter.integrations.usage.clock import UsageClock
+from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
+from tests.support.usage import commit_records, create_record
+
+DAY_SECONDS, get_true_time = 86_400, time.time
+
+
+@pytest.fixture
+def steps(firm_store, monkeypatch):
+    """The seconds by which each clock is ahead."""
+
+    def run_procedure(target, *arguments):
+        result = run(target, *arguments)
+        return result + steps["store"] if target is usage.get_store_time else result
+
+    steps, run = dict.fromkeys(("wall", "store", "coordinator"), 0), firm_store.run
+    monkeypatch.setattr(time, "time", lambda: get_true_time() + steps["wall"])
+    monkeypatch.setattr(clock_module, "read_stored_word", lambda *_: 1000 * int(get_true_time() + steps["coordinator"]))
+    monkeypatch.setattr(firm_store, "run", run_procedure)
+    return steps
+
+
+def assert_true_time(clock):
+    assert get_true_time() - 2 < clock.get_time() < get_true_time() + 2
+
+
+@pytest.mark.parametrize("name", ["wall", "store", "coordinator"])
+def test_step_of_one_clock_changes_nothing(firm_store, tmp_path, steps, name):
+    clock = UsageClock(firm_store, tmp_path)
+    for seconds in 0, -40 * DAY_SECONDS, 0, 40 * DAY_SECONDS, 600, -600, 0:
+        steps[name] = seconds
+        assert_true_time(clock)
+        clock.read_other_clocks()
+        assert_true_time(clock)
+
+
+def test_clock_that_was_wrong_at_the_start_is_corrected(firm_store, tmp_path, steps, monkeypatch):
+    monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET - 40 * DAY_SECONDS)
+    clock, steps["wall"] = UsageClock(firm_store, tmp_path), -40 * DAY_SECONDS
+    clock.read_other_clocks()
+    if firm_store.is_shared:
+        assert_true_time(clock)
+    steps["wall"] = 0
+    assert_true_time(clock)
+
+
+def test_step_into_another_month_does_not_renew_a_spent_budget(firm_store, tmp_path, steps):
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
+        recorder.set_firm_budget(1)
+        recorder.append_record(create_record("d-0", 2.0, time=int(recorder.get_time())))
+        commit_records(recorder)
+        steps["wall"] = -40 * DAY_SECONDS
+        with pytest.raises(BudgetExhaustedError):
+            asyncio.run(recorder.reserve_budget(Caller(), 0.1))
+    assert firm_store.run(usage.get_spend, get_month(get_true_time())) == {"firm": 2.0}
+
+
+@pytest.mark.parametrize(("record_days", "coordinator_days"), [(40, 0), (0, 40), (-1, -40)])
+def test_right_clock_at_the_start_outvotes_one_wrong_source(firm_store, tmp_path, steps, record_days, coordinator_days):
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
+        recorder.append_record(create_record("d-0", 2.0, time=int(get_true_time()) + record_days * DAY_SECONDS))
+        commit_records(recorder)
+    clock, steps["coordinator"] = UsageClock(firm_store, tmp_path), coordinator_days * DAY_SECONDS
+    for _ in range(2):
+        clock.read_other_clocks()
+        assert_true_time(clock)
+
+
+_FAST_CLOCK_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a downtime")
+
+
+@pytest.mark.parametrize("step_days", [-40, pytest.param(40, marks=_FAST_CLOCK_MARK)])
+@pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
+def test_lone_gateway_that_starts_in_another_month_does_not_renew_a_spent_budget(
+    firm_store, tmp_path, steps, monkeypatch, step_days
+):
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
+        recorder.append_record(create_record("d-0", 2.0, time=int(recorder.get_time())))
+        commit_records(recorder)
+    steps["wall"] = step_days * DAY_SECONDS
+    monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET + steps["wall"])
+    with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
+        recorder.set_firm_budget(1)
+        commit_records(recorder)
+        with pytest.raises(BudgetExhaustedError):
+            asyncio.run(recorder.reserve_budget(Caller(), 0.1))

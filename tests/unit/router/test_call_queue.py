@@ -1,0 +1,48 @@
+"""`CallQueue` on a simulated clock, against a node that shares its time among all batches that it has received."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from fedrouter.router.client.call_queue import CallQueue
+
+TIMEOUT_SECONDS, STEP_SECONDS, LOAD_FACTOR = 10, 0.02, 3
+
+
+def measure_goodput(bytes_per_second, batch_size, is_size_limited):
+    """Return the share of the node's capacity that was answered in time, from the fourth timeout to the twelfth."""
+    queue, request = CallQueue(1, is_size_limited), SimpleNamespace(body=bytes(batch_size))
+    batches, submitted_count, answered_size = [], 0, 0
+    for step in range(int(12 * TIMEOUT_SECONDS / STEP_SECONDS)):
+        now = step * STEP_SECONDS
+        while submitted_count * batch_size < LOAD_FACTOR * bytes_per_second * now:
+            queue.calls.append((request, None, now))
+            submitted_count += 1
+        for _, _, call_time in queue.start_calls(now - TIMEOUT_SECONDS):
+            batch = SimpleNamespace(call_time=call_time, start_time=now, active_size=queue.active_size, size=batch_size)
+            if now < call_time + TIMEOUT_SECONDS:
+                batch.is_active = True
+                batches.append(batch)
+            else:
+                queue.note_timeout()
+                queue.finish_call(request)
+        for batch in batches:  # The node also works on those whose calls have failed.
+            batch.size -= bytes_per_second * STEP_SECONDS / len(batches)
+            if batch.is_active and now >= batch.call_time + TIMEOUT_SECONDS:
+                queue.note_timeout()
+                queue.record_duration(batch.active_size, 1)
+            elif batch.is_active and batch.size <= 0:
+                queue.record_duration(batch.active_size, (now - batch.start_time) / TIMEOUT_SECONDS)
+                answered_size += batch_size * (now >= 4 * TIMEOUT_SECONDS)
+            else:
+                continue
+            batch.is_active = False
+            queue.finish_call(request)
+        batches = [batch for batch in batches if batch.size > 0]
+    return answered_size / (8 * TIMEOUT_SECONDS * bytes_per_second)
+
+
+@pytest.mark.parametrize(("bytes_per_second", "batch_size"), [(2e6, 200_000), (1e5, 20_000), (5e6, 2_000_000)])
+def test_lasting_overload_with_batches_keeps_most_of_the_goodput(bytes_per_second, batch_size):
+    assert measure_goodput(bytes_per_second, batch_size, is_size_limited=False) < 0.05
+    assert measure_goodput(bytes_per_second, batch_size, is_size_limited=True) > 0.9
