@@ -1,6 +1,7 @@
-"""A stored firm opens: firm store version 1 on SQLite and PostgreSQL, audit log version 5 and blend version 4.
+"""A stored firm opens: firm store versions 1 and 2 on SQLite and PostgreSQL, audit log version 5 and blend version 4.
 
-After a deliberate change to one of these unreleased formats, run `python -m tests.support.firm_fixtures`.
+Release 0.4.0 wrote firm-v1. After a deliberate change to the unreleased version, run
+`python -m tests.support.firm_fixtures`.
 """
 
 import importlib
@@ -35,17 +36,18 @@ from tests.support.routing import list_readable_ids
 KEPT_COUNT = (len(CLIENTS) - 1) * REQUEST_COUNT
 
 
-@pytest.fixture
-def firm(store_url, tmp_path):
-    facts = json.loads((FIXTURE_DIRECTORY / "facts.json").read_text())["shared" if store_url else "lone"]
+@pytest.fixture(params=["firm-v1", "firm-v2"])
+def firm(store_url, tmp_path, request):
+    directory = FIXTURE_DIRECTORY.with_name(request.param)
+    facts = json.loads((directory / "facts.json").read_text())["shared" if store_url else "lone"]
     credentials = Credentials(
         role="node", name="node", token="t", coordinator_urls=("http://127.0.0.1:9",), public_key=facts["public_key"]
     )
     credentials.save(tmp_path / "node.json")
     if store_url:
-        run_statement(store_url, lzma.decompress((FIXTURE_DIRECTORY / "store.sql.xz").read_bytes()))
+        run_statement(store_url, lzma.decompress((directory / "store.sql.xz").read_bytes()))
     else:
-        with tarfile.open(FIXTURE_DIRECTORY / "data.tar.xz") as archive:
+        with tarfile.open(directory / "data.tar.xz") as archive:
             archive.extractall(tmp_path / "data", filter="data")
     option = f"--store-url={store_url}" if store_url else f"--data-directory={tmp_path / 'data'}"
     with FirmStore(store_url, tmp_path / "data") as store:
@@ -64,26 +66,49 @@ def test_decisions_replay_and_usage_and_keys_are_listed(firm, tmp_path):
     assert (key["user"], key["team"], key["monthly_budget"]) == ("ann", "tax", 5)
 
 
-def test_stored_keys_decrypt_the_decision_ids_and_the_digests(firm, tmp_path):
+@pytest.mark.parametrize("firm", ["firm-v2"], indirect=True)
+def test_stored_keys_decrypt_the_decision_ids(firm, tmp_path):
     """A lone gateway derives its key from its token, so the erased client's ID still decrypts."""
     ids, is_shared = list(firm.decision_ids.values()), firm.store.is_shared
     keys = firm.store.run(load_decision_keys) if is_shared else KeyDirectory(tmp_path / "data").load_keys()
     assert list_readable_ids(keys, ids) == (ids[:-1] if is_shared else ids)
-    chunks = (GradeStore(firm.store) if is_shared else FeedbackStore(tmp_path / "data")).read_chunks(None)
+
+
+@pytest.mark.parametrize("firm", ["firm-v1"], indirect=True)
+@pytest.mark.parametrize("store_url", [pytest.param("postgres", marks=pytest.mark.replicated)], indirect=True)
+def test_upgrade_keeps_the_keys_of_decision_ids(firm, store_url):
+    ((stored_key,),) = run_statement(store_url, "SELECT key FROM decision_keys")
+    assert [key.cipher_key.hex() for key in firm.store.run(load_decision_keys)] == [stored_key]
+
+
+def test_erasure_reads_the_text_digests_of_stored_grades(firm, tmp_path):
+    chunks = (GradeStore(firm.store) if firm.store.is_shared else FeedbackStore(tmp_path / "data")).read_chunks(None)
     assert sum(int(chunk.text_digests.astype(bool).sum()) for chunk in chunks) == KEPT_COUNT
 
 
-def test_stored_tables_have_the_columns_that_this_release_uses(firm):
-    def list_columns(connection):
-        names = inspect(connection).get_table_names()
-        return {name: {column["name"] for column in inspect(connection).get_columns(name)} for name in names}
+def describe_schema(connection):
+    inspector, index_query = inspect(connection), "SELECT sql FROM sqlite_master WHERE type = 'index' AND sql NOTNULL"
+    if connection.dialect.name == "postgresql":
+        index_query = "SELECT indexdef FROM pg_indexes WHERE schemaname = current_schema()"
+    return {
+        "indexes": sorted(connection.exec_driver_sql(index_query).scalars()),
+        "versions": sorted(connection.exec_driver_sql("SELECT name, version FROM store_topics")),
+        **{name: [*map(repr, inspector.get_columns(name))] for name in inspector.get_table_names()},
+    }
 
-    stored_columns = firm.store.run(Topic("core").procedure("read")(list_columns))
+
+def load_full_schema(store):
     modules = pkgutil.iter_modules(firm_store_package.__path__, "fedrouter.firm_store.")
     values = [value for entry in modules for value in vars(importlib.import_module(entry.name)).values()]
-    tables = [table for topic in values if isinstance(topic, Topic) for table in topic.metadata.tables.values()]
-    expected_columns = {table.name: set(table.columns.keys()) for table in tables if table.name in stored_columns}
-    assert len(expected_columns) > 5 and expected_columns == {name: stored_columns[name] for name in expected_columns}
+    topics = tuple(value for value in values if isinstance(value, Topic))
+    return store.run(Topic("core", dependencies=topics).procedure("read", 60)(describe_schema))
+
+
+def test_upgraded_store_has_the_schema_of_a_new_one(firm, store_url, tmp_path_factory, request):
+    new_url = store_url and request.getfixturevalue("postgres_server").create_database()
+    with FirmStore(new_url, tmp_path_factory.mktemp("new")) as new_store:
+        expected_schema = load_full_schema(new_store)
+    assert len(expected_schema) > 25 and load_full_schema(firm.store) == expected_schema
 
 
 @pytest.mark.parametrize("store_url", [pytest.param("postgres", marks=pytest.mark.replicated)], indirect=True)

@@ -1,7 +1,7 @@
-"""Writes tests/fixtures/firm-v1: what a real firm leaves in a data directory and in a shared store.
+"""Writes tests/fixtures/firm-v2: what a real firm leaves in a data directory and in a shared store.
 
 Usage: python -m tests.support.firm_fixtures. It needs PostgreSQL. Run it only while these formats are unreleased;
-after a release, a change needs a new format version and a second fixture.
+after a release, a change needs a new format version and another fixture.
 """
 
 import contextlib
@@ -27,7 +27,7 @@ from tests.support.logs import create_question, serve_embeddings, write_config, 
 from tests.support.mock_upstream import reply_with_answer, run_mock_upstream
 from tests.support.postgres import run_postgres_server
 
-FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/firm-v1"
+FIXTURE_DIRECTORY = Path(__file__).parents[1] / "fixtures/firm-v2"
 # The last one is erased. Each asks REQUEST_COUNT times, and grades each answer.
 CLIENTS, REQUEST_COUNT = ("Acme", "Acme; Gamma", "Beta"), 4
 _POOL = [ModelSpec("a", None, (), 1, 4), ModelSpec("b", None, (), 2, 8), ModelSpec("c")]

@@ -2,13 +2,13 @@
 
 from collections.abc import Collection
 
-from sqlalchemy import Boolean, Column, Connection, LargeBinary, Table, Text, insert, select, update
+from sqlalchemy import Boolean, Column, Connection, LargeBinary, Table, Text, insert, inspect, select, update
 
 from fedrouter.firm_store import erasures
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
 from fedrouter.formats.erasure_log import ErasureEntry, StoreMatches
-from fedrouter.formats.key_tree import KeyTree, decode_key_tree, encode_key_tree, generate_key_tree
+from fedrouter.formats.key_tree import KeyTree, decode_key_tree, derive_key_tree, encode_key_tree, generate_key_tree
 
 TOPIC = Topic("id_keys", dependencies=(erasures.TOPIC,))
 
@@ -56,6 +56,15 @@ def _puncture_keys(connection: Connection, entry: ErasureEntry) -> None:
             connection.execute(
                 update(_trees).where(_trees.c.key_id == key.key_id).values(content=encode_key_tree(new_key))
             )
+
+
+@TOPIC.upgrade_step(2)
+def _convert_plain_keys(connection: Connection) -> None:
+    """Version 1 kept them with the grades. Their IDs stay valid."""
+    if inspect(connection).has_table("decision_keys"):
+        for key in connection.exec_driver_sql("SELECT key FROM decision_keys").scalars().all():
+            add_decision_key(connection, derive_key_tree(bytes.fromhex(key)))
+        connection.exec_driver_sql("DROP TABLE decision_keys")
 
 
 class StoredDecisionKeys:

@@ -1,12 +1,13 @@
-"""The tables that every firm store has, and the creation of a topic's tables."""
+"""The tables that every firm store has, and the creation and upgrade of a topic's tables."""
 
 import secrets
 
 from sqlalchemy import Column, Connection, Integer, MetaData, Table, Text, insert, inspect, select, update
+from sqlalchemy.schema import CreateColumn, CreateIndex
 
 from fedrouter.database.interface import BARRIER_SLOT_COUNT, define_barrier_table
 from fedrouter.errors import ConflictError
-from fedrouter.firm_store.topic import Topic
+from fedrouter.firm_store.topic import Topic, create_insert
 from fedrouter.formats.credentials import Credentials
 
 _metadata = MetaData()
@@ -53,14 +54,32 @@ def prepare_topic(connection: Connection, topic: Topic, credentials: Credentials
                 f"{entry.version}; upgrade fedrouter on this machine",
                 "release_conflict",
             )
-        if entry.name not in versions or not table_names.issuperset(entry.metadata.tables):
+        if versions.get(entry.name) != entry.version or not table_names.issuperset(entry.metadata.tables):
             if not may_write:
                 return None
-            entry.metadata.create_all(connection)
-            if entry.name not in versions:
-                connection.execute(insert(_topics).values(name=entry.name, version=entry.version))
-                versions[entry.name] = entry.version
+            _upgrade_topic(connection, entry, versions.get(entry.name, 0))
+            versions[entry.name] = entry.version
     return str(owner.store_id)
+
+
+def _upgrade_topic(connection: Connection, topic: Topic, stored_version: int) -> None:
+    """`stored_version` is 0 for a new topic. Both dialects roll DDL back with the transaction."""
+    inspector = inspect(connection)
+    stored_tables = [table for table in topic.metadata.tables.values() if inspector.has_table(table.name)]
+    topic.metadata.create_all(connection)
+    for table in stored_tables:
+        stored_names = {column["name"] for column in inspector.get_columns(table.name)}
+        for column in table.columns:
+            if column.name not in stored_names:
+                definition = CreateColumn(column).compile(connection)
+                connection.exec_driver_sql(f"ALTER TABLE {table.name} ADD COLUMN {definition}")
+        for index in table.indexes:
+            connection.execute(CreateIndex(index, if_not_exists=True))
+    for version, step in topic.upgrade_steps:
+        if stored_version < version:
+            step(connection)
+    statement = create_insert(connection, _topics).values(name=topic.name, version=topic.version)
+    connection.execute(statement.on_conflict_do_update(index_elements=["name"], set_={"version": topic.version}))
 
 
 def _list_topics(topic: Topic) -> list[Topic]:

@@ -13,19 +13,30 @@ __all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Script
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
+UpgradeStep = Callable[[Connection], None]
+
+# Raise it with any change to the tables of a released version. Release 0.4 writes version 1.
+STORE_VERSION = 2
 
 
 @dataclass(frozen=True, eq=False)
 class Topic:
     """Tables that change together, under one lock. The first transaction on a topic creates those in `metadata`.
 
-    `dependencies` are the other topics whose tables its procedures use. A store with a later `version` is refused.
+    `dependencies` are the other topics whose tables its procedures use. A store with a later `version` is refused. One
+    with an earlier `version` gets the missing tables, columns and indexes, and then `upgrade_steps`. So a new column
+    comes last in its table, and is nullable or has a `server_default`.
     """
 
     name: str
-    version: int = 1
+    version: int = STORE_VERSION
     dependencies: tuple["Topic", ...] = ()
     metadata: MetaData = field(default_factory=MetaData)
+    upgrade_steps: list[tuple[int, UpgradeStep]] = field(default_factory=list)
+
+    def upgrade_step(self, version: int) -> Callable[[UpgradeStep], None]:
+        """Declare a change of rows, or a removal, that runs once in a store that lacks `version` of this topic."""
+        return lambda step: self.upgrade_steps.append((version, step))
 
     def procedure(
         self, lock: LockMode, timeout_seconds: float = SHORT_TIMEOUT_SECONDS

@@ -94,9 +94,42 @@ def test_other_firm_and_other_federation_are_refused(store_url, tmp_path):
 
 
 def test_later_version_of_a_topic_is_refused(firm_store):
-    firm_store.run(Topic("notes", version=2).procedure("read")(lambda _: None))
-    with pytest.raises(ConflictError, match="topic=notes in version=2"):
+    firm_store.run(Topic("notes", version=99).procedure("read")(lambda _: None))
+    with pytest.raises(ConflictError, match="topic=notes in version=99"):
         firm_store.run(list_notes)
+
+
+def define_later_topic(is_failing=False):
+    topic = Topic("notes", version=TOPIC.version + 1)
+    size_column = Column("size", Integer, nullable=False, server_default="1", index=True)
+    table = Table("notes", topic.metadata, *(column._copy() for column in notes.columns), size_column)
+
+    @topic.upgrade_step(topic.version)
+    def add_text_sizes(connection):
+        connection.execute(table.update().values(size=table.c.size + func.length(table.c.text)))
+        if is_failing:
+            raise InvalidInputError("rejected")
+
+    return topic.procedure("read", 30)(lambda connection: list(connection.scalars(select(table.c.size))))
+
+
+def test_racing_processes_upgrade_once_after_a_failed_upgrade(firm_store):
+    firm_store.run(append_note, "four")
+    with pytest.raises(InvalidInputError, match="rejected"):
+        firm_store.run(define_later_topic(is_failing=True))
+    context, list_sizes = multiprocessing.get_context("fork"), define_later_topic()
+    barrier = context.Barrier(6)
+
+    def check_sizes():
+        barrier.wait()
+        assert firm_store.run(list_sizes) == [5]
+
+    processes = [context.Process(target=check_sizes) for _ in range(6)]
+    for process in processes:
+        process.start()
+    for process in processes:
+        process.join()
+    assert [process.exitcode for process in processes] == [0] * 6
 
 
 def test_event_loop_runs_during_a_transaction(firm_store):

@@ -27,6 +27,7 @@ from fedrouter.formats.identifiers import (
     IdentifierKind,
     hash_identifier,
     hash_short_decision_ids,
+    parse_hash,
 )
 from fedrouter.formats.key_files import load_keys
 from fedrouter.numerics.arrays import Array
@@ -51,6 +52,10 @@ class _StoredRow(msgspec.Struct, frozen=True, gc=False):
     client: str | None = None
     matter: str | None = None
     encrypted_digests: str | None = None
+    text_digest: str | None = None  # Only up to release 0.4.
+
+    def get_text_digest(self, decryptor: DigestDecryptor) -> int:
+        return parse_hash(self.text_digest or "") or decryptor.decrypt_digests(self.encrypted_digests or "")[0]
 
 
 class RecordChunk(NamedTuple):
@@ -296,5 +301,5 @@ def _create_feedback_chunk(
     return RecordChunk(
         decision_ids, np.array([hash_identifier("query_id", value) for value in decision_ids], np.uint64), is_decision,
         np.array(label_values, np.uint64), label_table, embeddings, redact_record,
-        np.array([decryptor.decrypt_digests(row.encrypted_digests or "")[0] for row in rows], np.uint64),
+        np.array([row.get_text_digest(decryptor) for row in rows], np.uint64),
     )  # fmt: skip
