@@ -1,7 +1,9 @@
 """The seam between a store's procedures and a database dialect."""
 
+import time
+from collections.abc import Callable
 from contextlib import AbstractContextManager
-from typing import Literal, Protocol
+from typing import Literal, Protocol, TypeVar
 
 from sqlalchemy import BigInteger, Column, Connection, Integer, MetaData, Table
 
@@ -17,6 +19,7 @@ LONG_TIMEOUT_SECONDS = 20.0
 BARRIER_SLOT_COUNT = 256
 # SQL in the driver's format, and its parameters.
 Statement = tuple[str, tuple[object, ...]]
+ResultT = TypeVar("ResultT")
 
 
 def format_assertion(condition: str, reason: str) -> str:
@@ -37,6 +40,21 @@ class StoreUnavailableError(RetryLaterError):
     """The database did not confirm a transaction, which may or may not have committed."""
 
     code = "store_unavailable"
+
+
+class SessionEndedError(StoreUnavailableError):
+    """The server ended the session before the commit, as it does when this process pauses. Nothing was written."""
+
+
+def retry_ended_session(run_transaction: Callable[[], ResultT], timeout_seconds: float) -> ResultT:
+    """Call `run_transaction` again after each SessionEndedError within `timeout_seconds` of the first call."""
+    deadline = time.monotonic() + timeout_seconds
+    while True:
+        try:
+            return run_transaction()
+        except SessionEndedError:
+            if time.monotonic() >= deadline:
+                raise
 
 
 class Database(Protocol):

@@ -20,6 +20,7 @@ from sqlalchemy.pool import ConnectionPoolEntry
 from fedrouter.database.interface import (
     BARRIER_SLOT_COUNT,
     LockMode,
+    SessionEndedError,
     Statement,
     StoreUnavailableError,
     format_assertion,
@@ -97,6 +98,17 @@ def _enclose_script(
         (barrier, (random.randrange(BARRIER_SLOT_COUNT),)),
         ("COMMIT", ()),
     ]
+
+
+def _is_session_ended(error: DBAPIError, may_have_committed: bool) -> bool:
+    """A client that is sending when the server ends its session sees only the closed socket."""
+    is_idle_timeout = isinstance(error.orig, psycopg.errors.IdleInTransactionSessionTimeout)
+    return is_idle_timeout or (error.connection_invalidated and not may_have_committed)
+
+
+def _describe_outage(reason: str) -> str:
+    """Use only the first line, because a DETAIL line can quote a row."""
+    return f"PostgreSQL is unavailable: {reason.partition(chr(10))[0]}"
 
 
 def _get_driver_connection(connection: sqlalchemy.Connection) -> psycopg.Connection[Any]:
@@ -194,17 +206,21 @@ class PostgresDatabase:
     ) -> Iterator[sqlalchemy.Connection]:
         """Raise StoreUnavailableError, with the outcome unknown, unless the commit is confirmed in time."""
         with self._use_connection(timeout_seconds) as (connection, deadline):
+            may_have_committed = False
             try:
                 statement = _create_begin_statement(lock, timeout_seconds, lock_name)
                 self._start_transaction(connection, statement, deadline)
                 yield connection
                 _write_barrier(connection, lock)
+                may_have_committed = True
                 with _check_commit(_get_driver_connection(connection)):
                     connection.commit()
             except DBAPIError as error:
                 if isinstance(error.orig, psycopg.errors.LockNotAvailable):
                     connection.rollback()
                     connection.exec_driver_sql(_EVICTION_STATEMENT)
+                elif _is_session_ended(error, may_have_committed) and not deadline.has_expired:
+                    raise SessionEndedError(_describe_outage(str(error.orig))) from None
                 raise
 
     def try_script(
@@ -249,9 +265,8 @@ class PostgresDatabase:
                 raise
             if not isinstance(cause, psycopg.errors.LockNotAvailable):
                 self._abandon_server()
-            # Only the first line: a DETAIL line can quote a row.
             reason = f"timeout_seconds={timeout_seconds:.2g} passed" if deadline.has_expired else str(cause)
-            raise StoreUnavailableError(f"PostgreSQL is unavailable: {reason.partition(chr(10))[0]}") from None
+            raise StoreUnavailableError(_describe_outage(reason)) from None
         finally:
             deadline.cancel()
 

@@ -5,7 +5,7 @@ Each chunk has *index keys*, such as its labels, by which an erasure finds it.
 
 import bisect
 import itertools
-from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -82,7 +82,7 @@ _SELECT_STATUS = select(_segments.c.name, *(_segments.c[field] for field in Segm
 @TOPIC.procedure("shared")
 def append_chunk(
     connection: Connection, name: str, content: bytes, status: SegmentStatus, expiry_ms: int, erasure_count: int,
-    keys: Iterable[int] = (),
+    keys: Collection[int] = (),
 ) -> SegmentStatus | None:  # fmt: skip
     """Store `content` if it continues the segment and ends at `status.size`. Return the segment's status.
 
@@ -138,7 +138,7 @@ def load_segment(connection: Connection, name: str) -> tuple[SegmentStatus, dict
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def find_chunks(connection: Connection, keys: Iterable[int]) -> dict[str, set[int]]:
+def find_chunks(connection: Connection, keys: Collection[int]) -> dict[str, set[int]]:
     """Return the starts of the chunks with one of `keys`, by segment."""
     starts: dict[str, set[int]] = {}
     is_selected = bulk.is_in_index(connection, _keys.c.key, bulk.convert_to_signed(keys))
@@ -148,7 +148,7 @@ def find_chunks(connection: Connection, keys: Iterable[int]) -> dict[str, set[in
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def locate_offsets(connection: Connection, offsets_by_name: Mapping[str, Iterable[int]]) -> dict[str, set[int]]:
+def locate_offsets(connection: Connection, offsets_by_name: Mapping[str, Collection[int]]) -> dict[str, set[int]]:
     """Return the starts of the chunks that hold the offsets, by segment."""
     starts_by_name: dict[str, list[int]] = {}
     is_selected = bulk.is_in_index(connection, _chunks.c.name, offsets_by_name)

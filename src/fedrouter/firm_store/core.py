@@ -17,6 +17,7 @@ from fedrouter.database.interface import (
     Database,
     LockMode,
     StoreUnavailableError,
+    retry_ended_session,
 )
 from fedrouter.database.sqlite import SqliteDatabase
 from fedrouter.errors import InvalidInputError, check_type
@@ -99,7 +100,8 @@ class FirmStore:
     ) -> ResultT:
         """Return the result of `target` once all that it wrote or read is durable. An exception rolls it back.
 
-        After StoreUnavailableError the outcome is unknown, so `target` must be safe to repeat.
+        After StoreUnavailableError the outcome is unknown, so `target` must be safe to repeat. It also runs again,
+        with the same arguments, if a pause of this process has cost it its session.
         """
         timeout_seconds = target.timeout_seconds if self.is_shared else SQLITE_TIMEOUT_SECONDS
         return self._run_until(time.monotonic() + timeout_seconds, target, *args, **kwargs)
@@ -159,9 +161,13 @@ class FirmStore:
                 if values := database.try_script(target.lock, timeout_seconds, target.topic.name, script.statements):
                     return script.read_result(values)
         timeout_seconds = _get_remaining_seconds(deadline)
-        try:
+
+        def run_transaction() -> ResultT:
             with self._database.begin_transaction(target.lock, timeout_seconds, target.topic.name) as connection:
                 return target(connection, *args, **kwargs)
+
+        try:
+            return retry_ended_session(run_transaction, timeout_seconds)
         except ProgrammingError as error:
             if getattr(error.orig, "sqlstate", None) != _UNDEFINED_TABLE_STATE:
                 raise
@@ -181,11 +187,15 @@ class FirmStore:
         return time.monotonic() - start_time
 
     def _check_schema(self, topic: Topic, lock: LockMode, timeout_seconds: float) -> None:
-        try:
+        def run_transaction() -> str:
             with self._database.begin_transaction(lock, timeout_seconds, _SCHEMA_LOCK_NAME) as connection:
                 store_id = prepare_topic(connection, topic, self._credentials, may_write=lock == "exclusive")
                 if store_id is None:
                     raise _MissingSchemaError  # An empty PostgreSQL database could not commit.
+                return store_id
+
+        try:
+            store_id = retry_ended_session(run_transaction, timeout_seconds)
         except ProgrammingError as error:
             reason = str(error.orig).partition("\n")[0]
             raise InvalidInputError(f"the role in store_url cannot use the firm store: {reason}") from None

@@ -1,6 +1,6 @@
 """The firm's erasure log. Entries are never changed or removed, so copies merge by appending."""
 
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Collection, Sequence
 
 import msgspec
 from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, select
@@ -46,12 +46,12 @@ def load_erasures(connection: Connection, is_incomplete: bool = False) -> list[E
 
 
 @TOPIC.procedure("read")
-def find_missing_ids(connection: Connection, erasure_ids: Iterable[str]) -> set[str]:
+def find_missing_ids(connection: Connection, erasure_ids: Collection[str]) -> set[str]:
     return set(erasure_ids).difference(connection.scalars(select(_entries.c.erasure_id)))
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def add_erasures(connection: Connection, entries: Iterable[ErasureEntry]) -> None:
+def add_erasures(connection: Connection, entries: Collection[ErasureEntry]) -> None:
     if rows := [{"erasure_id": entry.erasure_id, "entry": msgspec.json.encode(entry)} for entry in entries]:
         connection.execute(create_insert(connection, _entries).on_conflict_do_nothing(), rows)
 

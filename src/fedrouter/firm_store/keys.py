@@ -3,7 +3,7 @@
 import hashlib
 import secrets
 import time
-from collections.abc import Collection, Iterable, Mapping
+from collections.abc import Collection, Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -57,7 +57,7 @@ class GatewayKey(KeySettings, frozen=True, kw_only=True):
     revision: int = 0
     is_revoked: bool = False
 
-    def has_user(self, users: Iterable[str]) -> bool:
+    def has_user(self, users: Collection[str]) -> bool:
         """Letter case is ignored, so that a revocation misses none of a user's keys."""
         return self.user is not None and self.user.casefold() in map(str.casefold, users)
 
@@ -89,7 +89,7 @@ def load_keys(connection: Connection, known_state_id: str | None = None) -> tupl
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def save_keys(connection: Connection, keys: Iterable[GatewayKey]) -> None:
+def save_keys(connection: Connection, keys: Collection[GatewayKey]) -> None:
     """Store those of `keys` that are new, or that supersede the stored ones."""
     stored_keys = {key.key_id: key for key in _select_keys(connection)}
     _write_keys(connection, [key for key in keys if key.supersedes(stored_keys.get(key.key_id))])

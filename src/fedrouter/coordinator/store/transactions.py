@@ -14,7 +14,13 @@ from sqlalchemy.exc import ProgrammingError
 from fedrouter.coordinator.store import schema
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS as LONG_TIMEOUT_SECONDS
-from fedrouter.database.interface import SHORT_TIMEOUT_SECONDS, Database, LockMode, StoreUnavailableError
+from fedrouter.database.interface import (
+    SHORT_TIMEOUT_SECONDS,
+    Database,
+    LockMode,
+    StoreUnavailableError,
+    retry_ended_session,
+)
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
 from fedrouter.formats.federation import compute_next_identifier, get_time_ms
 from fedrouter.formats.signatures import derive_public_key, get_key_chain
@@ -146,6 +152,11 @@ class Store:
         self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
     ) -> ResultT:
         """Return or raise the outcome of `target` once the database has confirmed it. An error changes nothing."""
+        return retry_ended_session(lambda: self._run_transaction(target, *args, **kwargs), target.timeout_seconds)
+
+    def _run_transaction(
+        self, target: Procedure[Parameters, ResultT], /, *args: Parameters.args, **kwargs: Parameters.kwargs
+    ) -> ResultT:
         with ExitStack() as stack, self.database.begin_transaction(target.lock, target.timeout_seconds) as connection:
             # A rejection commits too, without its writes: a deposed primary must not give a final answer.
             try:

@@ -151,16 +151,15 @@ class Leases:
             if account := self._accounts.get((signal.month, signal.scope)):
                 account.is_changed |= bool(signal.waiting_count) or signal.highest_cost > account.highest_cost
         # After a pause or an outage, some signals have passed.
-        is_all_due, self._poll_time = now > self._poll_time + SIGNAL_SECONDS - 1, now
+        if now > self._poll_time + SIGNAL_SECONDS - 1:
+            for account in self._accounts.values():
+                account.is_changed = True
+        self._poll_time = now
         waiting_keys = {key for reservation in self._waiting for key in reservation.accounts}
         return [
             key
             for key, account in self._accounts.items()
-            if is_all_due
-            or account.is_changed
-            or account.is_contended
-            or now >= account.next_renewal_time
-            or key in waiting_keys
+            if account.is_changed or account.is_contended or now >= account.next_renewal_time or key in waiting_keys
         ]
 
     def start_renewal(self, states: Mapping[AccountKey, ScopeState], writer_count: int, now: float) -> Renewal:

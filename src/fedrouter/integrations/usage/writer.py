@@ -205,7 +205,11 @@ class Writer:
         renewal: Renewal | None = None
 
         def list_due_keys(signals: Collection[leases.Signal]) -> list[leases.AccountKey]:
+            nonlocal renewal
             with self.mutex:
+                if renewal is not None:  # The store repeats a transaction that was rolled back.
+                    self.leases.finish_renewal(renewal, is_committed=False)
+                    renewal = None
                 return self.leases.list_due_keys(get_month(self._get_time()), time.monotonic(), signals)
 
         def decide_leases(states: Mapping[leases.AccountKey, leases.ScopeState], count: int) -> list[leases.LeaseRow]:
