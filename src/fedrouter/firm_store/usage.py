@@ -11,7 +11,7 @@ from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
-from msgspec.structs import astuple, replace
+from msgspec.structs import astuple
 from sqlalchemy import (
     BigInteger,
     Boolean,
@@ -155,8 +155,6 @@ class Gap(msgspec.Struct, frozen=True):
 
 
 class Batch(NamedTuple):
-    """A record with a `quality` is a grade."""
-
     writer_id: str
     records: Sequence[UsageRecord]
     turns: Sequence[Turn]
@@ -173,12 +171,8 @@ def add_live_batch(connection: Connection, batch: Batch, node: str, sequence: in
     add_batch(connection, batch)
 
 
-def _create_batch_script(
-    engine: Engine, batch: Batch, node: str, sequence: int, is_complete: bool
-) -> Script[None] | None:
+def _create_batch_script(engine: Engine, batch: Batch, node: str, sequence: int, is_complete: bool) -> Script[None]:
     """It assumes that all records are new, and that there is no new erasure."""
-    if any(record.quality is not None for record in batch.records):
-        return None
     erased_set, assertion = assume_erased_set(engine)
     records_by_id = _index_records(batch.records, lambda: erased_set)
     new_totals = sum_records(records_by_id.values())
@@ -204,8 +198,6 @@ def add_batch(connection: Connection, batch: Batch) -> None:
         return
     new_totals = sum_records(new_records := insert_records(connection, batch.records))
     bulk.insert_rows(connection, *_create_spend_insert(batch.writer_id, new_totals, new_records))
-    if grades := {record.decision_id: record.quality for record in batch.records if record.quality is not None}:
-        new_totals = merge_totals([*new_totals, *_replace_grades(connection, grades)])
     add_totals(connection, new_totals, batch.get_shard())
 
 
@@ -266,18 +258,6 @@ def _create_spend_insert(
     now = int(time.time())
     rows = [(*key, writer_id, *sums_by_scope[key], now) for key in sorted(sums_by_scope)]
     return bulk.Insert(spend, rows, _ADD_SPEND, _SPEND_NAMES)
-
-
-def _replace_grades(connection: Connection, grades: Mapping[str, float]) -> list[UsageTotal]:
-    """Return the changes of the totals."""
-    statement = select(records).where(bulk.is_in(connection, records.c.decision_id, grades))
-    rows = connection.execute(statement.order_by(records.c.decision_id).with_for_update())
-    old_records = [record for row in rows if (record := UsageRecord(*row)).quality != grades[record.decision_id]]
-    new_records = [replace(record, quality=grades[record.decision_id]) for record in old_records]
-    if new_records:
-        clause = bulk.format_upsert(records, bulk.format_replacements(["quality"]))
-        bulk.insert_rows(connection, records, list(map(astuple, new_records)), clause)
-    return [*sum_records(new_records), *(total.negate() for total in sum_records(old_records))]
 
 
 @TOPIC.procedure("read")

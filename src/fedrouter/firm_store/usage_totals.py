@@ -68,12 +68,14 @@ _NO_LABELS = ("",) * (KEY_NAMES.index("outcome") - KEY_NAMES.index("client"))
 
 
 def sum_records(records: Iterable[UsageRecord]) -> list[UsageTotal]:
-    """Return the monthly and daily totals. A call that reached no provider is in none."""
+    """Return the monthly and daily totals. An unsent call is in none, and a grade is in its answer's."""
     groups: dict[tuple[object, ...], list[Sequence[object]]] = collections.defaultdict(list)
     for record in records:
         if record.outcome != "unsent":
             day, is_graded = get_day(record.time), record.quality is not None
-            values = 1, int(record.is_estimate), *_get_values(record), int(is_graded), record.quality or 0.0
+            if not (is_call := record.outcome != "grade"):
+                record = replace(record, outcome="answer")
+            values = int(is_call), int(record.is_estimate), *_get_values(record), int(is_graded), record.quality or 0.0
             groups[day[:7], *_get_month_keys(record), 0].append(values)
             groups[day, record.model, *_NO_LABELS, *_get_day_keys(record)].append(values)
     return _sum_groups(groups)

@@ -8,14 +8,17 @@ from typing import Literal, NamedTuple
 
 import msgspec
 from msgspec.structs import replace
+from xxhash import xxh3_64_hexdigest
 
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.identifiers import hash_identifier, parse_labels
 from fedrouter.formats.pricing import CostSource
 
 # Only an `answer` counts as a request. An `unanswered` call may have been billed, and a `refused` one was not, although
-# its provider received the text. An `unsent` call reached no provider.
-Outcome = Literal["answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding", "calibration"]
+# its provider received the text. An `unsent` call reached no provider. A `grade` is no call, and has no cost.
+Outcome = Literal[
+    "answer", "unanswered", "refused", "unsent", "judge", "token_count", "embedding", "calibration", "grade"
+]
 
 FIRM_SCOPE = "firm"
 TRIAL_GROUP_COUNT = 64
@@ -46,7 +49,7 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     A cost at list prices has the version of the table that stated them, and `price_factor`, its ratio to the cost at
     the registered prices. `is_substituted` means that the provider let another model answer. `decision_id` is the
     short ID, with a suffix such as `-judge` for a decision's other calls. The `routed_` fields hold what routing would
-    have chosen for a request that another model answers. `quality` is the answer's latest grade. Both arms of a
+    have chosen for a request that another model answers. `quality` is the score of a `grade`. Both arms of a
     holdout have a random `trial_group` from 1, and a `trial_size` that does not depend on the model.
     """
 
@@ -89,6 +92,14 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return replace(
             self, outcome="refused" if is_sent else "unsent", input_tokens=0, cached_tokens=0, output_tokens=0,
             cost=0.0, is_estimate=False, cost_source=None,
+        )  # fmt: skip
+
+    def create_grade(self, quality: float, grader: str | None) -> "UsageRecord":
+        """Return the record of a grade of this answer. Its ID is the same for each repetition by `grader`."""
+        suffix = xxh3_64_hexdigest((grader or "").encode())
+        return replace(
+            self.mark_unbilled(is_sent=False), decision_id=f"{self.decision_id}-grade{suffix}", outcome="grade",
+            expected_cost=0.0, expected_quality=0.0, routed_cost=0.0, routed_quality=0.0, trial_size=0, quality=quality,
         )  # fmt: skip
 
     def remove_erased_labels(self, erased_set: ErasedSet) -> "UsageRecord":

@@ -179,7 +179,7 @@ class TextRouter:
         receipt = await self.node.record_feedback_async(feedback)
         self.on_grade(receipt.model, feedback.quality)
         if record is not None:
-            self.usage.append_grade(record, feedback.quality)
+            self.usage.append_grade(record, feedback.quality, feedback.grader)
             await self.usage.flush_records()
         return receipt
 

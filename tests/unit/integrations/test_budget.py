@@ -82,6 +82,17 @@ def test_budget_holds_over_writers_with_long_concurrent_calls(open_recorder, fir
     assert sum(call_counts) == 160 and max(claims) <= 10
 
 
+def test_grade_at_another_writer_leaves_the_cost_with_the_lease_that_paid(open_recorder):
+    """The grade reaches the store before its answer, which the grading writer has found in a local log."""
+    recorder, grading_recorder = open_recorder(10), open_recorder(10)
+    answer = create_record(asyncio.run(start_call(recorder, 4)), 4.0)
+    grading_recorder.append_grade(answer, 0.5, "ann")
+    commit_records(grading_recorder)
+    recorder.append_record(answer)
+    commit_records(recorder)
+    assert asyncio.run(spend_budget(grading_recorder, 1, 1.0)) == 6
+
+
 def test_each_scope_has_its_own_budget_and_limits_can_change(open_recorder):
     recorders = [open_recorder(10, key_a=1, team_tax=3) for _ in range(2)]
     callers = Caller("ann", "tax", "a"), Caller("bob", "tax", "b"), Caller("eve")

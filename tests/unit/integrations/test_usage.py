@@ -162,7 +162,11 @@ def test_log_of_this_release_opens(firm_store, tmp_path):
     shutil.copytree(FIXTURES / "usage-v2", tmp_path / "usage")
     ship_logs(firm_store, tmp_path)
     assert firm_store.run(usage.get_spend, "2027-02") == {"firm": 3.75, "user:ann": 0.25, "team:tax": 0.25}
-    assert [find_record(firm_store, None, key).quality for key in ("d-1", "d-2")] == [0.5, None]
+    totals = [total for total in list_totals(firm_store, None, ["2027-02"]) if total.outcome == "answer"]
+    assert {total.model: (total.grade_count, total.quality_sum) for total in totals} == {
+        "small": (1, 0.5),
+        "large": (0, 0),
+    }
     assert find_record(firm_store, None, "d-3").outcome == "unanswered"
 
 
@@ -174,13 +178,13 @@ def test_source_of_a_cost_is_stored_beside_earlier_records(directory, firm_store
     assert [find_record(firm_store, None, decision_id) for decision_id in ("d-1", "d-4")] == [RECORDS[1], record]
 
 
-def test_totals_keep_callers_providers_and_the_latest_grade(recorder, firm_store, store_url, tmp_path):
+def test_totals_keep_callers_providers_and_each_graders_grade(recorder, firm_store, store_url, tmp_path):
     answer = create_record("d-0", 2.0, client="Acme", user="ann", team="tax", key="k1", provider="p", trial_group=3)
     for record in (answer, answer, create_record("d-1", 0.0, client="Acme", outcome="refused", provider="q")):
         recorder.append_record(record)
     recorder.append_record(create_record("d-2", 0.0, outcome="unsent", provider="r"))
-    for quality in (0.25, 0.75, 0.75):
-        recorder.append_grade(answer, quality)
+    for quality, grader in ((0.25, "ann"), (0.5, "model:large"), (0.25, "ann")):
+        recorder.append_grade(answer, quality, grader)
     recorder.close()
     month, day = get_month(answer.time), get_day(answer.time)
     totals = {
@@ -190,9 +194,9 @@ def test_totals_keep_callers_providers_and_the_latest_grade(recorder, firm_store
         for total in list_totals(firm_store, None, [month, day])
     }  # fmt: skip
     assert totals == {
-        (month, "answer", "Acme", "p", 0): (1, 2, 1, 0.75),
+        (month, "answer", "Acme", "p", 0): (1, 2, 2, 0.75),
         (month, "refused", "Acme", "q", 0): (1, 0, 0, 0),
-        (day, "answer", "", "", 3): (1, 2, 1, 0.75),
+        (day, "answer", "", "", 3): (1, 2, 2, 0.75),
         (day, "refused", "", "", 0): (1, 0, 0, 0),
     }
     assert firm_store.run(usage.get_spend, month) == dict.fromkeys(("firm", "user:ann", "team:tax", "key:k1"), 2)

@@ -225,6 +225,9 @@ class WriterFiles:
         open_entries: dict[str, LogEntry] = {}
         for entry in (entry for file in self._files for entry in _read_file(file)):
             self.last_sequence = max(self.last_sequence, entry.sequence)
+            if (record := entry.record) is not None and record.outcome == "answer" and record.quality is not None:
+                # Up to release 0.4.0, a grade was a copy of its answer's record.
+                entry = LogEntry(entry.sequence, record.create_grade(record.quality, None))
             if entry.record is not None:
                 other = open_entries.pop(entry.record.decision_id, entry)
                 if entry.is_open:

@@ -169,10 +169,11 @@ class UsageRecorder:
         if writer.leases.is_urgent and writer.can_renew():
             writer.start_commit()
 
-    def append_grade(self, record: UsageRecord, quality: float) -> None:
-        """Add a grade to the totals of the answer that `record` describes, in place of any earlier one."""
-        with (writer := self.start_syncing()).mutex:
-            writer.append_record(replace(record, quality=quality))
+    def append_grade(self, record: UsageRecord, quality: float, grader: str | None) -> None:
+        """Add a grade to the totals of the answer that `record` describes. Each grader's first one counts."""
+        if record.quality != quality:  # Up to release 0.4.0, the answer's record held a grade, without its grader.
+            with (writer := self.start_syncing()).mutex:
+                writer.append_record(record.create_grade(quality, grader))
 
     def append_turns(self, logged_turns: Sequence[Turn], other_turns: Sequence[Turn]) -> None:
         with (writer := self.start_syncing()).mutex:
