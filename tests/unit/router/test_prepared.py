@@ -8,7 +8,7 @@ from fedrouter.errors import InvalidTableError
 from fedrouter.policy.table.routing_table import RoutingTable
 from tests.support.routing import create_embeddings
 
-FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v10.table"
+FIXTURE_PATH = Path(__file__).parents[2] / "fixtures/prepared-v11.table"
 
 
 def test_stored_file_routes_like_the_table_that_it_holds():
@@ -22,7 +22,7 @@ def test_stored_file_routes_like_the_table_that_it_holds():
             assert table.route(embedding, task="review") == source.route(embedding, task="review")
 
 
-@pytest.mark.parametrize("name", [f"prepared-v{version}.table" for version in (2, 5, 6, 7, 8, 9)])
+@pytest.mark.parametrize("name", [f"prepared-v{version}.table" for version in (2, 5, 6, 7, 8, 9, 10)])
 def test_file_of_an_earlier_layout_is_refused_so_that_the_node_prepares_it_again(name):
     with pytest.raises(InvalidTableError, match="layout_version"):
         RoutingTable.from_prepared(FIXTURE_PATH.with_name(name).read_bytes())

@@ -26,6 +26,7 @@ from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable, load_table
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION, TableKey, list_segments, read_table_key
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
+from fedrouter.router.migration import audit_5_blend_rules
 from fedrouter.router.migration.blend_rules import LAST_AUDIT_FORMAT_VERSION, apply_released_rules
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.embedder_store import EmbedderStore
@@ -292,6 +293,8 @@ def _restore_table(data_directory: Path, data: TableData, blend_digest: str, aud
         raise InvalidInputError(f"the stored copy of blend_digest={blend_digest} is damaged")
     if audit_format_version <= LAST_AUDIT_FORMAT_VERSION:
         return RoutingTable(apply_released_rules(data, blend))
+    if audit_format_version == 5:
+        return RoutingTable(audit_5_blend_rules.apply_blend(data, blend))
     return RoutingTable(data).apply_blend(blend)
 
 

@@ -1,0 +1,70 @@
+"""How release 0.4.0 applied a blend. Only the replay of audit logs of format version 5 uses this.
+
+Recorded decisions depend on every bit of these results, so the arithmetic of this package must not change.
+"""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import xxhash
+from threadpoolctl import threadpool_limits
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
+from fedrouter.policy.table.blend.rows import Blend
+from fedrouter.policy.table.exploration import select_firm_bonuses
+from fedrouter.router.migration.audit_5_blend_rules.costs import correct_costs
+from fedrouter.router.migration.audit_5_blend_rules.posterior import Grades, compute_prior, fit_posterior
+from fedrouter.router.migration.audit_5_blend_rules.predictions import Predictions, find_current_rows, predict_rows
+from fedrouter.router.migration.audit_5_blend_rules.stated_prices import apply_prices, price_unlisted_models
+from fedrouter.router.migration.audit_5_blend_rules.topics import add_preferences
+from fedrouter.router.migration.audit_5_blend_rules.uncertainty import add_uncertainty
+
+
+def apply_blend(table: TableData, blend: Blend) -> TableData:
+    """Return `table` with the firm's preferences, margins, costs and own prices. The version stays the same."""
+    with threadpool_limits(1):
+        table, rows, grades = apply_costs(table, blend)
+        return _apply_grades(blend, table, rows, grades) if len(blend.quality) else table
+
+
+def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Grades) -> TableData:
+    versions = blend.get_details().table_versions
+    period_row_count = int(np.unique(versions[versions > 0], return_counts=True)[1].max(initial=0))
+    # A minimum over the rows seldom changes, so the firm monitors the same models for several rounds.
+    seed = xxhash.xxh32_intdigest(min(map(bytes, blend.queries), default=b""))
+    arrays = replace(
+        table.arrays, monitoring_bonuses=select_firm_bonuses(table.arrays.monitoring_bonuses, period_row_count, seed)
+    )
+    posterior = fit_posterior(compute_prior(table), grades)
+    if not posterior.row_counts.any():
+        return TableData(table.header, arrays)
+    arrays = add_preferences(arrays, posterior, blend.queries[rows.blend_rows], rows.table_rows)
+    region_counts = np.zeros(arrays.quality_margins.shape, np.intp)
+    np.add.at(region_counts, (rows.table_rows, rows.models), posterior.precisions > 0)
+    table, routed_count = TableData(table.header, arrays), int(grades.is_routed.sum())
+    return add_uncertainty(table, blend, posterior, region_counts, routed_count, period_row_count)
+
+
+def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions, Grades]:
+    """Return `table` with the firm's costs, and the result of `select_grades`."""
+    table.header.embedding_space.check_match(blend.header.embedding_space, "the blend")
+    if table.header.blend_digest:
+        raise InvalidInputError(f"table already has blend_digest={table.header.blend_digest}, expected a shared table")
+    predictions = predict_rows(table, blend)
+    details = blend.get_details().select_rows(predictions.blend_rows)
+    format_version = max(table.header.format_version, EXTENDED_FORMAT_VERSION)
+    header = msgspec.structs.replace(table.header, blend_digest=blend.digest, format_version=format_version)
+    shared, prices = TableData(header, table.arrays), blend.header.prices
+    table = apply_prices(correct_costs(shared, predictions, details, prices), prices)
+    table = price_unlisted_models(table, shared, predictions, details, prices)
+    return table, *select_grades(table, blend, predictions)
+
+
+def select_grades(table: TableData, blend: Blend, predictions: Predictions) -> tuple[Predictions, Grades]:
+    """Return the rows that follow each reported change in their model's quality."""
+    details = blend.get_details().select_rows(predictions.blend_rows)
+    is_current = find_current_rows(table, "quality", predictions, details)
+    rows, is_routed = predictions.select_rows(is_current), details.table_versions[is_current] > 0
+    return rows, Grades(rows.models, rows.predicted_quality, rows.observed_quality, is_routed)
