@@ -28,11 +28,12 @@ checks permissions and behavior, not timing.
 ## What is tested
 
 A test parses each command line in `deploy/`, and finds each series of `alerts.yml` in a running cluster's `/metrics`.
+`tests/integration/test_service_units.py` runs four units' commands under their restrictions, without systemd.
 The checks below are not part of `make test`. The units and containers ran in an emulated Debian 12 machine, with logs of
 vectors.
 
 | Files | Runs with | Not tested |
 |---|---|---|
-| systemd units | systemd 252, as the user `fedrouter`: an upload, routing, a gateway call, and a store node's promotion and restart | Timing; the client's embedder cache and blend under the unit's restrictions |
+| systemd units | systemd 252, as the user `fedrouter`: an upload, routing, a gateway call, and a store node's promotion and restart | Timing |
 | Dockerfile, Compose file | Docker 20.10 and Compose 2.29, with Debian's Python 3.11 as the base image | The image `python:3.11-slim`; the service `prometheus`; `EMBEDDER` and the coordinator's `floor` volume |
 | Prometheus files | `promtool check config` (2.42) | Alert delivery |

@@ -45,13 +45,14 @@ class PostgresServer:
 
 
 @contextlib.contextmanager
-def run_postgres_server(directory, is_durable=False):
+def run_postgres_server(directory, is_durable=False, extra_settings=()):
     prefix = create_unprivileged_command(directory) if os.geteuid() == 0 else []
     programs, data_path, port = find_postgres_directory(), directory / "pgdata", allocate_port(directory)
     environment = create_postgres_environment()
     initdb_options = ["--no-sync", "--auth=trust", "--username=postgres", "--encoding=UTF8", "--locale=C"]
     subprocess.run([*prefix, programs / "initdb", "-D", data_path, *initdb_options], check=True, env=environment)
     settings = ["listen_addresses=127.0.0.1", f"port={port}", "unix_socket_directories=", f"fsync={is_durable}"]
+    settings += extra_settings
     command = [*prefix, programs / "postgres", "-D", data_path, *(f"--{setting}" for setting in settings)]
     with run_child(command, environment), stop_server_on_exit(data_path):
         server = PostgresServer(port, data_path)

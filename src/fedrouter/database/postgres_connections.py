@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 import socket
 import ssl
 import threading
@@ -15,7 +16,8 @@ from psycopg.conninfo import conninfo_to_dict
 from fedrouter.errors import InvalidInputError
 from fedrouter.http.transport import is_loopback_host
 
-Endpoint = tuple[str, str]
+Endpoint = dict[str, str]  # One host's share of the parameters `host`, `hostaddr` and `port`.
+_ENDPOINT_NAMES = "host", "hostaddr", "port"
 _CONNECT_TIMEOUT_SECONDS = 2  # libpq's minimum.
 _WATCHDOG_IDLE_SECONDS = 1.0
 
@@ -102,6 +104,29 @@ class Deadline:
                 self._socket.shutdown(socket.SHUT_RDWR)
 
 
+def _parse_url(url: str, url_name: str) -> dict[str, str]:
+    try:
+        return {name: str(value) for name, value in conninfo_to_dict(url).items()}
+    except psycopg.Error as error:
+        # libpq's other messages quote the URL. Before an @, the supposed parameter is a part of the password.
+        match = re.fullmatch(r'invalid URI query parameter: ("\w+")\s*', str(error))
+        if match and "@" not in url.partition("?")[2]:
+            raise InvalidInputError(f"{url_name} has the parameter {match[1]}, which libpq does not know") from None
+        raise InvalidInputError(f"{url_name} is not of the form postgresql://USER:PASSWORD@HOST/NAME") from None
+
+
+def _split_endpoints(parameters: dict[str, str], url_name: str) -> list[Endpoint]:
+    """An empty value is left out, so that libpq takes it from the environment or a service file."""
+    lists = {name: value.split(",") for name, value in parameters.items() if value}
+    host_count = max(len(lists.get(name, [""])) for name in ("host", "hostaddr"))
+    if len(lists.get("port", ())) == 1:
+        lists["port"] *= host_count
+    for name, values in lists.items():
+        if len(values) != host_count:
+            raise InvalidInputError(f"{url_name} has host_count={host_count} but {name}_count={len(values)}")
+    return [{name: values[index] for name, values in lists.items() if values[index]} for index in range(host_count)]
+
+
 def _is_remote_address(address: str) -> bool:
     """An empty address, or one that starts with / or @, is a Unix socket."""
     return address[:1] not in ("", "/", "@") and not is_loopback_host(address)
@@ -138,26 +163,26 @@ class PrimaryConnector:
     """
 
     def __init__(self, url: str, url_name: str = "database_url") -> None:
-        try:
-            parameters = {name: str(value) for name, value in conninfo_to_dict(url).items()}
-        except psycopg.Error:
-            # libpq's message quotes the URL, password included.
-            raise InvalidInputError(f"{url_name} is not of the form postgresql://USER:PASSWORD@HOST/NAME") from None
-        hosts, ports = parameters.pop("host", "").split(","), parameters.pop("port", "").split(",")
-        if len(ports) not in (1, len(hosts)):
-            raise InvalidInputError(f"{url_name} has host_count={len(hosts)} but port_count={len(ports)}")
-        self._endpoints: list[Endpoint] = list(zip(hosts, ports * (len(hosts) // len(ports)), strict=True))
+        parameters = _parse_url(url, url_name)
+        self._endpoints = _split_endpoints({name: parameters.pop(name, "") for name in _ENDPOINT_NAMES}, url_name)
         self._lock = threading.Lock()
         if parameters.get("sslrootcert", os.environ.get("PGSSLROOTCERT")) == "system":
             _export_system_trust_store()
         # libpq would go by the start-up parameters, which a pooler repeats from before a promotion.
         parameters["target_session_attrs"] = "any"
         defaults = {"connect_timeout": str(_CONNECT_TIMEOUT_SECONDS)}
-        addresses = [host or os.environ.get("PGHOST", "") for host in hosts]
-        addresses.append(parameters.get("hostaddr") or os.environ.get("PGHOSTADDR", ""))
+        addresses = (
+            endpoint.get(name, os.environ.get(f"PG{name.upper()}", ""))
+            for endpoint in self._endpoints
+            for name in ("host", "hostaddr")
+        )
         if any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
             # libpq's default falls back to plain text, and never verifies the server.
             defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
+        has_certificate = "sslcert" in parameters or "PGSSLCERT" in os.environ
+        if not (has_certificate or os.access(os.path.expanduser("~"), os.X_OK)):
+            # libpq refuses TLS if it may not look for ~/.postgresql/postgresql.crt, as under systemd's ProtectHome.
+            defaults["sslcertmode"] = "disable"
         # Behind a pooler in transaction mode, a prepared statement stays on a session that another client gets next.
         self._parameters: dict[str, Any] = (
             defaults | parameters | {"prepare_threshold": None, "client_encoding": "UTF8"}
@@ -178,13 +203,13 @@ class PrimaryConnector:
 
     def record_failure(self, endpoint: Endpoint) -> None:
         with self._lock:
-            self._endpoints = sorted(self._endpoints, key=endpoint.__eq__)
+            self._endpoints = sorted(self._endpoints, key=lambda entry: entry == endpoint)
 
     def _try_endpoints(self, future: Future[tuple[psycopg.Connection[Any], Endpoint]], timeout_seconds: float) -> None:
         failures = []
         for endpoint in self._endpoints:
             try:
-                connection = psycopg.connect(host=endpoint[0], port=endpoint[1], **self._parameters)
+                connection = psycopg.connect(**self._parameters | endpoint)
                 _check_writable(connection, max(timeout_seconds, _CONNECT_TIMEOUT_SECONDS))
             except psycopg.Error as error:
                 failures.append(" ".join(str(error).split()))

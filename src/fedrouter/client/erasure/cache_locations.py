@@ -1,13 +1,17 @@
 """Remembers where and in which spaces embeddings are cached, so that an erasure by any user applies to all."""
 
 import contextlib
+import logging
+import os
 import pwd
+from collections.abc import Iterable
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
 
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
 from fedrouter.embedders.cache import get_default_cache_directory
 from fedrouter.errors import LedgerError
 from fedrouter.formats.files import create_private_directory, write_file_atomically
@@ -15,6 +19,7 @@ from fedrouter.formats.files import create_private_directory, write_file_atomica
 # In the state directory. It holds only what the log can give again, such as word counts.
 LOG_CACHE_NAME = "log-cache"
 _FILE_NAME = "cache-directories.json"
+_logger = logging.getLogger(__name__)
 
 
 class _CacheLocations(msgspec.Struct):
@@ -64,6 +69,25 @@ def list_cache_directories(state_directory: Path) -> set[Path]:
     with contextlib.suppress(KeyError):  # A container's user may have no account.
         directories.add(Path(pwd.getpwuid(state_directory.stat().st_uid).pw_dir, ".cache", "fedrouter"))
     return directories
+
+
+def select_writable_caches(directories: Iterable[Path]) -> list[Path]:
+    """Leave out those that a service's sandbox hides or that belong to another user, which must not stop uploads.
+
+    `client erase` does not use this, and so fails unless it reaches every cache.
+    """
+    writable_directories = []
+    for directory in sorted(directories):
+        path = directory / CACHE_FILE_NAME
+        with contextlib.suppress(PermissionError):
+            if not path.exists() or os.access(path, os.W_OK):
+                writable_directories.append(directory)
+                continue
+        _logger.warning(
+            "a cache of embeddings is not accessible, and may keep erased vectors; delete it if it exists",
+            extra={"path": str(path)},
+        )
+    return writable_directories
 
 
 def _read_names(path: Path) -> set[str]:

@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.cache_locations import LOG_CACHE_NAME, list_cache_directories
+from fedrouter.client.erasure.cache_locations import LOG_CACHE_NAME, list_cache_directories, select_writable_caches
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
@@ -87,8 +87,10 @@ def finish_erasures(store: LedgerStore) -> None:
     """Apply the entries that a killed erasure has left, or that a restored ledger lacks. Call this with the lock."""
     log, applied_entries = store.erasure_log, store.load_header().erasures
     log.append_entries(applied_entries)
-    directories = sorted(list_cache_directories(store.directory))
-    if entries := [entry for entry in log.read_entries() if entry not in applied_entries]:
+    entries = [entry for entry in log.read_entries() if entry not in applied_entries]
+    has_work = entries or any(entry.identifiers for entry in log.list_incomplete_entries(CacheRecords.name))
+    directories = select_writable_caches(list_cache_directories(store.directory)) if has_work else []
+    if entries:
         records = LedgerRecords(store, directories)
         for entry in entries:
             records.redact_records(entry)

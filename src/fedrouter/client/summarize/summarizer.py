@@ -10,7 +10,7 @@ from typing import TYPE_CHECKING, TypeVar
 import msgspec
 import numpy as np
 
-from fedrouter.client.erasure.cache_locations import list_recorded_cache_directories
+from fedrouter.client.erasure.cache_locations import list_recorded_cache_directories, select_writable_caches
 from fedrouter.client.erasure.exclusion import (
     compute_row_keys,
     find_excluded_queries,
@@ -229,7 +229,7 @@ def update_ledger(store: LedgerStore, source: LogSource, run_pass: Callable[[Led
     needed_names = [entry.unfiltered_name for entry in ledger.header.earlier_spaces]
     if space and space != ledger.header.embedding_space and space.name not in needed_names:
         # The ledger now links every text by its digest.
-        for directory in list_recorded_cache_directories(store.directory):
+        for directory in select_writable_caches(list_recorded_cache_directories(store.directory)):
             delete_cached_space(directory, space)
     if isinstance(source, DescribedLogSource):
         source.delete_erased_embeddings()
