@@ -209,7 +209,8 @@ class PrimaryConnector:
         failures = []
         for endpoint in self._endpoints:
             try:
-                connection = psycopg.connect(**self._parameters | endpoint)
+                parameters: dict[str, Any] = self._parameters | endpoint
+                connection = psycopg.connect(**parameters)
                 _check_writable(connection, max(timeout_seconds, _CONNECT_TIMEOUT_SECONDS))
             except psycopg.Error as error:
                 failures.append(" ".join(str(error).split()))
