@@ -7,10 +7,14 @@ import pytest
 from fedrouter import RouterClient
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import NotFoundError
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.erasure_log import create_erasure_entry
 from tests.integration.test_client_run import run_process
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
+from tests.support.logs import write_json_lines
 
 pytestmark = pytest.mark.replicated
 
@@ -57,3 +61,31 @@ def test_client_needs_only_the_store_url(create_cluster, postgres_database_url, 
         admin.add_node("other-node", "other").save(tmp_path / "other.json")
     result = run_command("audit", "replay", f"--credentials={tmp_path / 'other.json'}", store_option, expected_status=1)
     assert "belongs to firm='firm'" in result.stderr
+
+
+def test_blend_and_first_upload_omit_the_stores_erasures(create_cluster, postgres_database_url, tmp_path):
+    def run_client(command, *arguments, expected_status=0):
+        options = log_path, f"--credentials={tmp_path / 'firm.json'}", *arguments, "--json"
+        return json.loads(run_command("client", command, *options, expected_status=expected_status).stdout)
+
+    def erase_client(client):
+        with FirmStore(postgres_database_url, None) as store:
+            store.run(add_erasures, [create_erasure_entry({"client": [client]})])
+
+    store_option, state_option = f"--store-url={postgres_database_url}", f"--state-directory={tmp_path / 'state'}"
+    rows = [
+        {"embedding": embedding.tolist(), "model": "small", "quality": index % 7 / 7, "cost": 0.01, "client": client}
+        for index, (embedding, client) in enumerate(zip(create_rows(1500).embedding, "ABC" * 500, strict=True))
+    ]
+    log_path, output_option = write_json_lines(tmp_path / "log.jsonl", rows), f"--output={tmp_path / 'firm.blend'}"
+    with AdminClient(load_credentials(create_cluster(router_count=0).admin_credentials)) as admin:
+        admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        round_id = admin.open_round().round_id
+        erase_client("A")
+        assert 0 < run_client("upload", state_option, store_option)["statistics"]["released_query_count"] <= 1000
+        admin.wait_for_round(round_id)
+    erase_client("B")
+    assert run_client("blend", output_option, state_option, expected_status=1)["error"]["code"] == "store_url_missing"
+    for options in ([store_option], [store_option, state_option]):
+        assert run_client("blend", output_option, *options)["row_count"] == 500
+        assert run_client("evaluate", *options)["row_count"] == 500

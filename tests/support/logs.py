@@ -16,6 +16,13 @@ from fedrouter.client.logs import open_log
 from fedrouter.formats.federation import EmbeddingSpace
 
 MODELS = ("a", "b", "c")
+_VERBS = "Draft", "Review", "Summarize", "Explain", "Compare", "Check", "Outline", "List"
+_LEGAL_WORDS = [
+    *["lease", "contract", "clause", "indemnity", "warranty", "liability", "patent", "license", "merger", "tenant"],
+    *["employer", "damages", "notice", "appeal", "motion", "witness", "evidence", "statute", "insurance", "mortgage"],
+    *["trust", "estate", "custody", "arbitration", "settlement", "injunction", "copyright", "creditor", "tax", "audit"],
+    *["penalty", "disclosure", "consent", "waiver", "termination", "payment", "breach", "negligence", "easement"],
+]
 MARKER = "PRIVILEGED-MARKER-7731"
 _DIGIT_WORDS = "lease", "tax", "tort", "appeal", "patent", "deed", "notice", "treaty", "jury", "waiver"
 
@@ -70,6 +77,15 @@ def assert_no_marker(error):
     while error is not None:
         assert MARKER not in repr(error) + "".join(traceback.format_exception_only(error))
         error = error.__cause__ or error.__context__
+
+
+def create_legal_questions(text_count, generator, extra_word=""):
+    """Return distinct questions of general legal words, each with `extra_word`. `generator` is a random.Random."""
+    texts = {}
+    while len(texts) < text_count:
+        verb, words = generator.choice(_VERBS), generator.sample(_LEGAL_WORDS, 7)
+        texts[" ".join(filter(None, [verb, "the", *words[:3], "of the", extra_word, " and ".join(words[3:])]))] = None
+    return [f"{text}." for text in texts]
 
 
 def compute_mock_vector(text, dimension=12):

@@ -9,7 +9,13 @@ import msgspec
 import typer
 
 from fedrouter.cli.client_blend import CostWeightOption
-from fedrouter.cli.client_logs import LogArgument, check_state_directory, open_firm_log, split_names
+from fedrouter.cli.client_logs import (
+    LogArgument,
+    check_state_directory,
+    open_firm_log,
+    split_names,
+    update_state_directory,
+)
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result
 from fedrouter.errors import ConflictError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
@@ -67,10 +73,11 @@ def calibrate_models(
     if not math.isfinite(max_spend):
         raise typer.BadParameter("--max-spend must be a finite number")
     settings, member = load_gateway_config(config), load_credentials(credentials)
+    store_url = store_url or settings.store_url
+    update_state_directory(state_directory, store_url, member)
     source = open_firm_log(log, settings.judge.log_config if settings.judge else None, state_directory)
     node = NodeSettings(
-        credentials=member, data_directory=create_private_directory(data_directory),
-        store_url=store_url or settings.store_url,
+        credentials=member, data_directory=create_private_directory(data_directory), store_url=store_url,
         **msgspec.structs.asdict(settings.node),
     )  # fmt: skip
     with open_private_file(data_directory / "calibration.lock") as lock, CoordinatorConnection(member) as connection:

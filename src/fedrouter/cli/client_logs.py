@@ -12,11 +12,11 @@ import msgspec
 import typer
 
 from fedrouter.cli.client_blend import CostWeightOption, PricesOption
-from fedrouter.cli.output import JsonOption, format_value, print_result
+from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.session import download_table
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.credentials import Credentials, load_credentials
 from fedrouter.formats.federation import ModelSpec, parse_model_list
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.messages import FederationStatus
@@ -123,6 +123,7 @@ def run_evaluation(
     allowed_models: Annotated[str | None, typer.Option(help="Comma-separated models that may be chosen.")] = None,
     prices: PricesOption = "",
     plot: Annotated[Path | None, typer.Option(help="Write the frontier as a PNG, SVG or PDF file.")] = None,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Compare the shared table with the firm's own router and its best single model on held-out rows."""
@@ -140,10 +141,10 @@ def run_evaluation(
         raise typer.BadParameter("--cost-weight excludes --budget and --min-quality")
     if plot and plot.suffix.lower() not in (".png", ".svg", ".pdf"):
         raise typer.BadParameter("--plot must end in .png, .svg or .pdf")
-    table = _load_table(table_path, credentials, state_directory)
+    table = _load_table(table_path, credentials, state_directory, store_url)
     if unknown_names := set(names or ()) - {model.name for model in table.header.models}:
         raise typer.BadParameter(f"--allowed-models has {sorted(unknown_names)}, which are not in the pool")
-    with _lock_firm_log(log, log_config, state_directory, table, stores_rows=False) as source:
+    with _lock_firm_log(log, log_config, state_directory, store_url, table, stores_rows=False) as source:
         data = hold_out_rows(source, table)
         blend = _create_blend(source, table, prices) if has_target else None
     if blend:
@@ -173,11 +174,12 @@ def write_blend(
     state_directory: CacheOption = None,
     prices: PricesOption = "",
     cost_weight: CostWeightOption = None,
+    store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Write a sample of the log that `router serve --blend` combines with this and every later table."""
-    table = _load_table(table_path, credentials, state_directory)
-    with _lock_firm_log(log, log_config, state_directory, table, stores_rows=True) as source:
+    table = _load_table(table_path, credentials, state_directory, store_url)
+    with _lock_firm_log(log, log_config, state_directory, store_url, table, stores_rows=True) as source:
         blend = _create_blend(source, table, prices, cost_weight)
         blend.save(output)
     print_result({"output": output, "blend_digest": blend.digest, "row_count": len(blend.quality)}, as_json)
@@ -193,10 +195,13 @@ def _create_blend(source: "FileLog", table: TableData, prices: str, cost_weight:
 
 @contextmanager
 def _lock_firm_log(
-    paths: list[Path], log_config: Path | None, state_directory: Path | None, table: TableData, *, stores_rows: bool
-) -> Iterator["FileLog"]:
+    paths: list[Path], log_config: Path | None, state_directory: Path | None, store_url: str | None, table: TableData,
+    *, stores_rows: bool,
+) -> Iterator["FileLog"]:  # fmt: skip
     """Yield the log. If the block `stores_rows`, or reading fills the embedding cache, no erasure can run meanwhile."""
+    from fedrouter.client.erasure.firm_erasures import load_firm_erasures
     from fedrouter.client.ledger.store import LedgerStore
+    from fedrouter.firm_store.core import FirmStore
 
     source = open_firm_log(paths, log_config, state_directory)
     source.set_default_embedder(table.header.embedder)
@@ -207,10 +212,9 @@ def _lock_firm_log(
             "missing_state_directory",
         )
     uses_cache = source.embedder and not source.embedder.is_inline
-    store = LedgerStore(state_directory) if state_directory and (stores_rows or uses_cache) else None
-    with store.hold_lock() if store else nullcontext():
-        if store:
-            source.erased_set = store.load_erased_set()
+    store = LedgerStore(state_directory) if state_directory else None
+    with store.hold_lock() if store and (stores_rows or uses_cache) else nullcontext():
+        source.erased_set = load_firm_erasures(store, FirmStore(store_url, None) if store_url else None)
         yield source
 
 
@@ -223,6 +227,28 @@ def open_firm_log(paths: list[Path], log_config: Path | None, state_directory: P
         return open_log(paths, log_config)
     store = LedgerStore(state_directory)
     return open_filtered_log(paths, log_config, store, store.load_header())
+
+
+def update_state_directory(state_directory: Path, store_url: str | None, credentials: Credentials | None) -> None:
+    """Fetch the ledger and the grades of a shared store. Refuse a directory that has one if `store_url` is missing."""
+    from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
+    from fedrouter.client.ledger.store import LedgerStore
+    from fedrouter.firm_store.core import FirmStore
+
+    if store_url:
+        try:
+            LedgerStore(state_directory, store_url, credentials).fetch_ledger()
+        except RetryLaterError as error:
+            if error.code != "ledger_locked":  # The holder of the lock has fetched the ledger.
+                raise
+        with FirmStore(store_url, None, credentials) as store:
+            update_grade_copy(store, state_directory)
+    elif (path := get_copy_directory(state_directory)).exists():
+        raise InvalidInputError(
+            f"state_directory={str(state_directory)!r} belongs to a shared firm store, which may have later erasures; "
+            f"give --store-url, or delete {path} if the firm no longer uses that store",
+            "store_url_missing",
+        )
 
 
 def check_state_directory(connection: CoordinatorConnection, state_directory: Path) -> None:
@@ -238,9 +264,13 @@ def split_names(names: str | None) -> list[str] | None:
     return None if names is None else [name.strip() for name in names.split(",") if name.strip()]
 
 
-def _load_table(table_path: Path | None, credentials_path: Path | None, state_directory: Path | None) -> TableData:
+def _load_table(
+    table_path: Path | None, credentials_path: Path | None, state_directory: Path | None, store_url: str | None
+) -> TableData:
     """Read or download a table. With credentials, its signature is verified."""
     credentials = load_credentials(credentials_path) if credentials_path else None
+    if state_directory:
+        update_state_directory(state_directory, store_url, credentials)
     if state_directory and credentials and credentials.role == "firm":
         # A table file also works without a coordinator.
         with (

@@ -16,7 +16,7 @@ from msgspec.structs import replace
 
 from fedrouter.cli.firm_blocks import report_silent_nodes
 from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
-from fedrouter.client.erasure.erased_queries import ErasedQueries
+from fedrouter.client.erasure.erased_queries import ErasedQueries, add_ledger_texts
 from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -24,7 +24,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
-from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, load_erasures
+from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, find_missing_ids, load_erasures
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
     ErasableStore,
@@ -141,6 +141,7 @@ class FirmErasure:
         entries += self._shared_store.run(load_erasures) if self._shared_store else []
         recorded = _merge_related_entries(entry, entries)
         entry = entry.add_decisions(recorded.decision_digests, recorded.decision_ids)
+        entry = entry.add_texts(recorded.text_fingerprints, recorded.text_keys)
         usage_stores = [UsageFiles(self._open_store(path), path) for path in self.data_directories]
         entry = resolve_links(entry, [*self._list_local_records(), *self._list_stored_records(), *usage_stores])
         # A node that already holds the store's lease may redact these, once the ledger has the erasure.
@@ -195,7 +196,8 @@ class FirmErasure:
         return erase_rows(
             self.state_directory, identifiers, self.credentials, dry_run=self.dry_run,
             cache_directory=self.cache_directory, decision_hashes=entry.decision_digests,
-            decision_ids=entry.decision_ids, store_url=self.store_url,
+            decision_ids=entry.decision_ids, text_fingerprints=entry.text_fingerprints, text_keys=entry.text_keys,
+            store_url=self.store_url,
         )  # fmt: skip
 
     def _erase_copies(
@@ -215,6 +217,7 @@ class FirmErasure:
         if erase_unattributed := self.confirm_unattributed(unattributed):
             entry = entry.add_decisions(unattributed.decision_digests, unattributed.all_decision_ids)
             report = self._erase_ledger_rows(identifiers, entry) if unattributed.decision_digests else report
+        entry = add_ledger_texts(entry, ledger)
 
         def select_calibration_rows(chunk: RecordChunk) -> Array:
             return find_candidates(chunk, entry, queries.match_records) & ~chunk.is_decision
@@ -255,15 +258,18 @@ class FirmErasure:
         if not self.dry_run:
             for path in self.data_directories:
                 append_erasures(path, [entry])
+            entries, shared_store = [entry], self._shared_store
+            if shared_store and not shared_store.run(find_missing_ids, [entry.erasure_id]):
+                entries.append(entry.create_repeat())
             for firm_store in self._firm_stores:
-                firm_store.run(add_erasures, [entry])
+                firm_store.run(add_erasures, entries)
             # Only the nodes' records link a query that the ledger has not read to its identifiers, so they go last.
             for path in blend_paths:
                 erase_blend_rows(path, entry, blend_filter, dry_run=False)
             apply_erasure(entry, {path: [store, *other_stores[path]] for path, store in blend_stores.items()})
             for firm_store in self._firm_stores:
                 own_records = stored_records if self._shared_store else list_stored_records(firm_store)
-                apply_stored_erasures(firm_store, [entry], own_records)
+                apply_stored_erasures(firm_store, entries, own_records)
         matched_identifiers = {identifier for _, match in matches for identifier in match.identifiers}
         unmatched_count = len(find_unmatched_identifiers(ledger, identifiers, matched_identifiers))
         return replace(report, unmatched_identifier_count=unmatched_count), copies

@@ -55,6 +55,16 @@ def extract_question_text(request: object) -> str:
     return "\n\n".join(text for _, text in turns[first:])
 
 
+def list_user_texts(request: object) -> list[str]:
+    """Return the text of each user message, and of each run of them. Either rule gives one of these if there is any."""
+    texts: list[str] = []
+    for is_from_user, messages in itertools.groupby(_find_messages(request), _is_from_user):
+        run = ("\n".join(_iterate_texts(message)).strip() for message in messages if is_from_user)
+        parts = list(filter(None, run))
+        texts += [*parts, *["\n".join(parts)] * (len(parts) > 1)]
+    return texts
+
+
 def _is_follow_up(text: str, previous_text: str) -> bool:
     if len(text) > _MAX_FOLLOW_UP_LENGTH:
         if len(text) > _MAX_TEMPLATE_LENGTH:

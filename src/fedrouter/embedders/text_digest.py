@@ -7,16 +7,20 @@ from collections.abc import Sequence
 
 import numpy as np
 import xxhash
+from numpy.typing import NDArray
 
 from fedrouter.embedders.words import join_texts
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import define_kernel, is_compiling
+from fedrouter.numerics.hashing import extend_keys
 
 _ERROR_HANDLER_NAME = "fedrouter.text_digest"
 _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") for byte in range(256)).lower()
 _SPACE, _NEWLINE = b" \n"
 # Below this many characters, calling the kernel costs more than it saves.
 _MIN_KERNEL_LENGTH = 500
+_FINGERPRINT_SHIFT = 32
 
 
 @functools.lru_cache(1 << 16)
@@ -54,6 +58,23 @@ def compute_text_digests(texts: Sequence[str]) -> list[int]:
         xxhash.xxh3_64_intdigest(content or text.strip().encode(errors="replace")) or 1
         for content, text in zip(contents, texts, strict=True)
     ]
+
+
+def apply_digest_key(digests: Array, key: int) -> NDArray[np.uint64]:
+    """Return the keyed form of each result of `compute_text_digest`. 0 stays 0."""
+    return np.where(digests == 0, 0, extend_keys(digests ^ np.uint64(key), digests >> 32))
+
+
+def list_text_fingerprints(keyed_digests: Array) -> list[int]:
+    """Return the values of `ErasureEntry.text_fingerprints` for the nonzero results of `apply_digest_key`."""
+    return list((keyed_digests[keyed_digests != 0] >> _FINGERPRINT_SHIFT).tolist())
+
+
+def find_erased_texts(erased_set: ErasedSet, texts: Sequence[str]) -> list[bool]:
+    """Return whether each of `texts` has an erased fingerprint."""
+    digests, fingerprints = np.array(compute_text_digests(texts), np.uint64), erased_set.text_fingerprints
+    columns = ((apply_digest_key(digests, key) >> _FINGERPRINT_SHIFT).tolist() for key in {0, *erased_set.text_keys})
+    return [not fingerprints.isdisjoint(values) for values in zip(*columns, strict=True)]
 
 
 def fold_ascii_texts(content: bytes, sizes: Array) -> list[bytes]:

@@ -9,6 +9,7 @@ records, and the log marks that store complete. Invariants:
 
 import itertools
 import os
+import secrets
 from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -39,6 +40,11 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
     texts. They are recorded because redaction destroys those links. `decision_ids` are the short IDs behind those
     digests and among the named query IDs, by which a store finds a record without hashing all others.
 
+    `text_fingerprints` are 32 bits of each erased text's digest, under the key 0 or one of `text_keys`. By them, the
+    judge and calibration recognize a text that is asked again without its identifier.
+
+    A `command_id` makes a repeated erasure a new entry, which the nodes that have completed the first one apply too.
+
     An entry that `is_link` adds decisions to an earlier one. Its identifiers only say whose they are, and no record is
     searched for them. Otherwise, nodes with new records of a client would extend each other's entries without end.
     """
@@ -48,11 +54,29 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
     text_digests: frozenset[int] = frozenset()
     is_link: bool = False
     decision_ids: frozenset[str] = frozenset()
+    text_fingerprints: frozenset[int] = frozenset()
+    text_keys: frozenset[int] = frozenset()
+    command_id: str = ""
 
     @property
     def erasure_id(self) -> str:
+        """An entry of format version 1, which lacks the last three fields, keeps its ID."""
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
-        return compute_digest(msgspec.json.encode([*content, self.is_link, sorted(self.decision_ids)]))[:32]
+        additions = [sorted(self.text_fingerprints), sorted(self.text_keys), self.command_id]
+        fields = [*content, self.is_link, sorted(self.decision_ids), *additions * any(additions)]
+        return compute_digest(msgspec.json.encode(fields))[:32]
+
+    def add_texts(self, fingerprints: Iterable[int], keys: Iterable[int] = ()) -> "ErasureEntry":
+        """Return this entry with further texts."""
+        if not (fingerprints := frozenset(fingerprints)):
+            return self
+        return msgspec.structs.replace(
+            self, text_fingerprints=self.text_fingerprints | fingerprints, text_keys=self.text_keys.union(keys)
+        )
+
+    def create_repeat(self) -> "ErasureEntry":
+        """Return a new entry for the records that have been written with these identifiers since this one."""
+        return ErasureEntry(identifiers=self.identifiers, command_id=secrets.token_hex(16))
 
     def add_decisions(self, digests: Iterable[int], decision_ids: Iterable[str]) -> "ErasureEntry":
         """Return this entry with further decisions."""
@@ -100,6 +124,8 @@ def merge_entries(entries: Sequence[ErasureEntry]) -> ErasureEntry:
         decision_digests=frozenset[int]().union(*(entry.decision_digests for entry in entries)),
         text_digests=frozenset[int]().union(*(entry.text_digests for entry in entries)),
         decision_ids=frozenset[str]().union(*(entry.decision_ids for entry in entries)),
+        text_fingerprints=frozenset[int]().union(*(entry.text_fingerprints for entry in entries)),
+        text_keys=frozenset[int]().union(*(entry.text_keys for entry in entries)),
     )
 
 
@@ -111,6 +137,8 @@ class ErasedSet:
         identifiers = frozenset[Identifier]().union(*(entry.identifiers for entry in entries))
         self.untyped_digests = frozenset(digest for kind, digest in identifiers if kind == "untyped")
         self.text_digests = frozenset[int]().union(*(entry.text_digests for entry in entries))
+        self.text_fingerprints = frozenset[int]().union(*(entry.text_fingerprints for entry in entries))
+        self.text_keys = frozenset[int]().union(*(entry.text_keys for entry in entries))
         self._digests: dict[IdentifierKind, frozenset[int]] = {
             kind: self.untyped_digests.union(digest for other_kind, digest in identifiers if other_kind == kind)
             for kind in get_args(IdentifierKind)
@@ -150,6 +178,7 @@ class StoreMatches:
     decision_digests: frozenset[int] = field(default_factory=frozenset)
     text_digests: frozenset[int] = field(default_factory=frozenset)
     decision_ids: frozenset[str] = field(default_factory=frozenset)
+    text_fingerprints: frozenset[int] = field(default_factory=frozenset)
 
 
 class ErasableStore(Protocol):
@@ -175,7 +204,7 @@ class _StoredEntry(msgspec.Struct):
 
 
 class _LogFile(msgspec.Struct):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     erasures: dict[str, _StoredEntry]
 
 
@@ -243,7 +272,7 @@ class ErasureLog:
 
     def _write_erasures(self, erasures: dict[str, _StoredEntry]) -> None:
         template = next((path for path in (self.path, self._template) if path and path.exists()), None)
-        write_file_atomically(self.path, msgspec.json.encode(_LogFile(1, erasures)), template=template)
+        write_file_atomically(self.path, msgspec.json.encode(_LogFile(2, erasures)), template=template)
 
 
 def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[ErasableStore]) -> list[ErasureEntry]:
@@ -254,6 +283,7 @@ def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[Erasable
     # One search is enough unless it finds something, and the entries name different identifiers.
     resolved_entry = resolve_links(merged_entry, stores)
     new_digests = resolved_entry.decision_digests - merged_entry.decision_digests
+    new_fingerprints = resolved_entry.text_fingerprints - merged_entry.text_fingerprints
     all_ids = list(resolved_entry.decision_ids)
     ids_by_digest = dict(zip(hash_short_decision_ids(all_ids), all_ids, strict=True))
     identifier_sets = {entry.identifiers for entry in entries if entry.identifiers and not entry.is_link}
@@ -263,17 +293,17 @@ def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[Erasable
             digests &= resolve_links(ErasureEntry(identifiers=identifiers), stores).decision_digests
         if digests:
             decision_ids = filter(None, map(ids_by_digest.get, digests))
-            link_entries.append(
-                ErasureEntry(identifiers=identifiers, is_link=True).add_decisions(digests, decision_ids)
-            )
+            link_entry = ErasureEntry(identifiers=identifiers, is_link=True).add_decisions(digests, decision_ids)
+            link_entries.append(link_entry.add_texts(new_fingerprints))
     return link_entries
 
 
 def resolve_links(entry: ErasureEntry, stores: Iterable[ErasableStore]) -> ErasureEntry:
     """Return `entry` with the decisions and texts that `stores` link to it. Pass the stores of all directories."""
     matches = [store.find_records(entry) for store in stores]
-    return ErasureEntry(
-        identifiers=entry.identifiers,
+    return msgspec.structs.replace(
+        entry,
+        text_fingerprints=entry.text_fingerprints.union(*(match.text_fingerprints for match in matches)),
         decision_digests=entry.decision_digests.union(*(match.decision_digests for match in matches)),
         text_digests=entry.text_digests.union(*(match.text_digests for match in matches)),
         decision_ids=entry.decision_ids.union(*(match.decision_ids for match in matches)),

@@ -7,15 +7,21 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedrouter import summarize_log
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.federation import DEFAULT_RUBRIC
+from fedrouter.formats.identifiers import parse_labels
 from fedrouter.integrations.gateway.settings import JudgeSettings
-from fedrouter.integrations.grading.judge import Judge, load_exclusions
+from fedrouter.integrations.grading.restrictions import NodeRestrictionSource, load_exclusions
 from fedrouter.integrations.usage.report import create_report
 from fedrouter.router.erasure.log import append_erasures, record_delivery
+from fedrouter.router.settings import NodeSettings
 from tests.support.cluster import run_command, wait_until
+from tests.support.embedder import get_test_model_directory
 from tests.support.gateway import create_completion, format_toml, read_feedback_rows, run_gateway
+from tests.support.logs import create_text_frame, write_json_lines
 from tests.support.mock_upstream import create_chat_answer, reply_with_answer, reply_with_events
 from tests.support.usage import list_monthly_totals
 
@@ -217,19 +223,42 @@ def test_judge_outside_the_pool_can_be_blocked(judged_gateway, upstream):
     assert "judge" not in run_command("router", "unblock", "judge", option).stdout
 
 
-def test_exclusions_are_hashed_once_for_each_content_of_the_log_config(tmp_path, monkeypatch):
-    def may_send_text(client):
-        request = SimpleNamespace(
-            model="auto", options=SimpleNamespace(client=client, matter=None, allowed_models=None)
-        )
-        return Judge._may_send_text(judge, SimpleNamespace(request=request))
+@pytest.mark.parametrize("holder", ["node", "ledger"])
+def test_judge_gets_no_erased_text_under_another_label(judged_gateway, upstream, tmp_path, holder):
+    def is_judged(*texts, client="Beta"):
+        count = count_outcomes(judged_gateway, "graded") + count_outcomes(judged_gateway, "skipped")
+        upstream.requests.clear()
+        turns = [{"role": role, "content": text} for text in texts for role in ("user", "assistant")]
+        create_completion(judged_gateway, messages=turns[:-1], routing={"client": client})
+        wait_until(lambda: count_outcomes(judged_gateway, "graded") + count_outcomes(judged_gateway, "skipped") > count)
+        return "judge" in upstream.requested_models
 
-    calls, name = [], "fedrouter.integrations.grading.judge.load_exclusions"
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    text, client, options = f"Can the {holder} void this guarantee?", f"Roe {holder}", []
+    assert is_judged(text, client=client if holder == "node" else "Beta")
+    if holder == "ledger":
+        rows = create_text_frame(100).assign(model="small").to_dict("records")
+        log_path = write_json_lines(tmp_path / "log.jsonl", [*rows, rows[0] | {"query": text, "client": client}])
+        options = [f"--state-directory={tmp_path / 'state'}"]
+        embedder = str(get_test_model_directory())
+        summarize_log(log_path, firm_id="f", models=["small"], state_directory=tmp_path / "state", embedder=embedder)
+    options.append(f"--data-directory={judged_gateway.data_directory}")
+    run_command("client", "erase", f"--client={client}", "--unattributed=keep", *options)
+    assert not is_judged(text.upper())
+    assert not is_judged(text, "Draft a new indemnity clause for a commercial lease of an office")
+    assert is_judged("Can the lender void this guarantee?")
+
+
+def test_exclusions_are_hashed_once_for_each_content_of_the_log_config(services, tmp_path, monkeypatch):
+    def may_send_text(client):
+        return not source.load_restrictions(settings).excluded_set.has_labels(parse_labels(client, None))
+
+    calls, name = [], "fedrouter.integrations.grading.restrictions.load_exclusions"
     monkeypatch.setattr(name, lambda settings: calls.append(settings) or load_exclusions(settings))
-    judge = SimpleNamespace(
-        _settings=JudgeSettings(model="judge", log_config=(path := tmp_path / "log.toml")),
-        _block_list=SimpleNamespace(get_models=set),
-        _may_be_erased=lambda exchange: False,
+    settings = JudgeSettings(model="judge", log_config=(path := tmp_path / "log.toml"))
+    credentials = load_credentials(services.federation.credentials_path)
+    source = NodeRestrictionSource(
+        NodeSettings(credentials=credentials, data_directory=tmp_path / "data", floor_directory=tmp_path)
     )
     for excluded_client in ("Acme", "Beta"):
         path.write_text(f'exclude.clients = ["{excluded_client}"]')

@@ -10,6 +10,7 @@ from fedrouter.client.erasure.cache_locations import (
     list_recorded_cache_directories,
     record_cache_directory,
 )
+from fedrouter.client.erasure.erased_queries import add_ledger_texts
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
 from fedrouter.client.ledger.retirement import (
     add_feedback_copies,
@@ -90,6 +91,8 @@ def erase_rows(
     cache_directory: Path | None = None,
     decision_hashes: Collection[int] = (),
     decision_ids: Collection[str] = (),
+    text_fingerprints: Collection[int] = (),
+    text_keys: Collection[int] = (),
     store_url: str | None = None,
 ) -> ErasureReport:
     """Keep the queries with these query IDs, clients or matters out of all later uploads, also rows logged later.
@@ -97,7 +100,7 @@ def erase_rows(
     With `credentials`, the coordinator then refuses any copy of the ledger from before the erasure. Cached embeddings
     of the rows' text are deleted from the state directory, the default cache and `cache_directory`.
     `decision_hashes` are the query IDs of further rows that are known to have one of these identifiers, and
-    `decision_ids` their plain form, for the nodes.
+    `decision_ids` their plain form, for the nodes. `text_fingerprints` and `text_keys` are those of an ErasureEntry.
     """
     entry = create_erasure_entry(identifiers).add_decisions(frozenset(decision_hashes) - {0}, decision_ids)
     if not entry.identifiers:
@@ -123,6 +126,8 @@ def erase_rows(
             return report
         if cache_directory:
             record_cache_directory(store.directory, cache_directory)
+        if (entry := add_ledger_texts(entry.add_texts(text_fingerprints, text_keys), ledger)) in ledger.header.erasures:
+            entry = entry.create_repeat()
         # Before any request, so that the erasure holds even if the coordinator is down.
         store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])
         if credentials:

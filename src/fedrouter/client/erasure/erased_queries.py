@@ -11,8 +11,8 @@ from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.embedders.text_digest import compute_text_digest
-from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.embedders.text_digest import compute_text_digest, list_text_fingerprints
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
 
@@ -31,14 +31,25 @@ def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Arr
     return [*spaces, (ledger.origin.values, ledger.signatures.values[queries])]
 
 
+def add_ledger_texts(entry: ErasureEntry, ledger: Ledger) -> ErasureEntry:
+    """Return `entry` with the fingerprints of the texts that `ledger` knows under its identifiers."""
+    digests = _list_keyed_digests(ledger, find_erased_queries(ledger, ErasedSet([entry])))
+    return entry.add_texts(list_text_fingerprints(digests), [ledger.header.text_key])
+
+
+def _list_keyed_digests(ledger: Ledger, queries: Array) -> Array:
+    texts = ledger.text_digests.values
+    return np.asarray(texts["hash"][np.isin(texts["query"], queries)])
+
+
 class ErasedQueries:
     """The queries that `ledger` knows under an identifier of `erased_set`."""
 
     def __init__(self, ledger: Ledger, erased_set: ErasedSet) -> None:
         # A node's files outlive a change of the embedder.
-        queries, texts = find_erased_queries(ledger, erased_set), ledger.text_digests.values
+        queries = find_erased_queries(ledger, erased_set)
         self._ledger, self._spaces = ledger, list_signatures(ledger, queries)
-        self._text_keys = frozenset(texts["hash"][np.isin(texts["query"], queries)].tolist())
+        self._text_keys = frozenset(_list_keyed_digests(ledger, queries).tolist())
         self._indexes: dict[int, tuple[Array, Array]] = {}
         pairs = zip(ledger.header.list_embedders(), self._spaces, strict=True)
         self.embedder_specs = [spec for spec, (_, signatures) in pairs if spec and len(signatures)]

@@ -17,6 +17,7 @@ from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, Miss
 from fedrouter.client.identity.query_index import QueryIndex
 from fedrouter.client.ledger.state import NO_INDEX, SIGNATURE_WORD_COUNT, Ledger
 from fedrouter.client.summarize.windows import Window
+from fedrouter.embedders.text_digest import apply_digest_key
 from fedrouter.errors import InvalidLogError
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.hashing import extend_keys
@@ -24,7 +25,7 @@ from fedrouter.numerics.hashing import extend_keys
 
 def key_text_digests(ledger: Ledger, digests: Array) -> NDArray[np.uint64]:
     """Return the values that `ledger.text_digests` holds for results of `compute_text_digest`. 0 stays 0."""
-    return np.where(digests == 0, 0, extend_keys(digests ^ np.uint64(ledger.header.text_key), digests >> 32))
+    return apply_digest_key(digests, ledger.header.text_key)
 
 
 def find_text_queries(ledger: Ledger, digests: Array) -> NDArray[np.int32]:

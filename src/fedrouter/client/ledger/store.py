@@ -39,7 +39,7 @@ from fedrouter.client.ledger.state import Ledger, LedgerHeader, PartialLedgerErr
 from fedrouter.errors import InvalidSummaryError, LedgerError, RetryLaterError
 from fedrouter.formats.container import ContainerFormat
 from fedrouter.formats.credentials import Credentials
-from fedrouter.formats.erasure_log import ErasedSet, ErasureLog
+from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, ErasureLog
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import (
     PathLike,
@@ -113,6 +113,8 @@ class LedgerStore:
         self._block_directory = self.directory / "blocks"
         self._upload_directory = self.directory / "uploads"
         self.is_shared = bool(store_url)
+        # Those of a shared store, with which a firm's first ledger starts.
+        self.first_erasures: list[ErasureEntry] = []
         self._copy: LedgerCopy | None = None
         if store_url:
             # Imported on use: SQLAlchemy adds to the start-up time of a client without a store.
@@ -156,7 +158,10 @@ class LedgerStore:
             finish_erasures(self)
 
     def load_header(self) -> LedgerHeader:
-        return self._load_manifest()[0].header if self._has_ledger() else LedgerHeader()
+        return self._load_manifest()[0].header if self._has_ledger() else self._create_first_header()
+
+    def _create_first_header(self) -> LedgerHeader:
+        return LedgerHeader(erasures=list(self.first_erasures))
 
     def recover_header(self) -> LedgerHeader:
         """Return the stored header. If it is missing or damaged, return one with the copy of its restrictions."""
@@ -168,13 +173,16 @@ class LedgerStore:
         header.add_erasures(self.erasure_log.read_entries())
         return header
 
-    def load_erased_set(self) -> ErasedSet:
+    def list_erasures(self) -> list[ErasureEntry]:
         """Return every erasure. Without the lock, the log can have entries that the ledger has not applied."""
-        return ErasedSet([*self.recover_header().erasures, *self.erasure_log.read_entries()])
+        return [*self.recover_header().erasures, *self.erasure_log.read_entries()]
+
+    def load_erased_set(self) -> ErasedSet:
+        return ErasedSet(self.list_erasures())
 
     def load_ledger(self) -> Ledger:
         """Return the stored ledger, or an empty one for a directory that has never had one."""
-        ledger = Ledger()
+        ledger = Ledger(self._create_first_header())
         if self._has_ledger():
             manifest, tails = self._load_manifest()
             ledger = create_empty_ledger(manifest.header, manifest.format_version)

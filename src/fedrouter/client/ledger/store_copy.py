@@ -53,8 +53,11 @@ class LedgerCopy:
                 store.commit_manifest(content)
         elif content and not revision:
             self._send_own_ledger(content)
+        entries = self._firm_store.run(load_erasures)
         if content:
-            store.erasure_log.append_entries(self._firm_store.run(load_erasures))
+            store.erasure_log.append_entries(entries)
+        else:
+            store.first_erasures = entries
 
     def save_manifest(self, content: bytes) -> None:
         """Send the blocks and receipts that the store lacks, then compare and set its manifest."""

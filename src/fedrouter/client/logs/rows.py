@@ -246,7 +246,7 @@ class RowConverter:
             problems,
             find_unpriced_reasoning(batch) & (problems == Problem.NONE),
             texts,
-            partial(self._filter_texts, labels, len(problems)),
+            partial(self.filter_texts, labels, len(problems)),
             name_counts,
             find_dimension(batch.get_cells("embedding").take(wrong_rows[:1])) if len(wrong_rows) else None,
             labels.by_kind,
@@ -271,7 +271,8 @@ class RowConverter:
         has_embedding[texts.rows] = bool(self.embedder and self.embedder.is_inline)
         return embeddings[has_embedding], list(texts.values()), digests[digests != 0]
 
-    def _filter_texts(self, labels: RowLabels, row_count: int, texts: RowTexts) -> Mapping[int, str]:
+    def filter_texts(self, labels: RowLabels, row_count: int, texts: RowTexts) -> Mapping[int, str]:
+        """Return what the word list leaves of `texts`, by row."""
         if not (texts and self.embedder and self.word_list):
             return texts
         inputs = self.word_list.filter_texts(label_texts(texts, labels, self.embedder, row_count))

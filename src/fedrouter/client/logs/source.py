@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import cache, cached_property, partial
+from itertools import compress
 from pathlib import Path
 from typing import TypeVar
 
@@ -54,6 +55,7 @@ from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
 from fedrouter.embedders.cache import FILE_NAME as CACHE_FILE_NAME
+from fedrouter.embedders.text_digest import find_erased_texts
 from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.errors import EmbeddingSpaceError, InvalidInputError, InvalidLogError, LedgerError
 from fedrouter.formats.embedder import EmbedderSpec
@@ -151,7 +153,7 @@ class FileLog:
         self.earlier_common_words: bytes | None = None
         self._digests = ContentDigests(cache_directory and cache_directory / LOG_CACHE_NAME / "file-digests")
         self._can_store_totals, self._parts_with_exclusions = False, dict[_Part, list[FileSegment]]()
-        self.fills_sample, self._embeds_texts = False, True
+        self.fills_sample, self._embeds_texts, self._reads_queries = False, True, False
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
@@ -191,10 +193,11 @@ class FileLog:
         if not (self.embedder and self.embedder.word_filter):
             return None
         counts, space = WordCounts(self.embedder.word_filter), self.embedder.embedding_space
+        query_part = self._listed_parts[0] if self._reads_queries else None
 
         def add_segments(selection: SegmentSelection | None) -> None:
             for part in (part for part in self._listed_parts if part.select_segments(selection)):
-                request = create_word_request(part.config)
+                request = create_word_request(part.config, "query" if part is query_part else "model")
                 convert = partial(convert_words, self._create_converter(part, (), space))
                 for _, (texts, digests, labels) in part.map_batches(request, convert, selection):
                     counts.add_labels(labels)
@@ -466,11 +469,11 @@ class FileLog:
     def read_queries(self, models: Sequence[str], embedding_space: EmbeddingSpace) -> Iterator[LoggedQuery]:
         """Use no query before the pass has ended, nor one whose ID is then in `report.excluded_query_id_hashes`."""
         self._check_embedding_space(embedding_space)
-        part = self._listed_parts[0]
+        part, self._reads_queries = self._listed_parts[0], True
         candidates = create_field_request(part.config, has_embedder=True).candidates
         request = FieldRequest({**candidates, **request_label_fields(part.config)}, ["query"])
         _check_label_fields(part, request)
-        convert = partial(convert_queries, self._create_converter(part, models, embedding_space))
+        convert = partial(convert_queries, self._create_converter(part, models, embedding_space, self.word_list))
         read_batches = partial(readers.map_batches, part.segments, request, part.config.encoding, convert)
         # A row without an erased identifier can repeat an erased text.
         erased_texts = {text for *_, texts in (read_batches() if self.erased_set else ()) for text in texts}
@@ -478,8 +481,11 @@ class FileLog:
         cached_texts = self._create_cached_texts(self.embedder) if self.embedder and self.erased_set else None
         for queries, excluded_ids, _ in read_batches():
             self.report.excluded_query_id_hashes += excluded_ids
+            texts = [query.text for query in queries]
             if cached_texts:
-                erased_texts.update(filter(cached_texts.has_erased_hash, (query.text for query in queries)))
+                erased_texts.update(filter(cached_texts.has_erased_hash, texts))
+            if self.erased_set.text_fingerprints:
+                erased_texts.update(compress(texts, find_erased_texts(self.erased_set, texts)))
             yield from (query for query in queries if query.text not in erased_texts)
 
     def read_in_two_spaces(

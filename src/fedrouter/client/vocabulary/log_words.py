@@ -28,11 +28,13 @@ class BatchWords(NamedTuple):
     labels: Sequence[str]
 
 
-def create_word_request(config: LogConfig) -> FieldRequest:
+def create_word_request(config: LogConfig, required_field: str) -> FieldRequest:
     """Return the fields that `convert_words` needs. The name of a label's or a filter's field has a colon."""
     names = "model", "query", "trace_id", "text_digest", "encrypted_digests", "excerpt"
     candidates = create_field_request(config, has_embedder=True).candidates
-    return FieldRequest({name: value for name, value in candidates.items() if name in names or ":" in name}, ["model"])
+    return FieldRequest(
+        {name: value for name, value in candidates.items() if name in names or ":" in name}, [required_field]
+    )
 
 
 def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:

@@ -30,7 +30,8 @@ from fedrouter.integrations.gateway.errors import encode_openai_error_reply
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.reloading import ActiveConfig, ConfigReloader
 from fedrouter.integrations.gateway.settings import GatewayConfig
-from fedrouter.integrations.grading.judge import Judge, load_exclusions
+from fedrouter.integrations.grading.judge import Judge
+from fedrouter.integrations.grading.restrictions import load_exclusions
 from fedrouter.integrations.rules.capabilities import list_stated_prices
 from fedrouter.integrations.shared_memory import get_circuit_memory
 from fedrouter.integrations.text_router import TextRouter

@@ -9,7 +9,7 @@ from collections import Counter
 from collections.abc import Awaitable, Callable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime
 from pathlib import Path
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 
@@ -17,16 +17,13 @@ from fedrouter.client.erasure.erased_queries import ErasedQueries
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import hash_text
-from fedrouter.client.logs.config import Exclusions
 from fedrouter.client.logs.queries import LoggedQuery
 from fedrouter.client.logs.recipients import record_recipient, send_recipients
 from fedrouter.client.logs.source import FileLog
 from fedrouter.embedders.base import BYTES_PER_TOKEN
-from fedrouter.embedders.excerpts import create_excerpts
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import FedRouterError, InvalidInputError, InvalidLogError
 from fedrouter.firm_store.usage import Batch, add_batch
-from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
@@ -41,18 +38,17 @@ from fedrouter.integrations.grading.calibration_jobs import Job, JobQueue, Store
 from fedrouter.integrations.grading.calibration_plan import MIN_GRADED_COUNT, plan_calibration
 from fedrouter.integrations.grading.calibration_state import AnchorSums, CalibrationState, SpendLimitError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
-from fedrouter.integrations.grading.judge import load_exclusions
+from fedrouter.integrations.grading.restrictions import FirmRestrictionSource
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.capabilities import list_stated_prices
 from fedrouter.integrations.rules.providers import ClientRules
 from fedrouter.integrations.usage.costs import Tariff, Usage, compute_usage, create_tariff
 from fedrouter.policy.table.blend.rows import create_empty_blend
 from fedrouter.policy.table.routing_table import RoutingTable
-from fedrouter.router.erasure.log import ErasureCopies, open_erasure_log
+from fedrouter.router.erasure.log import ErasureCopies
 from fedrouter.router.feedback.files import FeedbackRow
 from fedrouter.router.feedback.stored import open_feedback
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.block_list import BlockList
 
 _CONCURRENT_JOB_COUNT = 8
 _EMBEDDED_QUERY_COUNT = 256
@@ -83,13 +79,6 @@ class CalibrationReport(msgspec.Struct, frozen=True):
     is_outdated: bool
 
 
-class _Restrictions(NamedTuple):
-    ledger_erasures: ErasedSet
-    node_erasures: ErasedSet
-    exclusions: Exclusions
-    blocked_models: frozenset[str]
-
-
 class _CalibrationRow(FeedbackRow):
     """`possible_labels` lets a later exclusion match the tags and user names of the logged query."""
 
@@ -118,21 +107,21 @@ class Calibration:
         self._embedder, self._store = source.embedder, node.store
         self._config, self._status, self._judge = config, status, config.judge.model
         self._judge_settings, self._ledger_store = config.judge, LedgerStore(state_directory)
-        self._erasure_log, self._block_list = open_erasure_log(node.data_directory), BlockList(node)
         if not is_dry_run and node.data_directory.exists():
-            # A restored data directory can lack erasures. Those of the client are in `source`.
-            ErasureCopies(node).merge_copies()
-        pool, blocked_models = [spec.name for spec in status.models], self._block_list.get_models()
+            ErasureCopies(node).merge_copies()  # A restored data directory can lack erasures.
+        self._restriction_source = FirmRestrictionSource(node, self._ledger_store)
+        restrictions = self._restriction_source.load_restrictions(config.judge)
+        self._planned_restrictions, self._is_outdated = restrictions._replace(exclusions=source.config.exclude), False
+        source.erased_set, blocked_models = restrictions.erased_set, restrictions.blocked_models
+        pool = [spec.name for spec in status.models]
         names = [name for name in pool if name in config.upstreams and name not in blocked_models]
         if self._judge in blocked_models or set(models or ()) - set(names):
             raise InvalidInputError(f"models={models} and judge={self._judge}, expected unblocked ones of {names}")
-        erased_set, self._is_outdated = self._erasure_log.get_erased_set(), False
-        self._planned_restrictions = _Restrictions(source.erased_set, erased_set, source.config.exclude, blocked_models)
         self._feedback, space = open_feedback(node), status.embedding_space
         stored = StoredGrades(self._feedback.read_lines(), space)
         used_ids = stored.unusable_ids
         queries = source.read_queries(pool, space)
-        plan = plan_calibration(queries, query_count, names, erased_set, used_ids, stored.routed_counts, bool(table))
+        plan = plan_calibration(queries, query_count, names, used_ids, stored.routed_counts, bool(table))
         plan = plan.omit_queries(set(source.report.excluded_query_id_hashes))
         plan = plan.omit_queries(_find_restricted_queries(config, plan.list_queries()))
         if (provider := source.embedder.provider) and not is_dry_run:
@@ -208,11 +197,10 @@ class Calibration:
     def _is_plan_current(self) -> bool:
         """Only a new pass over the log shows which queries a changed restriction covers, so any change ends the run."""
         try:
-            self._is_outdated |= self._planned_restrictions != _Restrictions(
-                self._ledger_store.load_erased_set(), self._erasure_log.get_erased_set(),
-                load_exclusions(self._judge_settings), self._block_list.get_models(),
-            )  # fmt: skip
-        except FedRouterError:  # The next run reports the unreadable file.
+            self._is_outdated |= self._planned_restrictions != self._restriction_source.load_restrictions(
+                self._judge_settings
+            )
+        except FedRouterError:  # The next run reports the unreadable file or store.
             self._is_outdated = True
         return not self._is_outdated
 
@@ -229,7 +217,8 @@ class Calibration:
         for start in range(0, len(queries), _EMBEDDED_QUERY_COUNT):
             if self._is_plan_current():
                 part = queries[start : start + _EMBEDDED_QUERY_COUNT]
-                is_erased = erased_queries.match_embeddings(self._embedder.embed_texts([query.text for query in part]))
+                embeddings = self._embedder.embed_texts([query.get_embedder_input(self._embedder) for query in part])
+                is_erased = erased_queries.match_embeddings(embeddings)
                 id_hashes.update(query.query_id_hash for query in itertools.compress(part, is_erased))
         return id_hashes
 
@@ -262,7 +251,9 @@ class Calibration:
         self._anchor_sums.firm_sum += query.quality or 0
 
     async def _run_query(self, query: LoggedQuery, model: str) -> None:
-        embedding = (await self._embedder.embed_texts_async([query.text]))[0].astype("<f4")
+        embedding = (await self._embedder.embed_texts_async([query.get_embedder_input(self._embedder)]))[0].astype(
+            "<f4"
+        )
         (grade, usage), sums = await self._fetch_grade(query, model), self._anchor_sums
         if self._needs_anchors:
             grade = grades.rescale_grade(grade, sums.judge_sum / sums.count, sums.firm_sum / sums.count)
@@ -278,7 +269,7 @@ class Calibration:
             price_factor=usage.price_factor, embedding=base64.b64encode(embedding.data).decode(),
             possible_labels=";".join(map(format_hash, sorted(possible_hashes))),
             text_digest=compute_text_digest(query.text),
-            excerpt=create_excerpts([query.text], word_filter)[0].decode() if word_filter else None,
+            excerpt=query.create_excerpt(word_filter) if word_filter else None,
             task=next((task for task in self._status.tasks if hash_task(task) == query.task_hash), None),
         )  # fmt: skip
         day = str(row.timestamp.date())

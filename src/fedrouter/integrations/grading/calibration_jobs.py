@@ -101,7 +101,8 @@ class JobQueue:
     def _create_planner(self, embedder: Embedder) -> CalibrationPlanner:
         assert self._table is not None
         plan, dimension = self._plan, self._table.embedding_space.dimension
-        embeddings = embedder.embed_texts([query.text for query in (*plan.queries, *plan.graded_queries)])
+        queries = *plan.queries, *plan.graded_queries
+        embeddings = embedder.embed_texts([query.get_embedder_input(embedder) for query in queries])
         planner = CalibrationPlanner(self._table, self._blend, embeddings=embeddings[: len(plan.queries)])
         logged = zip(embeddings[len(plan.queries) :], plan.graded_queries, strict=True)
         unrouted = [(vector, query.model, query.quality) for vector, query in logged]

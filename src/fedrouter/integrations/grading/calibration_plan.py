@@ -6,7 +6,6 @@ from collections.abc import Collection, Iterable
 from typing import NamedTuple
 
 from fedrouter.client.logs.queries import LoggedQuery
-from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import MIN_CENTROID_SIZE
 from fedrouter.formats.identifiers import format_hash, hash_identifier
 
@@ -69,7 +68,6 @@ def plan_calibration(
     queries: Iterable[LoggedQuery],
     query_count: int,
     models: Collection[str],
-    erased_set: ErasedSet,
     used_ids: Collection[str],
     feedback_counts: Counter[str],
     is_adaptive: bool,
@@ -85,15 +83,14 @@ def plan_calibration(
         is_anchor = query.quality is not None and query.model in models
         if is_anchor:
             graded_counts[str(query.model)] += 1
-        if not _is_erased(query, erased_set):
-            text_hash = hash_identifier("query_id", query.text)
-            if format_hash(query.query_id_hash or text_hash) not in used_ids:
-                sample.add_query(text_hash, query)
-            if is_anchor:
-                anchors.add_query(text_hash, query)
-            if query.quality is not None:
-                graded_sample.add_query(text_hash, query)
-                samples_by_model[query.model].add_query(text_hash, query)
+        text_hash = hash_identifier("query_id", query.text)
+        if format_hash(query.query_id_hash or text_hash) not in used_ids:
+            sample.add_query(text_hash, query)
+        if is_anchor:
+            anchors.add_query(text_hash, query)
+        if query.quality is not None:
+            graded_sample.add_query(text_hash, query)
+            samples_by_model[query.model].add_query(text_hash, query)
     # Feedback has no text. Without anchors its models run too, so that the judge grades all models alike.
     if has_own_scale := len(graded_sample.list_queries()) == MIN_GRADED_COUNT:
         graded_counts.update(feedback_counts)
@@ -103,12 +100,4 @@ def plan_calibration(
         [query for entry in samples_by_model.values() for query in entry.list_queries()],
         [model for model in models if graded_counts[model] < MIN_GRADED_COUNT],
         has_own_scale,
-    )
-
-
-def _is_erased(query: LoggedQuery, erased_set: ErasedSet) -> bool:
-    return (
-        query.query_id_hash in erased_set.get_digests("query_id")
-        or not erased_set.get_digests("client").isdisjoint(query.client_hashes)
-        or not erased_set.get_digests("matter").isdisjoint(query.matter_hashes)
     )

@@ -12,14 +12,14 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from fedrouter.client.logs.config import Exclusions, load_log_config
+from fedrouter.embedders.messages import list_user_texts
+from fedrouter.embedders.text_digest import find_erased_texts
 from fedrouter.errors import FedRouterError, InvalidInputError
-from fedrouter.formats.erasure_log import ErasedSet, create_erasure_entry
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.identifiers import (
     IdentifierKind,
     list_possible_labels,
     parse_labels,
-    remove_number_format,
 )
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.usage import UsageRecord, compute_decision_digest
@@ -31,6 +31,7 @@ from fedrouter.integrations.gateway.reloading import ActiveConfig
 from fedrouter.integrations.gateway.settings import AUTO_MODEL, JudgeSettings
 from fedrouter.integrations.gateway.upstream import UpstreamError
 from fedrouter.integrations.grading.caller import ModelCaller, TextWithheldError
+from fedrouter.integrations.grading.restrictions import NodeRestrictionSource
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
@@ -46,7 +47,6 @@ from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import ErasureCopies
 from fedrouter.router.messages import Feedback
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.state.block_list import BlockList
 
 # Per worker. While the judge is this busy, further answers are not graded.
 _MAX_TASK_COUNT = 32
@@ -57,18 +57,6 @@ _STORED_PROMPT_FIELD = "prompt"
 _logger = logging.getLogger(__name__)
 
 
-def load_exclusions(settings: JudgeSettings) -> Exclusions:
-    return Exclusions() if settings.log_config is None else load_log_config(settings.log_config).exclude
-
-
-@functools.lru_cache(maxsize=1)
-def _load_hashed_exclusions(settings: JudgeSettings, content: bytes) -> tuple[Exclusions, ErasedSet]:
-    """`content`, that of the log config, is the cache's key. Thousands of exclusions would block the event loop."""
-    exclusions = load_exclusions(settings)
-    labels = {kind: [*values, *map(remove_number_format, values)] for kind, values in exclusions.get_labels().items()}
-    return exclusions, ErasedSet([create_erasure_entry(labels)])
-
-
 class Judge:
     """It samples nothing until `apply_config` gives it a `sample_rate`."""
 
@@ -76,7 +64,7 @@ class Judge:
 
     def __init__(self, router: TextRouter, node_settings: NodeSettings, metrics: GatewayMetrics) -> None:
         self._router, self._metrics = router, metrics
-        self._credentials, self._block_list = node_settings.credentials, BlockList(node_settings)
+        self._credentials, self._restriction_source = node_settings.credentials, NodeRestrictionSource(node_settings)
         self._reload_credentials = node_settings.reload_credentials
         self._erasures, self._has_warned = ErasureCopies(node_settings), False
         self._tasks: set[asyncio.Task[None]] = set()
@@ -146,32 +134,27 @@ class Judge:
         """The files are read for each exchange, so a new exclusion, erasure or block needs no restart."""
         if (settings := self._settings) is None:
             return False
-        model, options, path = settings.model, exchange.request.options, settings.log_config
-        try:
-            exclusions, excluded_set = _load_hashed_exclusions(settings, path.read_bytes() if path else b"")
-        except OSError as error:
-            raise InvalidInputError(f"cannot read log config: {error}") from error
+        model, options, is_log_current = settings.model, exchange.request.options, self._check_erasure_log()
+        erased_set, exclusions, excluded_set, blocked_models = self._restriction_source.load_restrictions(settings)
         labels: dict[IdentifierKind, str | None] = {"client": options.client, "matter": options.matter}
         possible_labels = itertools.zip_longest(*(list_possible_labels(label or "") for label in labels.values()))
         labeled_kinds = {kind for kind, label in labels.items() if has_label(kind, label)}
         return (
             exchange.request.model in (AUTO_MODEL, model)
             and (options.allowed_models is None or model in options.allowed_models)
-            and model not in self._block_list.get_models()
-            and not self._may_be_erased(exchange)
+            and model not in blocked_models
+            and is_log_current
+            and not _is_erased(exchange, erased_set)
             and not any(excluded_set.has_labels(parse_labels(*pair)) for pair in possible_labels)
             and (exclusions.unlabeled_rows == "keep" or labeled_kinds.issuperset(exclusions.get_labels()))
         )
 
-    def _may_be_erased(self, exchange: FinishedExchange) -> bool:
-        if not self._erasures.is_log_current():
-            if not self._has_warned:
-                _logger.warning("the judge waits until the client has delivered its erasures, which a restore can lose")
+    def _check_erasure_log(self) -> bool:
+        """Return False while the node's log may lack an erasure."""
+        if not (is_current := self._erasures.is_log_current()) and not self._has_warned:
+            _logger.warning("the judge waits until the client has delivered its erasures, which a restore can lose")
             self._has_warned = True
-            return True
-        erased_set, usage = self._erasures.log.get_erased_set(), exchange.usage
-        is_id_erased = compute_decision_digest(usage.decision_id) in erased_set.get_digests("query_id")
-        return is_id_erased or erased_set.has_labels(parse_labels(usage.client, usage.matter))
+        return is_current
 
     async def _grade_exchange(self, exchange: FinishedExchange, callers: list[ModelCaller]) -> None:
         request, usage, model = exchange.request, exchange.usage, callers[0].upstream.model
@@ -241,3 +224,15 @@ class Judge:
         self._credentials = self._reload_credentials(self._credentials)
         with CoordinatorConnection(self._credentials, _RUBRIC_RETRY_SECONDS) as connection:
             return connection.fetch_json("GET", "/v1/federation", FederationStatus).rubric
+
+
+def _is_erased(exchange: FinishedExchange, erased_set: ErasedSet) -> bool:
+    """The judge gets the whole conversation, so an erased text in any turn counts, under any label."""
+    request, usage = exchange.request, exchange.usage
+    if compute_decision_digest(usage.decision_id) in erased_set.get_digests("query_id"):
+        return True
+    if erased_set.has_labels(parse_labels(usage.client, usage.matter)):
+        return True
+    if not (erased_set.text_fingerprints and (messages := request.document.get(request.api.messages_field))):
+        return False
+    return any(find_erased_texts(erased_set, list_user_texts(msgspec.json.decode(messages))))

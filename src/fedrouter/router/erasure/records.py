@@ -17,6 +17,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.embedders.text_digest import apply_digest_key, list_text_fingerprints
 from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
@@ -127,16 +128,18 @@ class RecordStore(abc.ABC):
 
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
         record_count, identifiers, decision_digests = 0, set[Identifier](), set[int]()
-        decision_ids = set[str]()
+        decision_ids, fingerprints = set[str](), set[int]()
         for chunk in self.read_chunks(self._get_selection(entry)):
             is_erased = self._select_records(chunk, entry)
             record_count += int(is_erased.sum())
             identifiers |= chunk.list_identifiers(is_erased) & entry.identifiers
             decision_digests.update(chunk.id_digests[is_erased & chunk.is_decision].tolist())
             decision_ids.update(itertools.compress(chunk.decision_ids, is_erased & chunk.is_decision))
+            fingerprints.update(list_text_fingerprints(apply_digest_key(chunk.text_digests[is_erased], 0)))
         return StoreMatches(
-            record_count, frozenset(identifiers), frozenset(decision_digests), decision_ids=frozenset(decision_ids)
-        )
+            record_count, frozenset(identifiers), frozenset(decision_digests), decision_ids=frozenset(decision_ids),
+            text_fingerprints=frozenset(fingerprints),
+        )  # fmt: skip
 
     def read_embeddings(self, entry: ErasureEntry) -> Iterator[NDArray[np.float32]]:
         for chunk in self.read_chunks(select_erased_records(entry)):
