@@ -82,7 +82,7 @@ class TablePublisher:
         self.file_paths = {}
         self.polls = []
         self.is_available, self.refusal = True, (503, b"")
-        self.clock_offset_seconds = 0
+        self.clock_offset_seconds = self.delay_seconds = 0
         self._latest = (0, b"")
         self._condition = threading.Condition()
         publisher = self
@@ -90,6 +90,7 @@ class TablePublisher:
         class Handler(http.server.BaseHTTPRequestHandler):
             def do_POST(self):
                 poll = msgspec.json.decode(self.rfile.read(int(self.headers["content-length"])), type=TablePoll)
+                time.sleep(publisher.delay_seconds)
                 self.send_reply(*publisher._answer_poll(poll))
 
             def do_GET(self):

@@ -13,13 +13,15 @@ from pathlib import Path
 from fedrouter.client.logs.recipients import send_recipients
 from fedrouter.embedders.text_encryption import get_key_directory
 from fedrouter.errors import FedRouterError
-from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import add_erasures, find_missing_ids
+from fedrouter.firm_store.membership import is_member
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
 from fedrouter.router.client import RouterClient
 from fedrouter.router.erasure.delivery import ErasureInbox
 from fedrouter.router.state.locks import get_file_signature
+from fedrouter.supervision import StepSupervisor
 
 _logger = logging.getLogger(__name__)
 
@@ -60,15 +62,9 @@ class ErasureSender:
         """A thread does this, so that it depends neither on the coordinator nor on the end of an upload."""
 
         def send_until_stopped() -> None:
-            has_failed = False
+            supervisor = StepSupervisor(_logger, "erasure_delivery_failed")
             while not stop_event.is_set():
-                try:
-                    self.send_erasures()
-                    has_failed = False
-                except (FedRouterError, OSError) as error:
-                    if not has_failed:
-                        _logger.error("erasure_delivery_failed", extra={"reason": str(error)})
-                    has_failed = True
+                supervisor.try_step(self.send_erasures)
                 stop_event.wait(interval_seconds)
 
         stop_event = threading.Event()
@@ -91,7 +87,7 @@ class ErasureSender:
         """The list for counsel is that of the shared store, or else of the first node."""
         if self._store is not None:
             send_recipients(self._state_directory, self._store)
-        elif (directories := self._list_directories()) and not (directories[0] / SHARED_MARKER_NAME).exists():
+        elif (directories := self._list_directories()) and not is_member(directories[0]):
             with FirmStore(None, directories[0]) as store:
                 send_recipients(self._state_directory, store)
 

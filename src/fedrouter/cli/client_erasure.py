@@ -49,6 +49,7 @@ def erase_queries(
     """Keep rows out of all later uploads, and list the uploads that held them. This cannot be undone."""
     from fedrouter.cli.firm_erasure import FirmErasure
     from fedrouter.client.ledger.store import LedgerStore
+    from fedrouter.router.state.named_store import open_named_store
 
     try:
         lines = query_id_file.read_text(encoding="utf-8-sig").splitlines() if query_id_file else []
@@ -73,6 +74,8 @@ def erase_queries(
 
     member = load_credentials(credentials) if credentials else None
     directories = list({path.resolve(): path for path in data_directory or ()}.values())
+    for directory in directories:
+        open_named_store(store_url, directory).close()
     with ExitStack() as stack:
         if store_url and not state_directory:
             # The store's copy of the ledger is erased through a directory of its own.

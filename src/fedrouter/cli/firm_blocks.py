@@ -1,4 +1,4 @@
-"""`router block` and `router unblock`: for one node, or through a shared store for the whole firm."""
+"""`router block`, `unblock` and `retire`: for one node, or through a shared store for the whole firm."""
 
 from collections.abc import Collection, Sequence
 from pathlib import Path
@@ -11,6 +11,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import get_blocked_models
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.state.block_list import change_blocked_models, get_judge_model_path
+from fedrouter.router.state.named_store import check_membership, open_named_store
 from fedrouter.router.state.table_store import read_model_pool
 
 _CONFIRMATION_TIMEOUT_SECONDS = 30.0
@@ -23,6 +24,8 @@ def add_blocks(models: Sequence[str], data_directory: Path | None, store_url: st
         return _add_node_blocks(models, data_directory)
     try:
         store = open_used_store(store_url)
+        if data_directory is not None:
+            check_membership(store, data_directory)
         content = store.run(files.load_file, files.get_table_name(store.run(files.get_latest_version)))
         judge_models = {report.judge_model for report, *_ in store.run(controls.list_nodes)}
         _check_models(models, list(RoutingTable.from_bytes(content or b"").models), judge_models)
@@ -37,15 +40,20 @@ def add_blocks(models: Sequence[str], data_directory: Path | None, store_url: st
 
 
 def remove_blocks(models: Sequence[str], data_directory: Path | None, store_url: str | None) -> dict[str, object]:
-    if (store := FirmStore(store_url, data_directory)).is_shared:
+    if (store := open_named_store(store_url, data_directory, is_reader=True)).is_shared:
         return _change_firm_blocks(store, (), models)
     assert data_directory is not None
     return {"blocked_models": change_blocked_models(data_directory, removed_models=models)}
 
 
+def retire_nodes(names: Sequence[str], store_url: str) -> dict[str, object]:
+    open_used_store(store_url).run(controls.retire_nodes, names)
+    return {"retired_nodes": sorted(names)}
+
+
 def open_used_store(store_url: str | None, credentials: Credentials | None = None) -> FirmStore:
     """Refuse a store that no node has used, because a mistyped database would give an empty result."""
-    if not (store := FirmStore(store_url, None, credentials)).run(files.get_latest_version):
+    if not (store := FirmStore(store_url, None, credentials, is_reader=True)).run(files.get_latest_version):
         raise NotFoundError("the firm store holds no table, so no node has served from it; check the store URL")
     return store
 
@@ -53,7 +61,10 @@ def open_used_store(store_url: str | None, credentials: Credentials | None = Non
 def report_silent_nodes(confirmation: controls.Confirmation) -> dict[str, object]:
     """Return the field of a command's result, and warn if it is not empty."""
     if names := confirmation.silent_nodes:
-        print_progress(f"warning: nodes={names} are stopped or cut off; each catches up when it reaches the firm store")
+        print_progress(
+            f"warning: nodes={names} are stopped or cut off; each catches up when it reaches the firm store. "
+            "`fedrouter router retire NAME` records that one is gone for good"
+        )
     return {"silent_nodes": names}
 
 

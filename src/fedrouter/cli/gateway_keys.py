@@ -125,7 +125,7 @@ def change_key_settings(
     changes = {setting.name.lower(): None for setting in unset or ()} | changes
     if not changes:
         raise InvalidInputError("no setting is given, expected one such as --monthly-budget")
-    _change_keys(_open_store(store_url, data_directory), key_ids, users, changes, as_json)
+    _change_keys(store_url, data_directory, key_ids, users, changes, as_json)
 
 
 @app.command("revoke")
@@ -137,27 +137,33 @@ def revoke_keys(
     as_json: JsonOption = False,
 ) -> None:
     """Revoke keys for good. Their requests in progress finish."""
-    _change_keys(_open_store(store_url, data_directory), key_ids, users, {"is_revoked": True}, as_json)
+    _change_keys(store_url, data_directory, key_ids, users, {"is_revoked": True}, as_json)
 
 
 def _open_store(store_url: str | None, data_directory: Path | None) -> "FirmStore":
     """A key in a store that no gateway reads would never work, and a revocation there would have no effect."""
-    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.router.state.named_store import open_named_store
 
     if not store_url and data_directory is not None and not data_directory.is_dir():
         raise InvalidInputError(f"data_directory={str(data_directory)!r} does not exist; start the gateway first")
-    return FirmStore(store_url, data_directory)
+    return open_named_store(store_url, data_directory)
 
 
 def _change_keys(
-    store: "FirmStore", key_ids: list[str] | None, users: list[str] | None, changes: dict[str, Any], as_json: bool
-) -> None:
+    store_url: str | None, data_directory: Path | None, key_ids: list[str] | None, users: list[str] | None,
+    changes: dict[str, Any], as_json: bool,
+) -> None:  # fmt: skip
     from fedrouter.firm_store.keys import change_keys
+    from fedrouter.integrations.gateway.key_copy import COPY_SUFFIX, save_key_copy
+    from fedrouter.router.state.identity import find_floor_path
 
     if not key_ids and not users:
         raise InvalidInputError("no key is selected, expected a key ID or --user")
-    with store:
-        _print_keys(store.run(change_keys, set(key_ids or ()), set(users or ()), changes), as_json)
+    with _open_store(store_url, data_directory) as store:
+        keys = store.run(change_keys, set(key_ids or ()), set(users or ()), changes)
+    if data_directory is not None and (floor_path := find_floor_path(data_directory)):
+        save_key_copy(floor_path.with_suffix(COPY_SUFFIX), keys)  # A stopped gateway may return on an old disk.
+    _print_keys(keys, as_json)
 
 
 def _collect_fields(*values: Any) -> dict[str, Any]:

@@ -8,6 +8,7 @@ from typing import Annotated
 import typer
 
 from fedrouter.cli.output import CredentialsOption, JsonOption, StoreUrlOption, print_result, print_start
+from fedrouter.errors import RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.logging_setup import configure_logging
 from fedrouter.router.serving.optional_imports import skip_import
@@ -118,7 +119,9 @@ def block_models(
     from fedrouter.cli.firm_blocks import add_blocks
 
     check_location(data_directory, store_url)
-    print_result(add_blocks(models, data_directory, store_url), as_json)
+    print_result(result := add_blocks(models, data_directory, store_url), as_json)
+    if result.get("silent_nodes"):  # They may still choose these models.
+        raise typer.Exit(RetryLaterError.exit_status)
 
 
 @app.command("unblock")
@@ -131,6 +134,20 @@ def unblock_models(
 
     check_location(data_directory, store_url)
     print_result(remove_blocks(models, data_directory, store_url), as_json)
+
+
+@app.command("retire")
+def retire_stopped_nodes(
+    names: Annotated[list[str], typer.Argument(help="Names from `silent_nodes`.")],
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Record in the firm store that these nodes are gone for good, so that no command waits for them."""
+    from fedrouter.cli.firm_blocks import retire_nodes
+
+    if not store_url:
+        raise typer.BadParameter("give --store-url")
+    print_result(retire_nodes(names, store_url), as_json)
 
 
 def check_location(data_directory: Path | None, store_url: str | None) -> None:

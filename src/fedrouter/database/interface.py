@@ -7,7 +7,7 @@ from typing import Literal, Protocol, TypeVar
 
 from sqlalchemy import BigInteger, Column, Connection, Integer, MetaData, Table
 
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import InvalidInputError, RetryLaterError
 
 # `read` takes no lock and writes nothing. `shared` transactions may overlap each other. An `exclusive` one
 # overlaps no `shared` or `exclusive` transaction, and sees all that committed before it.
@@ -34,6 +34,14 @@ def define_barrier_table(metadata: MetaData) -> Table:
     """PostgreSQL waits for replication only in a transaction that writes, so every transaction updates one slot."""
     slot = Column("slot", Integer, primary_key=True, autoincrement=False)
     return Table("commit_barriers", metadata, slot, Column("counter", BigInteger, nullable=False))
+
+
+def check_encoding(connection: Connection, remedy: str) -> None:
+    """Anyone can send a name that another encoding cannot hold. SQL_ASCII stores the bytes unchanged."""
+    if connection.dialect.name == "postgresql":
+        encoding = connection.exec_driver_sql("SELECT current_setting('server_encoding')").scalar_one()
+        if encoding not in ("UTF8", "SQL_ASCII"):
+            raise InvalidInputError(f"the database has encoding={encoding}, expected UTF8; {remedy}")
 
 
 class StoreUnavailableError(RetryLaterError):

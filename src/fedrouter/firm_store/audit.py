@@ -29,8 +29,7 @@ from sqlalchemy import (
 )
 
 from fedrouter.firm_store import bulk, erasures
-from fedrouter.firm_store.controls import get_store_time_ms
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert, get_store_time_ms
 
 TOPIC = Topic("audit", dependencies=(erasures.TOPIC,))
 _MAX_DELETED_SEGMENT_COUNT = 8

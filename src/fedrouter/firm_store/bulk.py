@@ -129,5 +129,6 @@ def _quote(name: str) -> str:
 
 
 def _encode_json(value: object) -> str:
-    """PostgreSQL's text cannot hold NUL."""
-    return msgspec.json.encode(value).decode().replace("\\u0000", "\\ufffd")
+    """PostgreSQL's text cannot hold NUL. The first replacement respells each backslash, which may precede `u0000`."""
+    content = msgspec.json.encode(value).decode()
+    return content.replace("\\\\", "\\u005c").replace("\\u0000", "\\ufffd") if "\\u0000" in content else content

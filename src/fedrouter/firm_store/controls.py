@@ -5,13 +5,13 @@ from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 import msgspec
-from sqlalchemy import BigInteger, Boolean, Column, Connection, Table, Text, delete, extract, func, insert, select
+from sqlalchemy import BigInteger, Boolean, Column, Connection, Table, Text, delete, insert, select, true
 
-from fedrouter.errors import RetryLaterError
+from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.firm_store import blend, erasures, files
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.firm_store.topic import Topic, create_insert
-from fedrouter.formats.federation import get_time_ms
+from fedrouter.firm_store.schema import get_store_id
+from fedrouter.firm_store.topic import Topic, create_insert, get_store_time_ms
 from fedrouter.formats.messages import Block, Blocks, change_blocks
 
 TOPIC = Topic("controls", dependencies=(blend.TOPIC, erasures.TOPIC, files.TOPIC))
@@ -19,8 +19,8 @@ TOPIC = Topic("controls", dependencies=(blend.TOPIC, erasures.TOPIC, files.TOPIC
 # For this long after it began a successful poll, a node may take its erasure log to be current.
 LEASE_SECONDS = 3.0
 _SILENCE_SECONDS = LEASE_SECONDS + 1
-# A command does not wait for a node that has been silent for longer, and lists it for a day.
-_STOPPED_MS, _FORGOTTEN_MS = 60_000, 86_400_000
+# A command does not wait for a node that has been silent for longer, but lists it until it is retired.
+_STOPPED_MS = 60_000
 _WAIT_INTERVAL_SECONDS = 0.1
 
 Step = Literal["controls_revision", "erasure_revision", "audit_revision"]
@@ -69,8 +69,10 @@ class FirmState(NamedTuple):
     blocks: Blocks
     erasure_count: int
     incomplete_erasure_count: int
-    blend_digest: str | None
+    blend_version: blend.BlendVersion
     table_version: int
+    store_id: str
+    time_ms: int
 
 
 class Confirmation(NamedTuple):
@@ -81,19 +83,20 @@ class Confirmation(NamedTuple):
 
 
 @TOPIC.procedure("shared")
-def poll_store(connection: Connection, report: NodeReport, is_first: bool) -> FirmState:
+def poll_store(connection: Connection, report: NodeReport, start_time_ms: int | None) -> FirmState:
+    """`start_time_ms` is the `time_ms` of this follower's first poll, or None in that poll."""
     now_ms = get_store_time_ms(connection)
-    if is_first:
-        # An earlier follower of this node. One that still runs, such as a twin with the same key, adds its row again.
-        is_replaced = (_nodes.c.node_key == report.node_key) | (_nodes.c.poll_time_ms < now_ms - _FORGOTTEN_MS)
-        connection.execute(delete(_nodes).where(is_replaced))
+    if connection.scalar(select(_nodes.c.node_key).where(_nodes.c.follower_id == report.follower_id)) is None:
+        # The earlier followers of this node, also in a restored store. One that still runs adds its row again.
+        is_earlier = true() if start_time_ms is None else _nodes.c.poll_time_ms <= start_time_ms
+        connection.execute(delete(_nodes).where(_nodes.c.node_key == report.node_key, is_earlier))
     fields = {"node_key": report.node_key, "poll_time_ms": now_ms, "report": msgspec.json.encode(report).decode()}
     statement = create_insert(connection, _nodes).values(follower_id=report.follower_id, **fields)
     connection.execute(statement.on_conflict_do_update(index_elements=["follower_id"], set_=fields))
     return FirmState(
         connection.scalar(select(_revision)) or 0, read_blocks(connection), erasures.count_erasures(connection),
-        erasures.count_incomplete_erasures(connection), blend.get_blend_digest(connection),
-        files.get_latest_version(connection),
+        erasures.count_incomplete_erasures(connection), blend.get_blend_version(connection),
+        files.get_latest_version(connection), get_store_id(connection), now_ms,
     )  # fmt: skip
 
 
@@ -114,14 +117,17 @@ def change_firm_blocks(
 
 
 @TOPIC.procedure("exclusive")
-def adopt_node_blocks(connection: Connection, node_blocks: Blocks) -> Blocks:
+def adopt_node_blocks(connection: Connection, node_blocks: Blocks, is_joining: bool = False) -> Blocks:
     """Add the blocks that a node has and the store lacks, as after a migration, an outage or a restore of the store.
 
-    A node lifts no block: its entry may be from a time when each node had its own list.
+    A node lifts no block: its entry may be from a time when each node had its own list. No earlier unblock of
+    the firm has named a node that `is_joining`, so none lifts its blocks.
     """
     blocks = read_blocks(connection)
     for model, entry in node_blocks.items():
-        if model not in blocks or entry > blocks[model]:
+        if is_joining and entry.is_blocked and model in blocks:
+            blocks[model] = max(entry, Block(blocks[model].change_time_ms, is_blocked=True))
+        elif model not in blocks or entry > blocks[model]:
             if entry.is_blocked:
                 blocks[model] = entry
             elif model in blocks:
@@ -134,11 +140,21 @@ def adopt_node_blocks(connection: Connection, node_blocks: Blocks) -> Blocks:
 def list_nodes(connection: Connection) -> list[tuple[NodeReport, int, bool]]:
     """Return each node's last report, the time of that, and whether it is recent."""
     now_ms = get_store_time_ms(connection)
-    rows = connection.execute(select(_nodes).where(_nodes.c.poll_time_ms >= now_ms - _FORGOTTEN_MS))
+    rows = connection.execute(select(_nodes))
     return [
         (msgspec.json.decode(row.report, type=NodeReport), row.poll_time_ms, row.poll_time_ms > now_ms - _STOPPED_MS)
         for row in rows
     ]
+
+
+@TOPIC.procedure("exclusive")
+def retire_nodes(connection: Connection, names: Collection[str]) -> None:
+    """Forget the nodes with `names`. One that still reaches the store returns with its next poll."""
+    reports = [report for report, *_ in list_nodes(connection)]
+    if unknown_names := sorted(set(names).difference(known_names := {report.name for report in reports})):
+        raise NotFoundError(f"names={unknown_names} are not in the firm store, expected some of {sorted(known_names)}")
+    follower_ids = [report.follower_id for report in reports if report.name in names]
+    connection.execute(delete(_nodes).where(_nodes.c.follower_id.in_(follower_ids)))
 
 
 @TOPIC.procedure("exclusive")
@@ -181,10 +197,3 @@ def _write_blocks(connection: Connection, blocks: Blocks) -> None:
     connection.execute(delete(_blocks))
     if rows := [{"model": model, **msgspec.structs.asdict(entry)} for model, entry in blocks.items()]:
         connection.execute(insert(_blocks), rows)
-
-
-def get_store_time_ms(connection: Connection) -> int:
-    """The machines' clocks may differ, so all use the server's."""
-    if connection.dialect.name == "sqlite":
-        return get_time_ms()
-    return int(1000 * connection.execute(select(extract("epoch", func.clock_timestamp()))).scalar_one())

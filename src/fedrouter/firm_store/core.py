@@ -9,7 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, ParamSpec, Self, TypeVar, cast
 
-from sqlalchemy.exc import ProgrammingError
+from sqlalchemy.exc import DataError, ProgrammingError
 
 from fedrouter.database.interface import (
     LONG_TIMEOUT_SECONDS,
@@ -20,28 +20,28 @@ from fedrouter.database.interface import (
     retry_ended_session,
 )
 from fedrouter.database.sqlite import SqliteDatabase
-from fedrouter.errors import InvalidInputError, check_type
-from fedrouter.firm_store.schema import prepare_topic
+from fedrouter.errors import InvalidInputError, NotFoundError, check_type
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME, is_member
+from fedrouter.firm_store.schema import EmptyStoreError, create_store, prepare_topic
 from fedrouter.firm_store.topic import Procedure, Topic
 from fedrouter.formats.credentials import Credentials
 
 if TYPE_CHECKING:
     from fedrouter.database.postgres import PostgresDatabase
 
-__all__ = ["SHARED_MARKER_NAME", "STORE_FILE_NAME", "FirmStore", "StoreUnavailableError"]
+__all__ = ["STORE_FILE_NAME", "FirmStore", "RejectedValueError", "StoreUnavailableError"]
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
 
 STORE_FILE_NAME = "firm.sqlite"
-# An empty file in the data directory of a node that has used a shared store.
-SHARED_MARKER_NAME = "shared-store"
 # Bounds the connections that one process opens for its event loop.
 THREAD_COUNT = 4
 # SQLite has no other server to try, and its lock is held through each flush, so a blocking call outwaits a disk stall.
 SQLITE_TIMEOUT_SECONDS = 60.0
 _SCHEMA_LOCK_NAME = "schema"
-_UNDEFINED_TABLE_STATE = "42P01"
+# A missing table, and a missing primary key for ON CONFLICT.
+_RESTORE_STATES = "42P01", "42P10"
 _EMPTY_TOPIC = Topic("core")
 
 
@@ -54,22 +54,23 @@ class FirmStore:
 
     def __init__(
         self, store_url: str | None, data_directory: Path | None = None, credentials: Credentials | None = None,
-        *, is_migration: bool = False,
+        *, is_migration: bool = False, is_reader: bool = False,
     ) -> None:  # fmt: skip
-        """`is_migration` opens the SQLite file that a directory had before it joined a shared store."""
+        """`is_migration` opens the SQLite file that a directory had before it joined a shared store.
+
+        `is_reader` refuses an empty PostgreSQL database instead of creating a store in it.
+        """
         check_type("store_url", store_url, str | None)
         if not store_url and data_directory is None:
             raise InvalidInputError("neither a data directory nor a store URL is given, expected at least one")
-        if (
-            not (store_url or is_migration)
-            and data_directory
-            and (path := data_directory / SHARED_MARKER_NAME).exists()
-        ):
+        if not (store_url or is_migration) and data_directory and is_member(data_directory):
             raise InvalidInputError(
-                f"data_directory={str(data_directory)!r} belongs to a shared firm store; give --store-url, "
-                f"or delete {path} to run this node without the store's grades, spend and later erasures",
+                f"data_directory={str(data_directory)!r} belongs to a shared firm store; give --store-url, or delete "
+                f"{data_directory / SHARED_MARKER_NAME} to run this node without the store's grades, spend and later "
+                "erasures",
                 "store_url_missing",
             )
+        self._is_reader = is_reader
         self._url, self._data_directory, self._credentials = store_url, data_directory, credentials
         self._prepared_topics: set[Topic] = set()
         self._store_id = ""
@@ -168,11 +169,13 @@ class FirmStore:
 
         try:
             return retry_ended_session(run_transaction, timeout_seconds)
+        except (DataError, OverflowError, UnicodeEncodeError) as error:
+            cause = error.orig if isinstance(error, DataError) else error
+            raise RejectedValueError(f"the firm store rejects a value: {type(cause).__name__}") from None
         except ProgrammingError as error:
-            if getattr(error.orig, "sqlstate", None) != _UNDEFINED_TABLE_STATE:
-                raise
-            self._prepared_topics.clear()
-            raise StoreUnavailableError("the firm store has lost its tables, which the next call creates") from None
+            if getattr(error.orig, "sqlstate", None) in _RESTORE_STATES:
+                self._prepared_topics.clear()
+            raise StoreUnavailableError(f"the firm store refuses a statement: {_get_reason(error)}") from None
 
     def _prepare_topic(self, topic: Topic, deadline: float) -> float:
         """Return the seconds spent on creating tables, which do not count toward `deadline`."""
@@ -189,7 +192,11 @@ class FirmStore:
     def _check_schema(self, topic: Topic, lock: LockMode, timeout_seconds: float) -> None:
         def run_transaction() -> str:
             with self._database.begin_transaction(lock, timeout_seconds, _SCHEMA_LOCK_NAME) as connection:
-                store_id = prepare_topic(connection, topic, self._credentials, may_write=lock == "exclusive")
+                try:
+                    store_id = prepare_topic(connection, topic, self._credentials, lock == "exclusive")
+                except EmptyStoreError:
+                    self._check_creation()
+                    store_id = create_store(connection, topic, self._credentials) if lock == "exclusive" else None
                 if store_id is None:
                     raise _MissingSchemaError  # An empty PostgreSQL database could not commit.
                 return store_id
@@ -197,10 +204,28 @@ class FirmStore:
         try:
             store_id = retry_ended_session(run_transaction, timeout_seconds)
         except ProgrammingError as error:
-            reason = str(error.orig).partition("\n")[0]
-            raise InvalidInputError(f"the role in store_url cannot use the firm store: {reason}") from None
+            raise InvalidInputError(f"the role in store_url cannot use the firm store: {_get_reason(error)}") from None
         self._store_id = store_id
         self._prepared_topics.add(topic)
+
+    def _check_creation(self) -> None:
+        """New tables would make the `pg_restore` fail that may be about to fill this database."""
+        if self.is_shared and self._is_reader:
+            raise NotFoundError("the database of store_url is empty, so no node has used it; check the store URL")
+        if self.is_shared and (self._store_id or (self._data_directory and is_member(self._data_directory))):
+            raise StoreUnavailableError(
+                "the database of store_url is empty, but has held the firm store; restore its backup, or else delete "
+                f"{SHARED_MARKER_NAME} in one node's data directory and restart that node"
+            )
+
+
+class RejectedValueError(InvalidInputError):
+    """The database cannot hold a value of a transaction, so repeating it cannot succeed."""
+
+
+def _get_reason(error: ProgrammingError) -> str:
+    """A later line can quote a row."""
+    return str(error.orig).partition("\n")[0]
 
 
 class _MissingSchemaError(Exception):

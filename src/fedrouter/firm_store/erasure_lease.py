@@ -7,9 +7,8 @@ from collections.abc import Iterator
 
 from sqlalchemy import BigInteger, Column, Connection, Table, Text, delete, insert, select
 
-from fedrouter.firm_store.controls import get_store_time_ms
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
-from fedrouter.firm_store.topic import Topic
+from fedrouter.firm_store.topic import Topic, get_store_time_ms
 
 TOPIC = Topic("erasure_lease")
 _RENEWAL_SECONDS, _EXPIRY_MS = 2.0, 15_000

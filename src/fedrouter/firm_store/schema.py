@@ -2,10 +2,10 @@
 
 import secrets
 
-from sqlalchemy import Column, Connection, Integer, MetaData, Table, Text, insert, inspect, select, update
+from sqlalchemy import Column, Connection, Integer, MetaData, Table, Text, func, insert, inspect, select, update
 from sqlalchemy.schema import CreateColumn, CreateIndex
 
-from fedrouter.database.interface import BARRIER_SLOT_COUNT, define_barrier_table
+from fedrouter.database.interface import BARRIER_SLOT_COUNT, StoreUnavailableError, check_encoding, define_barrier_table
 from fedrouter.errors import ConflictError
 from fedrouter.firm_store.topic import Topic, create_insert
 from fedrouter.formats.credentials import Credentials
@@ -23,20 +23,39 @@ _owner = Table(
 _topics = Table(
     "store_topics", _metadata, Column("name", Text, primary_key=True), Column("version", Integer, nullable=False)
 )
+_TABLES_WITHOUT_KEY_QUERY = """
+SELECT relname FROM pg_class WHERE relkind = 'r' AND relnamespace = to_regnamespace(quote_ident(current_schema()))
+  AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = pg_class.oid AND indisprimary)
+"""
+
+
+class EmptyStoreError(Exception):
+    """The database holds no store."""
+
+
+def create_store(connection: Connection, topic: Topic, credentials: Credentials | None) -> str | None:
+    """`prepare_topic` for an empty database. This requires the exclusive schema lock."""
+    _metadata.create_all(connection)
+    connection.execute(insert(_commit_barriers), [{"slot": n, "counter": 0} for n in range(BARRIER_SLOT_COUNT)])
+    connection.execute(insert(_owner).values(store_id=secrets.token_hex(16)))
+    return prepare_topic(connection, topic, credentials, may_write=True)
+
+
+def get_store_id(connection: Connection) -> str:
+    """A `pg_restore` beside a node of release 0.4 could leave two rows."""
+    return str(connection.scalar(select(func.min(_owner.c.store_id))))
 
 
 def prepare_topic(connection: Connection, topic: Topic, credentials: Credentials | None, may_write: bool) -> str | None:
     """Return the store's ID, or None if that needs a write. `may_write` requires the exclusive schema lock."""
     table_names = set(inspect(connection).get_table_names())
+    if connection.dialect.name == "postgresql":
+        _check_database(connection, topic)
     if _owner.name not in table_names:
         if _commit_barriers.name in table_names:
             raise ConflictError("store_url names a coordinator's database, expected one inside the firm", "wrong_store")
-        if not may_write:
-            return None
-        _metadata.create_all(connection)
-        connection.execute(insert(_commit_barriers), [{"slot": n, "counter": 0} for n in range(BARRIER_SLOT_COUNT)])
-        connection.execute(insert(_owner).values(store_id=secrets.token_hex(16)))
-    owner = connection.execute(select(_owner)).one()
+        raise EmptyStoreError
+    owner = connection.execute(select(_owner).where(_owner.c.store_id == get_store_id(connection))).one()
     claims = {} if credentials is None else {"public_key": credentials.public_key, "firm": credentials.get_firm()}
     for column, value in claims.items():
         if (stored_value := getattr(owner, column)) is None and value is not None:
@@ -60,6 +79,15 @@ def prepare_topic(connection: Connection, topic: Topic, credentials: Credentials
             _upgrade_topic(connection, entry, versions.get(entry.name, 0))
             versions[entry.name] = entry.version
     return str(owner.store_id)
+
+
+def _check_database(connection: Connection, topic: Topic) -> None:
+    """`pg_restore` adds the primary keys after all rows, so a table without one is still being restored."""
+    check_encoding(connection, "`pg_dump` and `pg_restore` move a firm store to another database")
+    incomplete_names = connection.exec_driver_sql(_TABLES_WITHOUT_KEY_QUERY).scalars().all()
+    own_names = {*_metadata.tables, *(name for entry in _list_topics(topic) for name in entry.metadata.tables)}
+    if names := sorted(own_names.intersection(incomplete_names)):
+        raise StoreUnavailableError(f"the firm store is being restored: table={names[0]} has no primary key yet")
 
 
 def _upgrade_topic(connection: Connection, topic: Topic, stored_version: int) -> None:

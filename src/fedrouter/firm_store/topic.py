@@ -4,10 +4,11 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 
-from sqlalchemy import DDL, Connection, Engine, MetaData, Table, event
+from sqlalchemy import DDL, Connection, Engine, MetaData, Table, event, extract, func, select
 from sqlalchemy.dialects import postgresql, sqlite
 
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
+from fedrouter.formats.federation import get_time_ms
 
 __all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Script", "Topic", "create_insert"]
 
@@ -80,3 +81,10 @@ def disable_compression(*tables: Table) -> None:
     statement = DDL("ALTER TABLE %(fullname)s ALTER COLUMN content SET STORAGE EXTERNAL")  # type: ignore[no-untyped-call]
     for table in tables:
         event.listen(table, "after_create", statement.execute_if(dialect="postgresql"))
+
+
+def get_store_time_ms(connection: Connection) -> int:
+    """The machines' clocks may differ, so all use the server's."""
+    if connection.dialect.name == "sqlite":
+        return get_time_ms()
+    return int(1000 * connection.execute(select(extract("epoch", func.clock_timestamp()))).scalar_one())

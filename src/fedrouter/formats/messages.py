@@ -28,7 +28,8 @@ PROTOCOL_VERSION = 2
 PROTOCOL_HEADERS = {PROTOCOL_HEADER_NAME: str(PROTOCOL_VERSION)}
 # In the reply to `GET /healthz`, so that a URL can be checked before it receives a token.
 PUBLIC_KEY_HEADER_NAME = "fedrouter-public-key"
-MAX_BLOCK_COUNT = 256
+# Eight times the largest pool. It includes lifted blocks, without which an old copy would restore them.
+MAX_BLOCK_COUNT = 4096
 MAX_WAIT_SECONDS = 55.0
 HEARTBEAT_SECONDS = 1.0
 # A newline every HEARTBEAT_SECONDS, and then the JSON of a PollReply or a compressed table.
@@ -137,7 +138,8 @@ class Block(msgspec.Struct, frozen=True, order=True):
     is_blocked: bool
 
 
-Blocks = Annotated[dict[ModelName, Block], msgspec.Meta(max_length=MAX_BLOCK_COUNT)]
+# Merged lists can exceed MAX_BLOCK_COUNT, and must still decode.
+Blocks = dict[ModelName, Block]
 
 
 def merge_blocks(*copies: Blocks) -> Blocks:
@@ -154,10 +156,10 @@ def change_blocks(blocks: Blocks, added_models: Collection[str], removed_models:
     if unknown_models := sorted(set(removed_models) - (old_models := get_blocked_models(blocks))):
         raise InvalidInputError(f"models={unknown_models} are not blocked, expected some of {sorted(old_models)}")
     time_ms = max([get_time_ms(), *(block.change_time_ms + 1 for block in blocks.values())])
-    blocks = blocks | {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
-    if len(blocks) > MAX_BLOCK_COUNT:
-        raise InvalidInputError(f"the node would have blocked {len(blocks)} models, expected <= {MAX_BLOCK_COUNT}")
-    return blocks
+    changes = {model: Block(time_ms, model not in removed_models) for model in (*added_models, *removed_models)}
+    if (model_count := len(blocks | changes)) > max(len(blocks), MAX_BLOCK_COUNT):
+        raise InvalidInputError(f"{model_count} models would ever have been blocked, expected <= {MAX_BLOCK_COUNT}")
+    return blocks | changes
 
 
 class NodeState(msgspec.Struct, frozen=True, kw_only=True, omit_defaults=True):

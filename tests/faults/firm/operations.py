@@ -47,6 +47,8 @@ class Operations:
         description = f"{arguments} exited {result.returncode}: {result.stderr[-1500:]}"
         # Until the nodes have refilled a new database, a command cannot tell it from a mistyped one.
         is_refilling = self.is_store_restored and any(text in result.stderr for text in _REFILL_ERRORS)
+        if result.returncode == _RETRY_EXIT_STATUS and '"silent_nodes"' in result.stdout:
+            return json.loads(result.stdout)  # The checker holds all other nodes to this change.
         if result.returncode == _RETRY_EXIT_STATUS or is_refilling:
             raise RetryLaterError(description)
         assert result.returncode in accepted_statuses, description

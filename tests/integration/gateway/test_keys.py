@@ -2,6 +2,7 @@
 
 import contextlib
 import json
+import shutil
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, quote_plus
@@ -316,6 +317,38 @@ def test_key_changes_of_a_stopped_lone_gateway_reach_the_shared_store(services, 
     with start_shared_gateway("a") as gateway:
         assert [get_key_status(gateway, key) for key in (revoked_key, new_key)] == [401, 200]
         wait_until(lambda: [key["user"] for key in run_key_command(gateway, "list")] == ["bo"])
+
+
+@pytest.mark.parametrize("is_running", [True, False])
+def test_revocation_on_a_lone_gateway_survives_an_old_disk(services, upstream, tmp_path, is_running):
+    with contextlib.ExitStack() as stack:
+        gateway = stack.enter_context(run_gateway(tmp_path / "a", services.federation, format_config(services)))
+        gateway.store_option = f"--data-directory={gateway.data_directory}"
+        keys = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
+        stack.close()
+        shutil.copytree(gateway.data_directory, tmp_path / "backup")
+        if is_running:
+            stack.enter_context(run_gateway(tmp_path / "a", services.federation, format_config(services)))
+        run_key_command(gateway, "revoke", "--user=ann")
+    shutil.rmtree(gateway.data_directory)
+    (tmp_path / "backup").rename(gateway.data_directory)
+    with run_gateway(tmp_path / "a", services.federation, format_config(services)) as gateway:
+        assert [get_key_status(gateway, key) for key in keys] == [401, 200]
+
+
+@pytest.mark.replicated
+def test_revocation_survives_an_old_disk_while_the_store_is_down(
+    start_shared_gateway, postgres_server, postgres_database_url, tmp_path
+):
+    with start_shared_gateway("a") as gateway:
+        keys = add_key(gateway, "--user=ann"), add_key(gateway, "--user=bo")
+        path = gateway.data_directory / "keys.json"
+        old_content = wait_until(lambda: path.exists() and keys[1]["key_id"] in (text := path.read_text()) and text)
+        run_key_command(gateway, "revoke", "--user=ann")
+        wait_until(lambda: '"is_revoked":true' in path.read_text())
+    path.write_text(old_content)
+    with stop_database(postgres_server, postgres_database_url), start_shared_gateway("a") as gateway:
+        assert [get_key_status(gateway, key) for key in keys] == [401, 200]
 
 
 @pytest.mark.replicated

@@ -13,10 +13,10 @@ import pytest
 import fedrouter
 from fedrouter.embedders import resolve_embedder
 from fedrouter.firm_store import decision_keys, erasures, files
-from fedrouter.firm_store.core import SHARED_MARKER_NAME, FirmStore
+from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME
 from fedrouter.formats.erasure_log import create_erasure_entry
-from fedrouter.formats.files import create_volatile_directory
 from fedrouter.router.feedback.decision_ids import get_blend_prefix
 from fedrouter.router.feedback.key_directory import KeyDirectory
 from fedrouter.router.settings import NodeSettings
@@ -24,71 +24,23 @@ from fedrouter.router.shared_store.blend import publish_blend
 from fedrouter.router.state.table_loader import TableLoader
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
-from tests.support.firm_store import run_statement, stop_database
-from tests.support.routing import RouterProcess, TablePublisher, create_blend, create_embeddings, list_readable_ids
+from tests.support.firm_store import run_statement
+from tests.support.routing import RouterProcess, TablePublisher, create_blend, list_readable_ids
+from tests.support.shared_nodes import (
+    get_first_answer,
+    list_offered_models,
+    reboot_node,
+    route_queries,
+    run_firm,
+)
 
 pytestmark = pytest.mark.replicated
-
-EMBEDDINGS = create_embeddings(40)
-
-
-class Firm:
-    def __init__(self, directory, stack, postgres_server):
-        self.directory, self._stack, self._server = directory, stack, postgres_server
-        self.store_url = postgres_server.create_database()
-        self.publisher = stack.enter_context(contextlib.closing(TablePublisher(directory)))
-        self.table = self.publisher.publish_table(1)
-
-    def create_node(self, name, *arguments, is_shared=True):
-        node = RouterProcess(self.publisher, self.directory / name, f"--name={name}", *arguments)
-        node.command += [f"--store-url={self.store_url}"] * is_shared
-        self._stack.callback(node.kill)
-        return node
-
-    def start_nodes(self, *names):
-        return [node.wait_for_version(1) for node in [self.create_node(name).start() for name in names]]
-
-    def stop_store(self):
-        return stop_database(self._server, self.store_url)
-
-    def run_command(self, *arguments, expected_status=0):
-        arguments += (f"--credentials={self.publisher.credentials_path}",) * (arguments[0] == "audit")
-        result = run_command(*arguments, f"--store-url={self.store_url}", "--json", expected_status=expected_status)
-        return json.loads(result.stdout)
 
 
 @pytest.fixture
 def firm(tmp_path, postgres_server):
-    with contextlib.ExitStack() as stack:
-        yield Firm(tmp_path, stack, postgres_server)
-
-
-def reboot_node(node, disk=None):
-    """Kill `node`, and clear its memory. `disk` is a backup of its data directory, or "empty"."""
-    node.kill()
-    for path in node.floor_directory.glob("floor-*.json"):
-        for volatile_path in create_volatile_directory().glob(f"{path.stem}-*"):
-            volatile_path.unlink()
-    shutil.rmtree(node.floor_directory)
-    if disk is not None:
-        shutil.rmtree(node.data_directory)
-    if disk not in (None, "empty"):
-        shutil.copytree(disk, node.data_directory)
-    return node
-
-
-def route_queries(node, **fields):
-    replies = [node.route(embedding, **fields) for embedding in EMBEDDINGS[:10]]
-    assert [reply.status_code for reply in replies] == [200] * len(replies)
-    return [reply.json() for reply in replies]
-
-
-def get_first_answer(node, **fields):
-    return wait_until(lambda: (reply := node.route(EMBEDDINGS[0], **fields)).status_code != 503 and reply).json()
-
-
-def list_offered_models(decision):
-    return {decision["model"], *decision["fallback_models"]}
+    with run_firm(tmp_path, postgres_server) as firm:
+        yield firm
 
 
 @pytest.mark.parametrize("disk", ["current", "old", "empty", "snapshot"])
@@ -204,7 +156,8 @@ def test_block_reaches_every_node_before_the_command_ends_and_names_a_paused_one
     *nodes, paused_node = firm.start_nodes("first", "second", "paused")
     model = get_first_answer(paused_node)["model"]
     paused_node.send_signal(signal.SIGSTOP)
-    assert firm.run_command("router", "block", model) == {"blocked_models": [model], "silent_nodes": ["paused"]}
+    result = firm.run_command("router", "block", model, expected_status=75)
+    assert result == {"blocked_models": [model], "silent_nodes": ["paused"]}
     assert all(model not in list_offered_models(get_first_answer(node)) for node in nodes)
     paused_node.send_signal(signal.SIGCONT)
     wait_until(lambda: get_first_answer(paused_node)["model"] != model)
@@ -287,6 +240,7 @@ def test_store_deletes_expired_audit_records_and_keeps_the_latest_table(firm):
     ((day_count,),) = run_statement(firm.store_url, "SELECT min(expiry_ms) / 86400000.0 FROM audit_segments")
     assert float(day_count) == pytest.approx(time.time() / 86400 + 30, abs=0.01)
     # As if 40 days had passed since the last use of table 1, and 35 since that of table 2.
+    next(node.data_directory.glob("audit/*-1.audit")).unlink()  # The node would otherwise send it again.
     for statement in (
         "UPDATE audit_segments SET expiry_ms = expiry_ms - 40 * 86400000::bigint WHERE name LIKE '%-1.audit'",
         "UPDATE table_versions SET record_time_ms = record_time_ms - 35 * 86400000::bigint",

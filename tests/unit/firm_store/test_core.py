@@ -12,6 +12,7 @@ from sqlalchemy import Column, Integer, Table, Text, delete, func, insert, selec
 
 from fedrouter.database.postgres import PostgresDatabase
 from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.firm_store import bulk
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.topic import Topic, create_insert
 from fedrouter.formats.credentials import Credentials
@@ -193,3 +194,18 @@ def test_database_of_a_coordinator_is_refused(postgres_database_url):
     database.close()
     with FirmStore(postgres_database_url) as store, pytest.raises(ConflictError, match="coordinator's database"):
         store.run(list_notes)
+
+
+@pytest.mark.replicated
+def test_database_in_another_encoding_is_refused(postgres_server, postgres_database_url):
+    postgres_server.execute_statement("CREATE DATABASE firm_latin ENCODING 'LATIN1' LOCALE 'C' TEMPLATE template0")
+    url = f"{postgres_database_url.rpartition('/')[0]}/firm_latin"
+    with FirmStore(url) as store, pytest.raises(InvalidInputError, match="encoding=LATIN1"):
+        store.check_owner()
+
+
+def test_bulk_insert_keeps_backslashes(firm_store):
+    texts = ["FIRM\\u0000123", "\\\\u0000\\", "a\\\0b"]
+    firm_store.run(TOPIC.procedure("shared")(bulk.insert_rows), notes, list(enumerate(texts)), "")
+    expected_texts = [text.replace("\0", "\ufffd") if firm_store.is_shared else text for text in texts]
+    assert firm_store.run(list_notes) == expected_texts

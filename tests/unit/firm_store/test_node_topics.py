@@ -10,6 +10,7 @@ from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
 from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.formats.federation import MAX_MODEL_COUNT
 from fedrouter.formats.messages import Block, get_blocked_models, merge_blocks
 
 
@@ -32,11 +33,11 @@ def test_segment_takes_each_byte_once_from_repeated_late_and_overlapping_uploads
 def test_writers_that_lack_an_erasure_store_nothing(firm_store):
     firm_store.run(add_erasures, [create_erasure_entry({"client": ["Roe"]})])
     assert append_chunk(firm_store, b"query", 5) is None
-    assert not firm_store.run(blend.replace_blend, "digest", b"rows", None, 0)
-    assert (firm_store.run(audit.load_segment, "segment"), firm_store.run(blend.load_blend)) == (None, (None, b""))
+    assert not firm_store.run(blend.replace_blend, "digest", b"rows", blend.BlendVersion(), 0)
+    assert (firm_store.run(audit.load_segment, "segment"), firm_store.run(blend.load_blend)) == (None, ((None, 0), b""))
     assert append_chunk(firm_store, b"query", 5, erasure_count=1).size == 5
-    assert firm_store.run(blend.replace_blend, "digest", b"rows", None, 1)
-    assert not firm_store.run(blend.replace_blend, "late", b"old rows", None, 1)
+    assert firm_store.run(blend.replace_blend, "digest", b"rows", blend.BlendVersion(), 1)
+    assert not firm_store.run(blend.replace_blend, "late", b"old rows", blend.BlendVersion(), 1)
 
 
 def test_concurrent_redactions_of_one_chunk_both_last(firm_store):
@@ -89,6 +90,13 @@ def test_node_gets_the_erasure_lease_only_while_nobody_has_one(firm_store):
 
 def test_wait_fails_for_a_node_that_polls_without_applying(firm_store):
     report = controls.NodeReport(follower_id="a", node_key="a", name="stuck")
-    firm_store.run(controls.poll_store, report, is_first=True)
+    firm_store.run(controls.poll_store, report, None)
     with pytest.raises(controls.NodeTimeoutError, match="stuck"):
         controls.wait_for_nodes(firm_store, "controls_revision", timeout_seconds=0)
+
+
+def test_lifted_blocks_of_whole_pools_leave_room_for_later_ones(firm_store):
+    for pool_index in range(8):
+        models = [f"model-{pool_index}-{index}" for index in range(MAX_MODEL_COUNT)]
+        assert get_blocked_models(firm_store.run(controls.change_firm_blocks, models, ())) == set(models)
+        assert not get_blocked_models(firm_store.run(controls.change_firm_blocks, (), models))

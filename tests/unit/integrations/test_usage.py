@@ -21,6 +21,7 @@ from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.firm_store import conversations, erasures, usage
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.erasure_filter import assume_erased_set
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME, write_marker
 from fedrouter.firm_store.usage_erasure import UsageLabels
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.pricing import Prices
@@ -78,6 +79,8 @@ def directory(request, firm_store, tmp_path):
     else:
         with FirmStore(None, tmp_path) as local_store:
             write_records(firm_store if request.param == "new" else local_store, tmp_path, RECORDS)
+    if firm_store.is_shared:
+        write_marker(tmp_path / SHARED_MARKER_NAME, firm_store.get_store_id())
     return tmp_path
 
 
@@ -341,6 +344,7 @@ def test_kill_on_a_full_disk_loses_nothing_and_the_budget_applies(recorder, firm
         return fail_writing() if tmp_path in path.parents else open_private_file(path)
 
     volatile_directory = get_map_path(tmp_path, "usage")
+    firm_store.get_store_id()  # A report creates no store.
     with stop_store(firm_store), mock.patch.object(call_log, "open_private_file", open_file):
         run_until_killed(recorder, make_calls)
     total = create_report(tmp_path, month := get_month(time.time()), store_url=store_url).total

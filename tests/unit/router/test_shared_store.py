@@ -12,6 +12,7 @@ import pytest
 
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.firm_store.blend import get_blend_version
 from fedrouter.firm_store.controls import wait_for_nodes
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
 from fedrouter.router.audit.replay import replay_log
@@ -72,8 +73,9 @@ def test_erasure_during_the_download_of_a_blend_leaves_the_download_intact(
     publisher, tmp_path, postgres_database_url, monkeypatch
 ):
     def erase_then_replace(*paths):
-        eraser.start()
-        eraser.join(0.5)
+        if eraser.ident is None:
+            eraser.start()
+            eraser.join(0.5)
         replace_file(*paths)
 
     settings = NodeSettings(credentials=publisher.credentials, data_directory=tmp_path, store_url=postgres_database_url)
@@ -82,7 +84,7 @@ def test_erasure_during_the_download_of_a_blend_leaves_the_download_intact(
         publish_blend(store, blend := create_blend(publisher.publish_table(1)))
         replace_file = os.replace
         monkeypatch.setattr(os, "replace", erase_then_replace)
-        BlendExchange(settings).exchange_blend(blend.digest)
+        BlendExchange(settings).exchange_blend(store.run(get_blend_version))
     eraser.join()
     assert settings.get_blend_path().read_bytes() == blend.to_bytes()
 

@@ -48,6 +48,7 @@ from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
 MAX_CHANGE_LOG_SIZE = 32 << 20
+_MAX_POLL_SIZE = 1 << 20  # For the longest list of blocks.
 _POLL_PATH = "/v1/tables/poll"
 _CLIENT_PATHS = "/v1/federation", "/v1/ledger", "/v1/rounds/"
 _ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
@@ -178,7 +179,7 @@ class MemberApi:
 
     async def poll_table(self, request: Request, caller: Caller) -> Response:
         """Wait for a table that is newer than the one the node serves."""
-        poll = decode_message(await read_body(request, MAX_MESSAGE_SIZE, self._body_timeout_seconds), TablePoll)
+        poll = decode_message(await read_body(request, _MAX_POLL_SIZE, self._body_timeout_seconds), TablePoll)
         answer = await self._distributor.poll_table(caller, poll)
         if answer is None:
             return Response(status_code=204)

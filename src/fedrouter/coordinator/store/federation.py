@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from typing import get_args
 
 import msgspec
-from sqlalchemy import func, insert, select
+from sqlalchemy import insert, select
 
 from fedrouter.coordinator.rounds.rules import RoundProgress
 from fedrouter.coordinator.store import migrations
@@ -17,6 +17,7 @@ from fedrouter.coordinator.store.schema import changes, federation
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_record, republish_latest_table
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
+from fedrouter.database.interface import check_encoding
 from fedrouter.errors import ConflictError, InvalidInputError
 from fedrouter.formats import commands
 from fedrouter.formats.admin_messages import (
@@ -84,14 +85,7 @@ def start_coordinator(transaction: Transaction) -> None:
 
 
 def _check_encoding(transaction: Transaction) -> None:
-    """Any member can send a name that another encoding cannot hold. SQL_ASCII stores the bytes unchanged."""
-    if transaction.connection.dialect.name == "postgresql":
-        encoding = transaction.execute(select(func.current_setting("server_encoding"))).scalar_one()
-        if encoding not in ("UTF8", "SQL_ASCII"):
-            raise InvalidInputError(
-                f"the database has encoding={encoding}, expected UTF8; `coordinator backup` and `restore` move a "
-                "federation to another database"
-            )
+    check_encoding(transaction.connection, "`coordinator backup` and `restore` move a federation to another database")
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

@@ -5,16 +5,16 @@ import base64
 import contextlib
 import logging
 from collections.abc import Awaitable, Callable, Mapping
-from pathlib import Path
 from typing import Literal, NamedTuple
 
 from fedrouter.errors import AuthenticationError, AuthorizationError, RetryLaterError
-from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.keys import GatewayKey, Limits, Role, compute_key_digest
 from fedrouter.formats.usage import Caller
 from fedrouter.http.server.messages import RequestHead, convert_exception
 from fedrouter.integrations.gateway.key_copy import KeyCopy
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter, list_rate_limits
+from fedrouter.router.settings import NodeSettings
+from fedrouter.router.state.version_floor import open_floors
 
 _SYNC_INTERVAL_SECONDS = 0.5
 # The role of the gateway's token, which may do everything.
@@ -47,10 +47,9 @@ def compute_credential_digest(head: RequestHead, accepts_password: bool = False)
 class AccessControl:
     """No request waits for the store. `set_budgets` gets the USD per month by scope, after each change."""
 
-    def __init__(
-        self, store: FirmStore, data_directory: Path, token: bytes, set_budgets: Callable[[dict[str, float]], None]
-    ) -> None:
-        self._copy, self.rate_limiter = KeyCopy(store, data_directory), RateLimiter(store)
+    def __init__(self, settings: NodeSettings, token: bytes, set_budgets: Callable[[dict[str, float]], None]) -> None:
+        self._copy = KeyCopy(settings.store, settings.data_directory, open_floors(settings)[1].path)
+        self.rate_limiter = RateLimiter(settings.store)
         self._token_digest, self._set_budgets = compute_key_digest(token), set_budgets
         self._teams: Mapping[str, Limits] = {}
         self._team_names: dict[str, str] = {}

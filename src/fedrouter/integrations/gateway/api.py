@@ -42,7 +42,7 @@ class GatewayApi:
         self._endpoints = probes.endpoints | {
             b"/report": (b"GET", Endpoint(report.start_reply)),
             b"/v1/feedback": (b"POST", Endpoint(self._start_feedback, MAX_FEEDBACK_BODY_SIZE)),
-            b"/v1/blend": (b"PUT", create_blend_endpoint(router.node.blend_path)),
+            b"/v1/blend": (b"PUT", create_blend_endpoint(router.node.settings)),
             b"/v1/erasures": (b"POST", create_erasure_endpoint(router.node.settings)),
             b"/v1/models": (b"GET", Endpoint(self._list_models)),
             _MODEL_PATH_PREFIX: (b"GET", Endpoint(self._describe_model)),

@@ -1,4 +1,7 @@
-"""A worker's copy of the firm's keys, which also serves while the store is down. See journal/gateway-keys.md."""
+"""A worker's copy of the firm's keys, which also serves while the store is down. See journal/gateway-keys.md.
+
+One file is in the data directory. A second is beside the second floor, which an old or full disk spares.
+"""
 
 import asyncio
 import logging
@@ -12,8 +15,9 @@ from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.keys import GatewayKey, load_keys, save_keys
 from fedrouter.formats.files import write_file_atomically
+from fedrouter.router.state.locks import hold_lock, open_private_file
 
-_FILE_NAME = "keys.json"
+_FILE_NAME, COPY_SUFFIX = "keys.json", ".keys"
 
 _logger = logging.getLogger(__name__)
 
@@ -23,23 +27,43 @@ class _KeyFile(msgspec.Struct, frozen=True):
     keys: list[GatewayKey]
 
 
-class KeyCopy:
-    """`keys` is by ID, with the revoked ones. It is None until the file or the store has been read."""
+def save_key_copy(path: Path, keys: Iterable[GatewayKey]) -> None:
+    """Add `keys` to the file, which another process may have given later changes."""
+    with open_private_file(f"{path}.lock") as lock_file, hold_lock(lock_file):
+        saved_keys = _read_key_copy(path)
+        if (merged_keys := _merge_keys(saved_keys or {}, keys)) != saved_keys:
+            write_file_atomically(path, msgspec.json.encode(_KeyFile(1, list(merged_keys.values()))))
 
-    def __init__(self, store: FirmStore, data_directory: Path) -> None:
-        self._store, self._path = store, data_directory / _FILE_NAME
+
+def _read_key_copy(path: Path) -> dict[str, GatewayKey] | None:
+    try:
+        return {key.key_id: key for key in msgspec.json.decode(path.read_bytes(), type=_KeyFile).keys}
+    except FileNotFoundError:
+        return None
+    except (OSError, ValueError) as error:
+        _logger.warning("the copy of the keys is unreadable", extra={"cause": str(error)})
+        return None
+
+
+def _merge_keys(keys: dict[str, GatewayKey], other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
+    return keys | {
+        key.key_id: key for key in other_keys if key.key_id not in keys or not keys[key.key_id].supersedes(key)
+    }
+
+
+class KeyCopy:
+    """`keys` is by ID, with the revoked ones. It is None until a file or the store has been read."""
+
+    def __init__(self, store: FirmStore, data_directory: Path, floor_path: Path | None = None) -> None:
+        self._store = store
+        self._paths = [data_directory / _FILE_NAME, *([floor_path.with_suffix(COPY_SUFFIX)] if floor_path else [])]
         self._state_id: str | None = None
         self._lost_keys: list[GatewayKey] = []
-        self._saved_file: _KeyFile | None = None
         self._has_news = False
         self.keys: dict[str, GatewayKey] | None = None
-        try:
-            self._saved_file = msgspec.json.decode(self._path.read_bytes(), type=_KeyFile)
-            self._merge_keys(self._saved_file.keys)
-        except FileNotFoundError:
-            pass
-        except (OSError, ValueError) as error:
-            _logger.warning("the copy of the keys is unreadable", extra={"cause": str(error)})
+        for path in self._paths:
+            if (saved_keys := _read_key_copy(path)) is not None:
+                self._merge_keys(saved_keys.values())
         if store.is_shared and (data_directory / STORE_FILE_NAME).exists():
             self._merge_lone_store(data_directory)
 
@@ -54,14 +78,16 @@ class KeyCopy:
         return True
 
     async def save_copies(self) -> None:
-        """Update the file, and give a restored or new store what it lacks. Raise OSError or FedRouterError."""
+        """Update the files, and give a restored or new store what it lacks. Raise OSError or FedRouterError."""
+        keys = self.keys if self._has_news else None
+        steps = [asyncio.to_thread(save_key_copy, path, keys.values()) for path in self._paths if keys is not None]
         if lost_keys := self._lost_keys:
-            await self._store.run_async(save_keys, lost_keys)
-            lost_keys.clear()
-        if self._has_news and (keys := self.keys) is not None:
-            if (file := _KeyFile(1, list(keys.values()))) != self._saved_file:
-                await asyncio.to_thread(write_file_atomically, self._path, msgspec.json.encode(file))
-            self._saved_file, self._has_news = file, keys is not self.keys
+            steps.append(self._store.run_async(save_keys, lost_keys))
+        for result in await asyncio.gather(*steps, return_exceptions=True):  # No failure keeps another step back.
+            if result is not None:
+                raise result
+        lost_keys.clear()
+        self._has_news &= keys is not self.keys
 
     def _merge_lone_store(self, data_directory: Path) -> None:
         """The file lacks what `gateway key` changed after the gateway's last stop as a lone node."""
@@ -73,8 +99,5 @@ class KeyCopy:
             _logger.error(f"the keys in {STORE_FILE_NAME} are unreadable", extra={"cause": str(error)})
 
     def _merge_keys(self, other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
-        keys = self.keys or {}
-        self.keys = keys | {
-            key.key_id: key for key in other_keys if key.key_id not in keys or not keys[key.key_id].supersedes(key)
-        }
+        self.keys = _merge_keys(self.keys or {}, other_keys)
         return self.keys

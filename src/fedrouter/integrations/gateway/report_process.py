@@ -51,7 +51,7 @@ def build_page(request: PageRequest) -> str:
 
 def _render_result(request: PageRequest) -> _PageResult:
     try:
-        with FirmStore(request.store_url, Path(request.data_directory)) as store:
+        with FirmStore(request.store_url, Path(request.data_directory), is_reader=True) as store:
             reader = UsageReader(store, None, request.month)
             overview = reader.read_overview(request.baseline_model, request.client, _MAX_CLIENT_COUNT)
         return _PageResult(render_page(overview, is_served=True))

@@ -137,7 +137,7 @@ class GatewayServer:
         text_router = TextRouter(router, self.embedder, config.settings.upstreams, config.settings)
         text_router.on_grade = self._metrics.count_quality
         text_router.usage.start_syncing()
-        access = AccessControl(router.store, self._data_directory, self._token, text_router.usage.set_budgets)
+        access = AccessControl(router.settings, self._token, text_router.usage.set_budgets)
         completions = CompletionService(text_router, config, self._metrics, access)
         completions.grader = judge = Judge(text_router, self._settings, self._metrics)
         apply_config(config)

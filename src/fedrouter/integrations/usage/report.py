@@ -12,7 +12,6 @@ import msgspec
 
 from fedrouter.errors import InvalidInputError, NotFoundError
 from fedrouter.firm_store import usage
-from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage import Gap
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.files import PathLike
@@ -20,6 +19,7 @@ from fedrouter.formats.pricing import Prices
 from fedrouter.integrations.usage.call_log import list_directories
 from fedrouter.integrations.usage.reading import list_gaps, list_totals
 from fedrouter.integrations.usage.spellings import unify_spellings
+from fedrouter.router.state.named_store import open_named_store
 
 _LABEL_NAMES = ("model", "client", "matter", "user", "team")
 _SUM_NAMES = ("estimated_count", "input_tokens", "cached_tokens", "output_tokens", "cost", "grade_count", "quality_sum")
@@ -110,7 +110,7 @@ def create_report(
 ) -> SpendReport:
     """With `store_url`, the report covers the whole firm, and `data_directory` only adds what the store lacks."""
     month, directory = parse_month(month), None if data_directory is None else Path(data_directory)
-    with FirmStore(store_url, directory) as store:
+    with open_named_store(store_url, directory, is_reader=True) as store:
         if directory and not store.is_shared and not any(map(Path.is_dir, list_directories(directory))):
             raise NotFoundError(f"data_directory={str(directory)!r} has no usage record of a gateway or plug-in")
         totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]

@@ -2,7 +2,6 @@
 
 import asyncio
 import functools
-from pathlib import Path
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError
 from fedrouter.formats.files import write_file_atomically
@@ -22,20 +21,24 @@ from fedrouter.router.serving.probes import ProbeEndpoints
 from fedrouter.router.serving.query_queue import QueryQueue
 from fedrouter.router.serving.request_decoding import MAX_ROUTE_BODY_SIZE, decode_json
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.blend import BlendExchange
 from fedrouter.router.state.counters import RequestCounters
 
 MAX_FEEDBACK_BODY_SIZE = 16 << 10
 MAX_BLEND_SIZE = 256 << 20
 
 
-def create_blend_endpoint(blend_path: Path) -> Endpoint:
+def create_blend_endpoint(settings: NodeSettings) -> Endpoint:
     """Return `PUT /v1/blend`, which a gateway serves too."""
 
     def replace_blend(connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         def write_blend() -> bytes:
-            receipt = BlendReceipt(Blend.from_bytes(body).digest)
+            receipt = BlendReceipt((blend := Blend.from_bytes(body)).digest)
             try:
-                write_file_atomically(blend_path.resolve(), body)
+                if settings.store.is_shared and settings.blend_path is None:
+                    BlendExchange(settings).replace_blend(blend)
+                else:
+                    write_file_atomically(settings.get_blend_path().resolve(), body)
             except OSError as error:
                 raise RetryLaterError(f"the blend cannot be written: {error}", "blend_failed") from error
             return encode_json_reply(receipt)
@@ -74,7 +77,7 @@ class RouterApi:
             b"/v1/route": (b"POST", Endpoint(queue.add_request, MAX_ROUTE_BODY_SIZE)),
             b"/v1/route/batch": (b"POST", Endpoint(route_batch, MAX_BATCH_BODY_SIZE, route_batch)),
             b"/v1/feedback": (b"POST", Endpoint(self._record_feedback, MAX_FEEDBACK_BODY_SIZE, is_ordered=True)),
-            b"/v1/blend": (b"PUT", create_blend_endpoint(settings.get_blend_path())),
+            b"/v1/blend": (b"PUT", create_blend_endpoint(settings)),
             b"/v1/erasures": (b"POST", create_erasure_endpoint(settings)),
             b"/v1/table": (b"GET", Endpoint(self._describe_table)),
             **probes.endpoints,

@@ -49,12 +49,12 @@ class AuditUploader:
         self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
         self._erasure_count = 0
         self._incomplete_entries: tuple[str | None, list[ErasureEntry]] = "", []
-        self._clear_cache()
+        self.clear_cache()
 
     def upload_segments(self, stream_id: str = "") -> None:
         """Return once the store has all records, of one stream or of all, that were written before this call."""
         if time.monotonic() > self._cache_end_time:
-            self._clear_cache()
+            self.clear_cache()
         segments = {segment.get_name(): segment for segment in list_segments(self._directory, stream_id)}
         if new_names := [name for name in segments if name not in self._statuses]:
             self._statuses |= dict.fromkeys(new_names) | self._store.run(audit.get_statuses, new_names)
@@ -68,7 +68,7 @@ class AuditUploader:
         if not self._store.run(audit.delete_expired_segments, now_ms):
             self._store.run(files.delete_expired_files, now_ms)
 
-    def _clear_cache(self) -> None:
+    def clear_cache(self) -> None:
         self._cache_end_time = time.monotonic() + _CACHE_SECONDS
         self._statuses: dict[str, SegmentStatus | None] = {}
         self._stored_tables: set[tuple[files.BlendedTable, int]] = set()
@@ -106,7 +106,7 @@ class AuditUploader:
             if (result := self._store.run(audit.append_chunk, *arguments)) is None:
                 self._erasure_count = exchange_erasures(self._store, self._directory)
             elif result.size < start:
-                self._clear_cache()
+                self.clear_cache()
                 raise RetryLaterError("the firm store has lost audit records, which the next upload sends again")
             else:
                 self._statuses[segment.get_name()] = stored = result

@@ -7,13 +7,14 @@ import secrets
 import threading
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 from msgspec.structs import replace
 
-from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import controls, files
-from fedrouter.firm_store.core import SHARED_MARKER_NAME, StoreUnavailableError
+from fedrouter.firm_store.core import StoreUnavailableError
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME, read_marker, write_marker
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Block, Blocks
 from fedrouter.formats.signatures import compute_digest
@@ -27,8 +28,10 @@ from fedrouter.router.shared_store.audit import AuditUploader
 from fedrouter.router.shared_store.blend import BlendExchange
 from fedrouter.router.shared_store.tables import record_table
 from fedrouter.router.state.block_list import BlockList, get_judge_model_path
-from fedrouter.router.state.locks import get_file_signature, open_private_file
+from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.shared_state import STORE_UPLOAD_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.state.version_floor import open_floors
+from fedrouter.supervision import StepSupervisor
 
 _POLL_INTERVAL_SECONDS = 0.5
 _UPLOAD_INTERVAL_SECONDS = 1.0
@@ -37,6 +40,11 @@ _ERASURE_INTERVAL_SECONDS = 1.0
 _EXPIRY_INTERVAL_SECONDS = 10.0
 
 _logger = logging.getLogger(__name__)
+
+
+def get_marker_copy_path(settings: NodeSettings) -> Path:
+    """The copy shows that the block list beside it has followed the store, although the data directory is empty."""
+    return open_floors(settings)[1].path.with_suffix(f".{SHARED_MARKER_NAME}")
 
 
 class StoreFollower:
@@ -48,7 +56,9 @@ class StoreFollower:
         self._block_list, self._erasures = BlockList(settings), ErasureCopies(settings)
         self._blend = BlendExchange(settings)
         self._stop_event, self._upload_event = threading.Event(), threading.Event()
-        self._failed_steps: set[str] = set()
+        self._supervisor = StepSupervisor(_logger, "firm store sync failed", self._count_failure)
+        self._marker_paths = settings.data_directory / SHARED_MARKER_NAME, get_marker_copy_path(settings)
+        self._start_time_ms: int | None = None
         self._exchanged_erasures: tuple[int, int, str | None] | None = None
         self._state: controls.FirmState | None = None
         self._is_reachable = self._has_controls = False
@@ -98,7 +108,7 @@ class StoreFollower:
     def _poll_repeatedly(self) -> None:
         while not self._stop_event.is_set():
             report = replace(self._report)
-            self._try_step(self._poll_store)
+            self._supervisor.try_step(self._poll_store)
             self._first_poll_event.set()
             if report == self._report:  # Otherwise a command may be waiting for the new report.
                 self._stop_event.wait(_POLL_INTERVAL_SECONDS)
@@ -111,46 +121,61 @@ class StoreFollower:
             if event is not None:
                 event.clear()
             if self._is_reachable:
-                self._try_step(step)
+                self._supervisor.try_step(step)
 
     def _poll_store(self) -> None:
         start_time, report = time.time(), self._report
         with contextlib.suppress(OSError):
             report.judge_model = get_judge_model_path(self._settings.data_directory).read_text("utf-8", "replace")
         try:
-            state = self._store.run(controls.poll_store, report, is_first=self._state is None)
-        except FedRouterError:
+            state = self._store.run(controls.poll_store, report, self._start_time_ms)
+        except Exception:
             self._is_reachable = False
             raise
         if self._stop_event.is_set():
             return
-        if self._state is None:
-            with contextlib.suppress(OSError):
-                open_private_file(self._settings.data_directory / SHARED_MARKER_NAME).close()
+        self._start_time_ms = self._start_time_ms or state.time_ms
+        if self._join_store(state.store_id):
+            state = state._replace(blocks=self._store.run(controls.read_blocks))
         self._state, self._is_reachable = state, True
         if state.revision != report.audit_revision:
             self._upload_event.set()
         # Before the erasures, so that a damaged erasure log keeps no block from the node.
         self._exchange_blocks(state.blocks)
         log_signature = get_file_signature(self._erasures.log.path)
-        # A store from a backup can reach its earlier count with other entries, but not its earlier revision.
-        if (state.erasure_count, state.revision, log_signature) != self._exchanged_erasures:
-            erasure_count = exchange_erasures(self._store, self._settings.data_directory)
-            self._exchanged_erasures = erasure_count, state.revision, log_signature
-        with contextlib.suppress(OSError):
-            self._erasures.renew_lease(start_time)
-        has_blend = self._try_step(self._exchange_blend)
+        # A full disk stops no decision. Without the lease, no text goes to a judge, and `client erase` waits.
+        has_erasures = False
+        with self._supervisor.guard_step("exchange_erasures", OSError):
+            # A store from a backup can reach its earlier count with other entries, but not its earlier revision.
+            if (state.erasure_count, state.revision, log_signature) != self._exchanged_erasures:
+                erasure_count = exchange_erasures(self._store, self._settings.data_directory)
+                self._exchanged_erasures = erasure_count, state.revision, log_signature
+            has_erasures = True
+            with contextlib.suppress(OSError):
+                self._erasures.renew_lease(start_time)
+        has_blend = self._supervisor.try_step(self._exchange_blend)
         if not self._has_controls:
             self._grade_sharing.fetch_key()
         self._has_controls, report.controls_revision = True, state.revision
         if (
             report.erasure_revision != state.revision
+            and has_erasures
             and has_blend
             and not has_incomplete_entries(self._settings.data_directory)
             # The node may have found further decisions of an entry, which the store needs first.
             and get_file_signature(self._erasures.log.path) == log_signature
         ):
             report.erasure_revision = state.revision
+
+    def _join_store(self, store_id: str) -> bool:
+        """Return whether the node is new to this store. Its blocks are there before its marker says otherwise."""
+        markers = list(map(read_marker, self._marker_paths))
+        if is_joining := store_id not in markers and "" not in markers:
+            self._store.run(controls.adopt_node_blocks, self._block_list.read_blocks(), is_joining=True)
+        for path in self._marker_paths:
+            with contextlib.suppress(OSError):
+                write_marker(path, store_id)
+        return is_joining
 
     def _exchange_blocks(self, blocks: Blocks) -> None:
         node_blocks = self._block_list.read_blocks()
@@ -160,11 +185,13 @@ class StoreFollower:
 
     def _exchange_blend(self) -> None:
         assert self._state is not None
-        self._blend.exchange_blend(self._state.blend_digest)
+        self._blend.exchange_blend(self._state.blend_version)
 
     def _upload_audit(self) -> None:
         assert self._state is not None
         revision, time_ms = self._state.revision, get_time_ms()
+        if revision != self._report.audit_revision:
+            self._uploader.clear_cache()  # A command waits, and the store may have returned from a backup.
         self._uploader.upload_segments()
         self._report.audit_revision = revision
         with self._stop_mutex:
@@ -179,21 +206,7 @@ class StoreFollower:
                 if is_held:
                     finish_store_erasures(self._store)
 
-    def _try_step(self, step: Callable[[], None]) -> bool:
-        """Log the first failure of a series, and its end."""
-        name = step.__name__.lstrip("_")
-        try:
-            step()
-        except (FedRouterError, OSError) as error:
-            with self._stop_mutex:
-                if self._stop_event.is_set():
-                    return False
+    def _count_failure(self, error: Exception) -> None:
+        with self._stop_mutex:
+            if not self._stop_event.is_set():
                 self._words.set_word(SYNC_FAILURE_COUNT, self._words.get_word(SYNC_FAILURE_COUNT) + 1)
-            if name not in self._failed_steps:
-                _logger.warning("firm store sync failed", extra={"step": name, "error": str(error)})
-            self._failed_steps.add(name)
-            return False
-        if name in self._failed_steps:
-            self._failed_steps.remove(name)
-            _logger.info("firm store sync resumed", extra={"step": name})
-        return True

@@ -1,4 +1,4 @@
-"""Keeps processes of two releases from sharing a data directory.
+"""Keeps processes of two releases, or with and without a shared store, from sharing a data directory.
 
 Each process holds a shared lock on the node's state file, and one on an empty file that is named after its release.
 Unlike a file's content, a name needs no free block, and a lock ends with its process.
@@ -54,6 +54,21 @@ def lock_release(data_directory: Path) -> FileIO:
     for path in set(data_directory.glob("release-*.lock")) - {own_path}:
         with suppress(OSError):
             path.unlink()
+    return file
+
+
+def lock_store_kind(data_directory: Path, is_shared: bool) -> FileIO:
+    """Return the locked file of this kind of process. A join would move the data that a lone process still uses."""
+    paths = data_directory / "lone.lock", data_directory / "member.lock"
+    with lock_state_file(data_directory / STATE_FILE_NAME):
+        if is_file_locked(paths[not is_shared]):
+            raise ConflictError(
+                f"data_directory={str(data_directory)!r} is in use by a process {'without' if is_shared else 'with'} a "
+                "store URL; stop all of its processes, and start them again with the same --store-url",
+                "store_conflict",
+            )
+        file = open_private_file(paths[is_shared])
+        fcntl.flock(file, fcntl.LOCK_SH)
     return file
 
 

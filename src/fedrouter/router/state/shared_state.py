@@ -15,7 +15,7 @@ from pathlib import Path
 
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.state.locks import open_private_file, try_lock_file
-from fedrouter.router.state.release_lock import STATE_FILE_NAME, lock_release, lock_state_file
+from fedrouter.router.state.release_lock import STATE_FILE_NAME, lock_release, lock_state_file, lock_store_kind
 from fedrouter.router.state.version_floor import open_floors
 
 # Indices of the words. Followers change them, and the version never falls.
@@ -129,6 +129,7 @@ def write_stored_word(path: Path, index: int, value: int) -> None:
 class SharedState:
     def __init__(self, settings: NodeSettings) -> None:
         floor_path = open_floors(settings)[1].path
+        self._store_kind_file = lock_store_kind(settings.data_directory, settings.store.is_shared)
         self._files = [
             _WordFile(settings.data_directory / STATE_FILE_NAME, is_in_data_directory=True),
             _WordFile(floor_path.with_suffix(".state")),
@@ -196,3 +197,4 @@ class SharedState:
     def close(self) -> None:
         for file in self._files:
             file.close()
+        self._store_kind_file.close()

@@ -84,6 +84,7 @@ class Synchronizer:
         self._set_change_log(ChangeLog())
         self._trusted = TrustedVersion()
         self._table: SignedTable | None = None
+        self._offered_table: SignedTable | None = None  # The latest one that a starting node could not yet activate.
         self._has_delta_failed = self._has_embedder_files = False
         self._coordinator_blocks: Blocks = {}
         # The coordinator's last stated time, and this machine's uptime then.
@@ -122,12 +123,17 @@ class Synchronizer:
                 except (FedRouterError, OSError) as error:
                     _logger.error("stored table is unusable", extra={"table_version": version, "error": str(error)})
 
-    def follow_firm_store(self) -> None:
-        """Take the shared store's table if it is the later one or confirms the node's, or else give it the node's."""
-        if self._firm is None or not self._firm.is_usable:
+    def follow_firm_store(self, has_poll_failed: bool) -> None:
+        """Take the shared store's table if it is the later one or confirms the node's, or else give it the node's.
+
+        The store may have returned from the same backup as the node, so a starting node asks the coordinator first.
+        """
+        if self._firm is None or not self._firm.is_usable or not (self._trusted.is_confirmed or has_poll_failed):
             return
         version, table = self._firm.table_version, self._table
-        if table is not None and table.proof.version > version:
+        if not self._trusted.is_confirmed and self._offered_table and self._offered_table.proof.version >= version:
+            self._accept_table(self._offered_table)
+        elif table is not None and table.proof.version > version:
             if self._trusted.is_confirmed:
                 self._firm.record_table(table.table)
         elif table is not None and table.proof.version == version:
@@ -259,14 +265,20 @@ class Synchronizer:
         if table is not None and (table is not self._table or not self._trusted.is_confirmed):
             try:
                 if self._firm is not None:
-                    self._firm.record_table(table.table)
+                    self._record_table(self._firm, table)
                 with self._lock_changes():
                     self._activate_table(table)
             except (FedRouterError, OSError):
                 with self._lock_changes():
                     self._retire_models(table.table)
                 raise
-            self._table, self._has_delta_failed = table, False
+            self._table, self._offered_table, self._has_delta_failed = table, None, False
+
+    def _record_table(self, firm: StoreFollower, table: SignedTable) -> None:
+        self._offered_table = None if self._trusted.is_confirmed else table
+        firm.record_table(table.table)
+        if not self._trusted.is_confirmed and (version := table.proof.version) < firm.table_version:
+            raise InvalidTableError(f"coordinator has version={version}, expected >= {firm.table_version}")
 
     def _retire_models(self, latest_table: RoutingTable) -> None:
         """Keep the table in force from choosing a model that `latest_table` lacks. This needs no disk space."""

@@ -16,7 +16,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.erasure.follower import ErasureFollower
 from fedrouter.router.settings import NodeSettings
-from fedrouter.router.shared_store.follower import StoreFollower
+from fedrouter.router.shared_store.follower import StoreFollower, get_marker_copy_path
 from fedrouter.router.state.locks import open_private_file, try_lock_file
 from fedrouter.router.state.retention import DirectoryRetention
 from fedrouter.router.state.shared_state import (
@@ -30,6 +30,7 @@ from fedrouter.router.state.shared_state import (
 )
 from fedrouter.router.state.synchronizer import Synchronizer
 from fedrouter.router.state.table_hold import TableHold
+from fedrouter.supervision import StepSupervisor
 
 _POLL_WAIT_SECONDS = 10.0
 _RETRY_SECONDS = 1.0
@@ -40,7 +41,7 @@ _TAKEOVER_INTERVAL_COUNT = 32
 _logger = logging.getLogger(__name__)
 
 
-class _StoppedError(Exception):
+class _StoppedError(BaseException):
     """Ends a thread of a follower that was stopped."""
 
 
@@ -76,8 +77,11 @@ class TableFollower:
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
         self._retention = DirectoryRetention(settings, state, self._synchronizer.store)
-        self._logged_errors: set[type] = set()
+        self._try_step = StepSupervisor(_logger, "table sync failed", self._record_failure).try_step
         self.last_error: FedRouterError | OSError | None = None
+        if self._firm is None:
+            with suppress(OSError):
+                get_marker_copy_path(settings).unlink()
 
     def run(self) -> None:
         """Work until `stop` is called."""
@@ -154,7 +158,7 @@ class TableFollower:
     def _ensure_thread(self, name: str, target: Callable[[], None]) -> None:
         def run_until_stopped() -> None:
             with suppress(_StoppedError):
-                target()
+                self._try_step(target, name)
 
         if name not in self._threads or not self._threads[name].is_alive():
             self._threads[name] = threading.Thread(target=run_until_stopped, name=f"fedrouter-{name}", daemon=True)
@@ -164,32 +168,24 @@ class TableFollower:
         if self._firm is not None:
             self._firm.wait_for_first_poll()
         self._synchronizer.load_stored_state()
-        wait_seconds = 0.0
+        wait_seconds, has_poll_failed = 0.0, False
         while not self._stop_event.is_set():
-            self._try_step(self._synchronizer.follow_firm_store)
-            if self._try_step(functools.partial(self._synchronizer.poll_coordinator, wait_seconds)):
-                wait_seconds, self.last_error = _POLL_WAIT_SECONDS, None
-                self._logged_errors.clear()
+            self._try_step(functools.partial(self._synchronizer.follow_firm_store, has_poll_failed), "firm_store")
+            if self._try_step(functools.partial(self._synchronizer.poll_coordinator, wait_seconds), "coordinator"):
+                wait_seconds, has_poll_failed, self.last_error = _POLL_WAIT_SECONDS, False, None
             else:
-                wait_seconds = 0.0
-                self._stop_event.wait(random.uniform(0.25, 1) * _RETRY_SECONDS)
+                if has_poll_failed or self._firm is None:
+                    self._stop_event.wait(random.uniform(0.25, 1) * _RETRY_SECONDS)
+                wait_seconds, has_poll_failed = 0.0, True
 
     def _back_up_blocks(self) -> None:
         if not self._try_step(self._synchronizer.back_up_blocks):
             self._stop_event.wait(_RETRY_SECONDS)
 
-    def _try_step(self, step: Callable[[], None]) -> bool:
-        """Return whether `step` succeeded. A failure is counted, and logged once until the next successful poll."""
-        try:
-            step()
-        except (FedRouterError, OSError) as error:
-            with self._lock_changes():
-                self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
-                if isinstance(error, AuthenticationError | AuthorizationError | SignatureError):
-                    self._state.set_word(REFUSED_MS, max(get_time_ms(), self._state.get_word(LAST_CONTACT_MS) + 1))
-                if type(error) not in self._logged_errors:
-                    self._logged_errors.add(type(error))
-                    _logger.warning("table sync failed", extra={"error": str(error)})
+    def _record_failure(self, error: Exception) -> None:
+        with self._lock_changes():
+            self._state.set_word(SYNC_FAILURE_COUNT, self._state.get_word(SYNC_FAILURE_COUNT) + 1)
+            if isinstance(error, AuthenticationError | AuthorizationError | SignatureError):
+                self._state.set_word(REFUSED_MS, max(get_time_ms(), self._state.get_word(LAST_CONTACT_MS) + 1))
+            if isinstance(error, FedRouterError | OSError):
                 self.last_error = error
-            return False
-        return True

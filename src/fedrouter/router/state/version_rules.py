@@ -2,7 +2,7 @@
 
 - The version never falls, and is at or above every floor that can be found.
 - A starting node serves only after it has found the second floor or a coordinator has confirmed its table.
-- A shared firm store confirms a table too. Its version is a floor for every starting node of the firm.
+- If no coordinator answers, a shared firm store confirms a table. Its version is a floor for every starting node.
 - Once a node knows that a signing key has a successor, it takes no new table from that key.
 """
 
