@@ -11,6 +11,7 @@ from pathlib import Path
 
 import msgspec
 
+from fedrouter.client.ledger.discarded_rows import Periods
 from fedrouter.client.ledger.state import Ledger, LedgerHeader, Release
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.log_source import FileLogSource, LogSource, set_default_embedder
@@ -34,6 +35,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import adds_default_allowlist
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import RepeatedUpload
+from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.proofs import Receipt
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
@@ -206,7 +208,8 @@ def create_round_summary(
     status, open_round = session.status, session.status.open_round
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
-    follow_embedding_space(ledger, source, pool, status.embedding_space, settings)
+    periods = Periods(status.table_version or INITIAL_PERIOD, status.discarded_periods)
+    follow_embedding_space(ledger, source, pool, status.embedding_space, settings, periods)
     table = fetch_table(session.connection, status, session.store.directory)
     summary, statistics = create_summary(
         ledger, source, firm_id, pool, status.embedding_space, settings, table, status.discarded_periods, status.tasks

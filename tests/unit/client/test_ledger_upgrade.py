@@ -69,4 +69,4 @@ def test_prices_that_are_backdated_at_the_upgrade_give_no_row_its_own_weight():
     summarize_rows(rows, ledger := Ledger(), create_pool((0, 0.8)))
     convert_through_version_2(ledger)
     summary = summarize_rows(rows, ledger, create_pool(*enumerate([1.1, 1.3, 1.5, 1.7, 0.3, 0.8])))
-    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((15, rows.cost[5:].sum() / 0.8))
+    assert (summary.counts.sum(), summary.cost_sums.sum()) == pytest.approx((20, rows.cost.sum() / 0.8))

@@ -21,7 +21,6 @@ def test_late_prices_give_an_upper_bound_and_then_the_true_costs(seed, tmp_path)
     assert ratios == pytest.approx(1, rel=0.1 if history.log_kind == "sequential" else 0.05)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a late price scales all cells of one pass alike")
 def test_round_after_a_late_price_has_the_true_cost_of_a_cumulative_log(tmp_path):
     assert PriceFederation(create_price_history(28), tmp_path).run_history(1)[1] == pytest.approx(1, rel=0.05)
 

@@ -1,6 +1,7 @@
 """Held rounds and rollbacks in the store."""
 
 import pytest
+from sqlalchemy import update
 
 from fedrouter.coordinator.backup import back_up_coordinator
 from fedrouter.coordinator.rounds import build_worker
@@ -15,6 +16,8 @@ from fedrouter.coordinator.store import (
     rounds,
     tables,
 )
+from fedrouter.coordinator.store.schema import table_origins
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats import admin_messages as api
 from tests.support.samples import create_table_data
@@ -134,6 +137,19 @@ def test_rollback_restores_estimates_and_prices_but_no_retired_model(driver, fir
     assert driver.get_round().state == "refused"
     assert get_status(driver).discarded_periods == ((first_version, record.version),) * discard_periods
     assert len(driver.run(builds.read_build_input, driver.open_round()).reusable_uploads) == 3 * (not discard_periods)
+
+
+def test_discarded_period_of_a_table_that_names_no_build_starts_at_that_table(driver, first_version):
+    """Release 0.3.4 recorded no build for an adopted table."""
+
+    @procedure("exclusive")
+    def clear_builds(transaction):
+        transaction.execute(update(table_origins).values(built_version=0))
+
+    driver.run(clear_builds)
+    driver.publish_round(seed=1)
+    record = driver.run(review.roll_back_table, api.Rollback(first_version, discard_periods=True))
+    assert get_status(driver).discarded_periods == ((first_version, record.version),)
 
 
 def test_rollback_restores_the_price_of_a_retired_model(driver, first_version):

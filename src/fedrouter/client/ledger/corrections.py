@@ -6,9 +6,10 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.client.ledger.cell_costs import find_price_intervals, round_ratios, select_by_model
+from fedrouter.client.ledger.cell_costs import round_ratios
 from fedrouter.client.ledger.cells import CurrentValues
 from fedrouter.client.ledger.dominance import find_dominant_members
+from fedrouter.client.ledger.price_spans import find_price_intervals, select_by_model
 from fedrouter.client.ledger.state import UNKNOWN_ROW_COUNT, Ledger
 from fedrouter.formats.federation import MIN_CELL_SIZE, ModelSpec
 from fedrouter.numerics.arrays import Array
@@ -81,16 +82,15 @@ def _follow_latest_prices(ledger: Ledger, pool: Sequence[ModelSpec], is_edited: 
     is_moved = np.zeros_like(is_edited)
     for model, rows in select_by_model(ledger, pool, evaluations["model"][members]):
         records, factor = evaluations[members[rows]], model.list_paid_factors()[-1]
-        ratios = factor / cells["price_factor"][records["cell"]]
+        ratios = factor / records["price_factor"]
         follows = np.isclose(
             records["logged_cost"], ratios * records["frozen_logged_cost"], _RELATIVE_COST_TOLERANCE, 0
         )
         follows &= np.bincount(records["cell"], follows)[records["cell"]] == cells["size"][records["cell"]]
         if follows.any() and model.price_changes:
-            moved_cells, time_ms = records["cell"][follows], model.price_changes[-1].effective_time_ms
-            cells["price_factor"][moved_cells] = factor
-            cells["span_ms"][moved_cells] = np.maximum(cells["span_ms"][moved_cells], time_ms)
-            is_moved[members[rows[follows]]] = True
+            moved, time_ms = members[rows[follows]], model.price_changes[-1].effective_time_ms
+            evaluations["price_factor"][moved], is_moved[moved] = factor, True
+            evaluations["span_ms"][moved] = np.maximum(evaluations["span_ms"][moved], time_ms)
     evaluations["frozen_logged_cost"][is_moved] = evaluations["logged_cost"][is_moved]
     return is_moved
 

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.ledger.cell_costs import find_token_cells
 from fedrouter.client.ledger.corrections import ALL_FIELDS
+from fedrouter.client.ledger.price_spans import STATED
 from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.period_sums import SumFlag, clear_tasks, has_flag
@@ -49,7 +50,9 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
     buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + is_in_last_release(values)
     if records is ledger.cells:
         buckets = 2 * (buckets * len(ledger.header.models) + values["model"]) + has_flag(values, SumFlag.ROUTED)
-        buckets = 2 * buckets + find_token_cells(ledger)[:-1]
+        evaluations = ledger.evaluations.values
+        has_stated_price = np.isin(np.arange(len(values)), evaluations["cell"][evaluations["span_ms"][:, 0] == STATED])
+        buckets = 4 * buckets + 2 * find_token_cells(ledger)[:-1] + has_stated_price
         is_eligible = is_eligible & ~_find_duplicated_cells(ledger, is_eligible)
     targets, sizes = np.arange(len(values)), values["size"].tolist()
     open_runs: dict[int, int] = {}

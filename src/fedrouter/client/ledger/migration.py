@@ -4,9 +4,9 @@ import msgspec
 import numpy as np
 
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
-from fedrouter.client.ledger.cell_costs import round_span
 from fedrouter.client.ledger.cells import count_current_rows, record_logged_values
 from fedrouter.client.ledger.holds import hold_queries
+from fedrouter.client.ledger.price_spans import STATED, record_spans
 from fedrouter.client.ledger.retirement import add_feedback_copies, find_erased_queries, find_feedback_pairs
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
@@ -18,22 +18,27 @@ from fedrouter.client.ledger.state import (
     ROW_DTYPE,
     UNKNOWN_LABEL_BIT,
     UNKNOWN_ROW_COUNT,
+    UNVERIFIED_PRICE_BIT,
     GrowableArray,
     Ledger,
     LedgerHeader,
     WithholdReason,
+    is_feedback_only,
 )
 from fedrouter.client.ledger.token_sums import mark_shared_queries
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.identifiers import Identifier
 from fedrouter.numerics.arrays import Array
 
-LEDGER_FORMAT_VERSION = 6
-# Array name -> its current dtype, and the number of leading fields by format version.
+LEDGER_FORMAT_VERSION = 7
+# Up to version 6, a cell had one span and one price factor for all its members.
+_CELL_FIELDS = [*CELL_DTYPE.descr[:12], ("span_ms", "<2i8"), ("price_factor", "<f8"), *CELL_DTYPE.descr[12:]]
+# Array name -> its current dtype, its earlier fields, and the number of those by format version.
 _RECORD_TYPES = {
-    "evaluations": (EVALUATION_DTYPE, {1: 8, 2: 13, 3: 19, 4: 21, 5: 21}),
-    "rows": (ROW_DTYPE, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
-    "cells": (CELL_DTYPE, {1: 7, 2: 10, 3: 12, 4: 12, 5: 14}),
+    "evaluations": (EVALUATION_DTYPE, EVALUATION_DTYPE.descr, {1: 8, 2: 13, 3: 19, 4: 21, 5: 21, 6: 22}),
+    "rows": (ROW_DTYPE, ROW_DTYPE.descr, {1: 3, 2: 4, 3: 6, 4: 6, 5: 7}),
+    "cells": (CELL_DTYPE, _CELL_FIELDS, {1: 7, 2: 10, 3: 12, 4: 12, 5: 14, 6: 18}),
 }
 # Up to version 4, `withhold_reasons` was a flag, and `is_anonymous` held an index of the first reason.
 _REASONS_BY_CAUSE = np.array(
@@ -65,24 +70,48 @@ def upgrade_header(old_header: EarlierHeader) -> LedgerHeader:
 def create_empty_ledger(header: LedgerHeader, format_version: int) -> Ledger:
     """Return a ledger with the record types of `format_version`. Fill it, then call `upgrade_ledger`."""
     ledger = Ledger(header)
-    for name, (dtype, field_counts) in _RECORD_TYPES.items():
+    for name, (_, fields, field_counts) in _RECORD_TYPES.items():
         if format_version in field_counts:
-            setattr(ledger, name, GrowableArray(dtype.descr[: field_counts[format_version]]))
+            setattr(ledger, name, GrowableArray(fields[: field_counts[format_version]]))
     return ledger
 
 
 def upgrade_ledger(ledger: Ledger, format_version: int) -> None:
     if format_version == LEDGER_FORMAT_VERSION:
         return
-    for name, (dtype, _) in _RECORD_TYPES.items():
+    old_cells = ledger.cells.values
+    for name, (dtype, *_) in _RECORD_TYPES.items():
         old_records, array = getattr(ledger, name).values, GrowableArray(dtype)
+        names = [field for field in old_records.dtype.names if field in (dtype.names or ())]
         array.replace(np.zeros(len(old_records), dtype))
-        array.values[list(old_records.dtype.names)] = old_records
+        array.values[names] = old_records[names]
         setattr(ledger, name, array)
-    # The next pass reads the whole log again, for the new fields.
-    ledger.header.segments, rows = [], ledger.rows.values
-    if format_version == 5:
-        return
+    if format_version < 6:
+        # The next pass reads the whole log again, for the new fields.
+        ledger.header.segments = []
+    if format_version < 5:
+        _upgrade_to_version_5(ledger, format_version)
+    _fill_version_7_fields(ledger, old_cells if format_version >= 5 else None)
+
+
+def _fill_version_7_fields(ledger: Ledger, old_cells: Array | None) -> None:
+    """`old_cells` have the recorded prices, if any. `verify_price_factors` completes those."""
+    evaluations, queries = ledger.evaluations.values, ledger.queries.values
+    record_spans(ledger, 0, get_time_ms())
+    members, evaluations["price_factor"] = np.flatnonzero(evaluations["row_count"] > 0), 1
+    evaluations["price_factor"][members] = np.nan
+    if old_cells is not None:
+        prices = old_cells[["span_ms", "price_factor"]][evaluations["cell"][members]]
+        evaluations["price_factor"][members], is_stated = prices["price_factor"], prices["span_ms"][:, 0] == STATED
+        evaluations["span_ms"][members[is_stated]], members = STATED, members[~is_stated]
+    evaluations["label_kinds"][members] |= UNVERIFIED_PRICE_BIT
+    queries["is_anonymous"] = ledger.header.row_identity != "embedding"
+    for identified in (ledger.query_ids.values, ledger.text_digests.values, evaluations[is_feedback_only(evaluations)]):
+        queries["is_anonymous"][identified["query"]] = False
+
+
+def _upgrade_to_version_5(ledger: Ledger, format_version: int) -> None:
+    rows = ledger.rows.values
     if format_version >= 3:
         # This position held the logged cost, beside one at the registered price.
         rows["cost"] = rows["cached_tokens"]
@@ -107,14 +136,8 @@ def _fill_version_5_fields(ledger: Ledger) -> None:
 
 def _fill_cost_fields(ledger: Ledger) -> None:
     """A cell that has sent dollars never gets token sums, whose difference from those could be a single row's."""
-    evaluations, cells = ledger.evaluations.values, ledger.cells.values
-    has_vote = evaluations["row_count"] > 0
-    evaluations["cached_tokens"] = evaluations["output_tokens"] = np.where(has_vote, np.nan, 0)
-    # The costs follow the price history of the last pass. The next release records its factors.
-    cells["price_factor"], sequences = np.nan, cells["first_sequence"][evaluations["cell"][has_vote]]
-    times_ms, order = evaluations["time_ms"][has_vote], np.argsort(sequences, kind="stable")
-    for rows in filter(len, np.split(order, np.flatnonzero(np.diff(sequences[order])) + 1)):
-        cells["span_ms"][cells["first_sequence"] == sequences[rows[0]]] = round_span(times_ms[rows])
+    evaluations = ledger.evaluations.values
+    evaluations["cached_tokens"] = evaluations["output_tokens"] = np.where(evaluations["row_count"] > 0, np.nan, 0)
 
 
 def _recover_decision_hashes(ledger: Ledger) -> None:

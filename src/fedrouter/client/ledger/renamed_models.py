@@ -33,6 +33,7 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
         new_indices, old_indices, doubtful = _find_renamed_evaluations(ledger, old_evaluation_count, is_source)
         # A row without a timestamp is as old as the first pass that read it, under any model.
         times_seconds[new_indices] = np.minimum(times_seconds[new_indices], times_seconds[old_indices])
+        evaluations["period"][new_indices] = evaluations["period"][old_indices]
         evaluations["label_kinds"][old_indices] |= DELETED_BIT
     hold_evaluations(ledger, doubtful[doubtful >= old_evaluation_count], "replaced_model")
     new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
@@ -45,7 +46,7 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     (old_cells, models), member_cells = np.unique(keys, axis=1, return_inverse=True)
     member_cells = member_cells.ravel()
     evaluations["cell"][new_indices] = ledger.cells.count + member_cells
-    for name in ("row_count", "frozen_logged_cost", *VALUE_FIELDS):
+    for name in ("row_count", "frozen_logged_cost", "span_ms", "price_factor", *VALUE_FIELDS):
         evaluations[name][new_indices] = evaluations[name][old_indices]
     cells, sizes = ledger.cells.values[old_cells], np.bincount(member_cells, evaluations["row_count"][new_indices] > 0)
     # A regraded member may be another model's answer, to which the frozen score does not apply.

@@ -165,11 +165,13 @@ class LogCoverage:
         self,
         ledger: Ledger,
         is_edited: Array,
+        is_discarded: Array,
         min_time_ms: int,
         expired_round_count: int | None,
         required_kinds: Collection[IdentifierKind],
     ) -> None:
         self._ledger, self.is_edited, self._min_time_ms = ledger, is_edited, min_time_ms
+        self.is_discarded = is_discarded
         self.is_too_old = ledger.evaluations.values["oldest_time_seconds"] < min_time_ms // 1000
         absent_pass_counts = ledger.evaluations.values["absent_pass_count"]
         self.is_evaluation_present = absent_pass_counts == 0

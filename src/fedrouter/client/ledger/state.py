@@ -57,6 +57,7 @@ VALUE_FIELDS = ("quality", "cost", *TOKEN_FIELDS)
 # `frozen_logged_cost` is the logged cost from which `cost` was computed, or NaN if an earlier format lacked it.
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
 # An evaluation with a `hold_id` other than 0 joins no cell. `task` is `hash_task` of the first row's tag.
+# A frozen `cost` was divided by `price_factor`, the price that was known for `span_ms`; see `ledger.price_spans`.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
@@ -65,6 +66,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
         *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<u4"), ("hold_id", "<u4")],
         *[("cached_tokens", "<f4"), ("output_tokens", "<f4"), ("task", "<u8")],
+        *[("span_ms", "<2i8"), ("price_factor", "<f8")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
@@ -80,6 +82,8 @@ DATED_BIT, NEW_KEY_BIT = 32, 64
 DELETED_BIT = 128
 # Likewise if its logged values differed from its frozen ones at the latest pass.
 EDITED_BIT = 256
+# Likewise if a ledger before version 7 has frozen it, until a pass has its model's prices.
+UNVERIFIED_PRICE_BIT = 512
 # The rows of the log at the latest pass, each with the ID of its segment. A label copy has quality=NaN.
 # `cost` is as logged. `price_factor` is that of a row which names it, and otherwise 0.
 ROW_DTYPE = np.dtype(
@@ -91,22 +95,21 @@ GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `period` is the median of the members' periods, `offsets` are sums, and `flags` is a SumFlag. A cell with
 # `has_shared_queries` has no sum of input tokens; see `ledger.token_sums`.
 # A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
-# model is retired. Its costs were divided by `price_factor`, the price that was known for the time `span_ms`.
-# `task` is the tag of one member, and the three sums after it are those of PERIOD_SUM_DTYPE.
+# model is retired. `task` is the tag of one member, and the three sums after it are those of PERIOD_SUM_DTYPE.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
         *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
-        *[("is_suspended", "<u4"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
-        *[("task", "<u4"), *[(name, "<f4") for name in TASK_SUM_FIELDS]],
+        *[("is_suspended", "<u4"), ("task", "<u4"), *[(name, "<f4") for name in TASK_SUM_FIELDS]],
     ]
 )
 # Sums of released cells, with a cluster ID as `centroid` and the ledger's index as `model`. They cover the periods up
 # to `last_period`. `zero_cost_kinds` has LOG_BIT if a member has the cost 0, and FEEDBACK_BIT if only feedback says so.
+# `is_rescaled` and `is_uncertain` are from the cells' CellPrices, whose scales `cost` includes.
 CELL_TOTAL_DTYPE = np.dtype(
     [
-        *[*PERIOD_SUM_DTYPE.descr, ("last_period", "<i8"), ("span_ms", "<2i8"), ("price_factor", "<f8")],
-        *[("zero_cost_kinds", "<u4"), ("has_several_spans", "<u4")],
+        *[*PERIOD_SUM_DTYPE.descr, ("last_period", "<i8"), ("span_ms", "<2i8")],
+        *[("zero_cost_kinds", "<u4"), ("is_rescaled", "<u2"), ("is_uncertain", "<u2")],
     ]
 )
 IDENTIFIER_DTYPE = np.dtype([("hash", "<u8"), ("query", "<i4")])
@@ -184,6 +187,9 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     those with identifiers, because a text's digest confirms a guess of it.
     `row_identity` is the firm's declaration at the latest pass, and `text_key` the key of `Ledger.text_digests`.
     `common_words` holds a 32-bit hash of each frequent word of the latest log that was large enough to show them.
+    `first_table_version` is the table that was in force at the first pass.
+    `mixed_bills` has, per model, decaying sums over the cells whose rows paid different shares of the list price: their
+    number, their bills, and their mean shares times their list prices.
     """
 
     firm_id: str | None = None
@@ -204,6 +210,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     common_words: bytes | None = None
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
+    first_table_version: int = 0
+    mixed_bills: dict[str, tuple[float, float, float]] = {}
 
     @property
     def sequence(self) -> int:
@@ -260,7 +268,7 @@ class PartialLedgerError(Exception):
 
 
 class TotalsHeader(msgspec.Struct, kw_only=True):
-    """What a pass has found in the whole ledger. It holds while `conditions` and `price_digest` stay the same.
+    """What a pass has found in the whole ledger. It holds while `conditions` and both digests stay the same.
 
     No row passes the maximum age while the earliest allowed time stays in `min_time_range`, in seconds.
     `rotation_end` is the period and the time of the latest row that rotation has dropped, if any sum is expired.
@@ -270,6 +278,7 @@ class TotalsHeader(msgspec.Struct, kw_only=True):
 
     conditions: int = 0
     price_digest: int | None = None
+    paid_price_digest: int = 0
     min_time_range: tuple[int, int] = (0, 2**32 - 1)
     rotation_end: tuple[int, int] = (0, 0)
     max_time_ms: int = 0

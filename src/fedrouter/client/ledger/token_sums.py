@@ -9,10 +9,11 @@ import numpy as np
 from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import HASH_MULTIPLIER, extend_keys
 
 # Points lie on a line if their median error is below this share of their median deviation.
 _MIN_LINE_POINT_COUNT, _MAX_LINE_ERROR = 4, 0.05
-# A rounded sum has steps of this many mean rows.
+# A rounded sum is known only within this many mean rows.
 _ROUNDING_ROW_COUNT = 4
 
 
@@ -45,6 +46,7 @@ def round_shared_costs(ledger: Ledger, first_cell: int) -> None:
     """Round the dollar sum of each marked cell from `first_cell` on, if its costs follow from its prompts alone.
 
     That shows as a line through two models' costs on the same queries, as when all answers have one length.
+    Each cell has its own grid, shifted by a hash of its members. On one grid, similar sums would all move the same way.
     """
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     if not cells["has_shared_queries"][first_cell:].any():
@@ -68,6 +70,13 @@ def round_shared_costs(ledger: Ledger, first_cell: int) -> None:
             is_rounded[records["cell"][pairs == pair]] |= error < _MAX_LINE_ERROR * spread
     members = members[is_rounded[records["cell"]] & (records["cost"] > 0)]
     member_cells = evaluations["cell"][members]
-    log_sums = np.log(np.bincount(member_cells, evaluations["cost"][members])[member_cells])
+    keys = np.zeros(len(cells), np.uint64)
+    signatures = ledger.signatures.values[evaluations["query"][members], 0]
+    np.add.at(keys, member_cells, extend_keys(signatures, evaluations["model"][members]) * HASH_MULTIPLIER)
     steps = _ROUNDING_ROW_COUNT / cells["size"][member_cells]
-    evaluations["cost"][members] *= np.exp(np.rint(log_sums / steps) * steps - log_sums)
+    positions = np.log(np.bincount(member_cells, evaluations["cost"][members])[member_cells]) / steps
+    positions += keys[member_cells] / 2.0**64
+    # The divisor is the mean of the factor.
+    evaluations["cost"][members] *= np.exp((np.rint(positions) - positions) * steps) / (
+        np.sinh(steps / 2) / (steps / 2)
+    )

@@ -18,6 +18,7 @@ from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
 from fedrouter.client.ledger.partial import PartialLedger
+from fedrouter.client.ledger.price_spans import record_spans
 from fedrouter.client.ledger.registration import (
     Candidates,
     find_first_rows,
@@ -66,7 +67,7 @@ def ingest_log(
     meanwhile, the log is listed again and its changed segments are read.
     A partial ledger needs the `log_read` for which it was loaded.
     """
-    row_count = 0
+    row_count, old_evaluation_count = 0, ledger.evaluations.count
     for _ in range(_MAX_READ_COUNT):
         if not log_read:
             ledger.require_all_records("the log must be read again")
@@ -81,6 +82,7 @@ def ingest_log(
             break
         log_read = None
     record_logged_values(ledger)
+    record_spans(ledger, old_evaluation_count, now_ms)
     return row_count
 
 

@@ -5,9 +5,10 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from fedrouter.client.ledger.cell_costs import CellPrices, compute_cell_prices, select_by_model
 from fedrouter.client.ledger.cell_totals import add_cell_totals
+from fedrouter.client.ledger.discarded_rows import find_discarded_cells
 from fedrouter.client.ledger.groups import count_grouped_queries, sum_groups
+from fedrouter.client.ledger.price_spans import compute_cell_prices, find_price_intervals, select_by_model
 from fedrouter.client.ledger.retirement import Liveness
 from fedrouter.client.ledger.state import (
     CELL_TOTAL_DTYPE,
@@ -46,7 +47,7 @@ def sum_live_evidence(
     cell_liveness: Liveness,
     pool: Sequence[ModelSpec],
     table_header: TableHeader | None,
-    discarded_periods: Sequence[tuple[int, int]],
+    is_evaluation_discarded: Array,
     tasks: tuple[str, ...],
     paid_shares: Mapping[str, float],
 ) -> tuple[Summary, Totals]:
@@ -57,18 +58,18 @@ def sum_live_evidence(
     is_released, cluster_indices = np.asarray(sums.any(axis=1)), ledger.cluster_indices.values
     columns = np.array([models.index(name) if name in models else -1 for name in header.models])
 
-    cells, entries = ledger.cells.values, _describe_cells(ledger, tasks)
+    cells, entries = ledger.cells.values, _describe_cells(ledger, pool, tasks)
     entries["flags"][cell_liveness.is_expired] |= SumFlag.EXPIRED.value
     is_releasable = is_released[cluster_indices[cells["cluster"]]]
-    is_releasable &= _has_valid_cost(entries, compute_cell_prices(ledger, pool, cells))
+    # A price factor near 0 can put a cost beyond the format's limit.
+    is_releasable &= (entries["cost"] <= MAX_MEAN_COST * entries["count"]) | (entries["output_tokens"] > 0)
     is_sent = cell_liveness.is_live & is_releasable & (columns[cells["model"]] >= 0)
-    for start_version, end_version in discarded_periods:
-        is_sent &= (entries["period"] < start_version) | (entries["period"] >= end_version)
+    is_sent &= ~find_discarded_cells(ledger, is_evaluation_discarded)
     _mark_released(groups, is_group_live & is_released[cluster_indices[groups["cluster"]]], header.sequence + 1)
     _mark_released(cells, is_sent, header.sequence + 1)
     cells["is_suspended"] = cell_liveness.is_live & ~is_sent & (cells["first_sequence"] > 0)
 
-    entries["price_factor"], cluster_ids = cells["price_factor"], np.unique(cluster_indices, return_index=True)[1]
+    cluster_ids = np.unique(cluster_indices, return_index=True)[1]
     entries = np.concatenate([ledger.totals.cells, entries[is_sent]])
     entries["centroid"] = cluster_ids[cluster_indices[entries["centroid"]]]
     totals = Totals(
@@ -76,13 +77,8 @@ def sum_live_evidence(
         cells=add_cell_totals(ledger, entries, pool, table_header),
         is_cell_settled=is_releasable | ~cell_liveness.is_live,
     )
-    entries, prices = (
-        totals.cells[list(PERIOD_SUM_DTYPE.names or ())].astype(PERIOD_SUM_DTYPE),
-        compute_cell_prices(ledger, pool, totals.cells),
-    )
-    if not _has_valid_cost(entries, prices).all():
-        ledger.require_all_records("a price has put a cost beyond the limit")
-    entries["centroid"], entries["cost"] = cluster_indices[entries["centroid"]], entries["cost"] * prices.scales
+    entries = totals.cells[list(PERIOD_SUM_DTYPE.names or ())].astype(PERIOD_SUM_DTYPE)
+    entries["centroid"] = cluster_indices[entries["centroid"]]
     if unknown_names := sorted(paid_shares.keys() - {*models, *header.models}):
         logger.warning("[paid_shares] of the log config has models=%s, which are not in the pool", unknown_names)
     # Tokens hold no discount, and a cost that a gateway has computed from the list prices has no span.
@@ -90,7 +86,7 @@ def sum_live_evidence(
     entries["cost"][is_paid] /= np.array([paid_shares.get(name, 1) for name in header.models])[
         entries["model"][is_paid]
     ]
-    _state_costs(ledger, pool, entries, _find_free_cells(ledger, pool, totals.cells), prices)
+    _state_costs(ledger, pool, entries, totals.cells)
     entries["centroid"], entries["model"] = (np.cumsum(is_released) - 1)[entries["centroid"]], columns[entries["model"]]
     entries = _merge_old_periods(merge_entries(entries), models, table_header)
 
@@ -115,21 +111,14 @@ def sum_live_evidence(
     ), totals
 
 
-def _has_valid_cost(entries: Array, prices: CellPrices) -> Array:
-    """A price factor near 0 can put a cost beyond the format's limit."""
-    return np.asarray(
-        (entries["cost"] * prices.scales <= MAX_MEAN_COST * entries["count"]) | (entries["output_tokens"] > 0)
-    )
-
-
-def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
+def _describe_cells(ledger: Ledger, pool: Sequence[ModelSpec], tasks: Sequence[str]) -> Array:
     """Return one entry of CELL_TOTAL_DTYPE per cell."""
     cells, evaluations = ledger.cells.values, ledger.evaluations.values
     entries = np.zeros(len(cells), CELL_TOTAL_DTYPE)
     entries["centroid"], entries["count"] = cells["cluster"], cells["size"]
     entries["last_period"], entries["net_cost"] = cells["period"], np.nan
     entries["quality_offset"], entries["cost_offset"] = cells["offsets"].T
-    for name in ("model", "period", "flags", "span_ms", *TASK_SUM_FIELDS):
+    for name in ("model", "period", "flags", *TASK_SUM_FIELDS):
         entries[name] = cells[name]
     # A tag belongs to its query, as a prompt's length does, so the same cells could be subtracted. See `token_sums`.
     entries["task"] = find_task_numbers(cells["task"], tasks) * (cells["has_shared_queries"] == 0)
@@ -138,6 +127,8 @@ def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
     bins = evaluations["cell"].astype(np.intp) + 1
     for name in VALUE_FIELDS:
         entries[name] = np.bincount(bins, evaluations[name], len(cells) + 1)[1:]
+    scales, entries["is_uncertain"], entries["span_ms"] = compute_cell_prices(ledger, pool)
+    entries["cost"], entries["is_rescaled"] = entries["cost"] * scales, scales != 1
     withhold_input_tokens(ledger, entries)
     members = evaluations[(evaluations["cost"] == 0) & (evaluations["row_count"] > 0)]
     entries["zero_cost_kinds"][members["cell"]] = LOG_BIT
@@ -145,22 +136,24 @@ def _describe_cells(ledger: Ledger, tasks: Sequence[str]) -> Array:
     return entries
 
 
-def _state_costs(ledger: Ledger, pool: Sequence[ModelSpec], entries: Array, is_free: Array, prices: CellPrices) -> None:
-    """Set the dollar sums of the cells' `entries`. Each depends only on transmitted sums of whole cells."""
+def _state_costs(ledger: Ledger, pool: Sequence[ModelSpec], entries: Array, totals: Array) -> None:
+    """Set the dollar sums of the `entries` of `totals`. Each depends only on transmitted sums of whole cells."""
     has_tokens, has_input = ~np.isnan(entries["output_tokens"]), ~np.isnan(entries["input_tokens"])
-    has_bills = has_tokens & (entries["cost"] > 0) & (prices.scales == 1)
-    entries["flags"][has_bills & has_input & prices.is_current] |= SumFlag.BILLED.value
+    has_bills = has_tokens & (entries["cost"] > 0) & (totals["is_rescaled"] == 0)
+    is_free, is_uncertain = _find_free_cells(ledger, pool, totals), totals["is_uncertain"] > 0
     ratios, is_unknown = np.where(has_bills, entries["cost"] / entries["count"], 1), has_tokens | is_free
     # The prompts of a cell without a sum of input tokens count as those of its centroid's other cells.
     input_tokens = _fill_sums(entries, "input_tokens", has_input, entries["centroid"])
     tokens = np.nan_to_num([input_tokens, entries["cached_tokens"], entries["output_tokens"]])
     labels = entries["centroid"].astype(np.intp) * len(ledger.header.models) + entries["model"]
-    is_certain = ~is_unknown & ~prices.is_uncertain
+    is_certain = ~is_unknown & ~is_uncertain
     usual_costs, model_costs = (_fill_sums(entries, "cost", is_certain, keys) for keys in (labels, entries["model"]))
     usual_costs = np.where(np.isnan(usual_costs), model_costs, usual_costs)
     for model, rows in select_by_model(ledger, pool, entries["model"]):
+        is_current = find_price_intervals(model, totals["span_ms"][rows, 0]) == len(model.price_changes)
+        entries["flags"][rows[has_bills[rows] & has_input[rows] & is_current]] |= SumFlag.BILLED.value
         # The rows from around a price change cost as much as the others, as far as the prices can explain that.
-        uncertain, factors = rows[prices.is_uncertain[rows] & ~is_unknown[rows]], model.list_paid_factors()
+        uncertain, factors = rows[is_uncertain[rows] & ~is_unknown[rows]], model.list_paid_factors()
         if usual_costs[uncertain].sum() > 0 and (total := entries["cost"][uncertain].sum()):
             max_ratio = max(factors) / min(factors)
             entries["cost"][uncertain] *= np.clip(usual_costs[uncertain].sum() / total, 1 / max_ratio, max_ratio)

@@ -16,6 +16,7 @@ from fedrouter.client.identity.key_index import KeyIndex
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
 from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.row_identifier import create_declared_index, key_text_digests, select_declared_keys
+from fedrouter.client.ledger.discarded_rows import NO_PERIODS, Periods, assign_periods
 from fedrouter.client.ledger.groups import compute_group_mean
 from fedrouter.client.ledger.holds import declare_row_identity, get_ledger_sizes, hold_new_queries
 from fedrouter.client.ledger.registration import find_present_queries
@@ -42,14 +43,19 @@ _MIN_SCORE_CHANGE_COUNT = 16
 
 
 def follow_embedding_space(
-    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    space: EmbeddingSpace,
+    settings: ReleaseSettings,
+    periods: Periods = NO_PERIODS,
 ) -> None:
     """Convert `ledger` in memory if it is in another space than `space`, and record the source's embedder."""
     if ledger.header.embedding_space not in (None, space):
         ledger.require_all_records("the embedding space has changed")
         register_free_models(ledger.header, source, pool)
         declare_row_identity(ledger, get_row_identity(source, settings))
-        _convert_ledger(ledger, source, pool, space, settings)
+        _convert_ledger(ledger, source, pool, space, settings, periods)
     if isinstance(source, DescribedLogSource) and source.embedder_spec:
         ledger.header.embedder = source.embedder_spec
 
@@ -60,7 +66,12 @@ def get_text_embedder(source: LogSource) -> Embedder | None:
 
 
 def _convert_ledger(
-    ledger: Ledger, source: LogSource, pool: Sequence[ModelSpec], space: EmbeddingSpace, settings: ReleaseSettings
+    ledger: Ledger,
+    source: LogSource,
+    pool: Sequence[ModelSpec],
+    space: EmbeddingSpace,
+    settings: ReleaseSettings,
+    periods: Periods,
 ) -> None:
     header, sizes = ledger.header, get_ledger_sizes(ledger)
     header.models += [model.name for model in pool if model.name not in header.models]
@@ -75,6 +86,7 @@ def _convert_ledger(
     header.embedding_space, header.embedder, header.segments, ledger.rows.count = space, None, [], 0
     withdraw_queries(ledger, np.flatnonzero(~is_found), WithholdReason.ABSENT_AT_EMBEDDER_CHANGE)
     ingest_log(ledger, source, pool, settings, get_time_ms())
+    assign_periods(ledger, sizes.evaluation_count, periods)
     move_renamed_cells(ledger, sizes.evaluation_count)
     hold_new_queries(ledger, sizes)
     hold_ids = ledger.evaluations.values["hold_id"][_select_log_rows(ledger)[0]["evaluation"]]

@@ -25,7 +25,12 @@ from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.ledger.cell_costs import CostBases
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections
-from fedrouter.client.ledger.discarded_rows import assign_discarded_periods
+from fedrouter.client.ledger.discarded_rows import (
+    Periods,
+    assign_periods,
+    find_discarded_cells,
+    find_discarded_evaluations,
+)
 from fedrouter.client.ledger.floor_increase import merge_released_sums, merge_small_sums
 from fedrouter.client.ledger.groups import GroupCutter, count_grouped_queries
 from fedrouter.client.ledger.holds import (
@@ -37,6 +42,7 @@ from fedrouter.client.ledger.holds import (
 )
 from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.pooling import find_proxy_clusters
+from fedrouter.client.ledger.price_spans import verify_price_factors
 from fedrouter.client.ledger.renamed_models import move_renamed_cells
 from fedrouter.client.ledger.retirement import (
     Liveness,
@@ -75,7 +81,7 @@ from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.period_sums import SumFlag, has_flag
+from fedrouter.formats.period_sums import INITIAL_PERIOD, SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData
@@ -287,6 +293,7 @@ def create_summary(
     except msgspec.ValidationError as error:
         raise InvalidInputError(f"firm_id={firm_id!r}, expected 1 to 128 printable characters") from error
     ledger.bind_identity(firm_id, embedding_space)
+    verify_price_factors(ledger, pool)
     merge_released_sums(ledger, settings)
     now_ms = get_time_ms()
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
@@ -310,20 +317,21 @@ def create_summary(
         # These match only the values that this pass has changed. Their groups hold enough other queries.
         copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
         ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
+    periods = Periods(table.header.version if table else INITIAL_PERIOD, discarded_periods)
+    assign_periods(ledger, sizes.evaluation_count, periods)
     move_renamed_cells(ledger, sizes.evaluation_count)
-    assign_discarded_periods(ledger, sizes.evaluation_count, discarded_periods)
     if hold_new_queries(ledger, sizes):
         ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)
     required_kinds = [kind for kind, is_required in exclusion_kinds.items() if is_required]
     coverage, groups, cells, has_small_sums = _freeze_evidence(
-        ledger, pool, settings, min_time_ms, required_kinds, predictor
+        ledger, pool, settings, min_time_ms, required_kinds, predictor, discarded_periods
     )
     if isinstance(ledger, PartialLedger):
         check_settled_records(ledger)
 
     paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
     summary, totals = sum_live_evidence(
-        ledger, groups.is_live, cells, pool, table.header if table else None, discarded_periods, tasks, paid_shares
+        ledger, groups.is_live, cells, pool, table.header if table else None, coverage.is_discarded, tasks, paid_shares
     )
     counts, withheld_counts = settle_records(ledger, totals, coverage, groups, cells, summary.models)
     has_expired_sums = groups.is_expired.any() or cells.is_expired.any()
@@ -405,6 +413,7 @@ def _freeze_evidence(
     min_time_ms: int,
     required_kinds: Sequence[IdentifierKind],
     predictor: Predictor | None,
+    discarded_periods: Sequence[tuple[int, int]],
 ) -> tuple[LogCoverage, Liveness, Liveness, bool]:
     """Correct and freeze cells. Return the log's coverage, the groups and cells that may be released, and whether
     others are withheld only for being below a raised floor.
@@ -417,7 +426,8 @@ def _freeze_evidence(
     is_edited |= (label_kinds & EDITED_BIT > 0) & ~is_affected
     label_kinds[:] = label_kinds & ~np.uint32(EDITED_BIT) | is_edited * np.uint32(EDITED_BIT)
     count_absent_passes(ledger, values.row_counts)
-    coverage = LogCoverage(ledger, is_edited, min_time_ms, settings.expired_round_count, required_kinds)
+    is_discarded = find_discarded_evaluations(ledger, discarded_periods)
+    coverage = LogCoverage(ledger, is_edited, is_discarded, min_time_ms, settings.expired_round_count, required_kinds)
     groups = coverage.classify_groups()
     _merge_orphaned_clusters(ledger, settings, groups, coverage)
     masses = _update_cluster_masses(ledger, groups)
@@ -434,7 +444,8 @@ def _freeze_evidence(
         center_scores,
         predictor.compute_task_scores if predictor else None,
     )
-    bases = CostBases(ledger, pool, values, cutter.select_waiting_evaluations())
+    members = cutter.select_waiting_evaluations()
+    bases = CostBases(ledger, pool, values, members[~is_discarded[members]])
     is_cluster_released = count_grouped_queries(ledger, groups.is_live) >= settings.min_centroid_size
     old_cell_count = ledger.cells.count
     near_copies = cutter.freeze_cells(bases.members, bases.labels, bases.has_tokens, is_cluster_released)
@@ -443,7 +454,7 @@ def _freeze_evidence(
     bases.convert_costs()
     round_shared_costs(ledger, old_cell_count)
     cells = coverage.classify_cells()
-    if merge_small_sums(ledger, settings, groups.is_live, cells.is_live):
+    if merge_small_sums(ledger, settings, groups.is_live, cells.is_live & ~find_discarded_cells(ledger, is_discarded)):
         ledger.require_all_records("sums below a raised floor have merged")
         mark_shared_queries(ledger)
         groups, cells = coverage.classify_groups(), coverage.classify_cells()

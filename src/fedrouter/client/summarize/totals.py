@@ -17,6 +17,7 @@ from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.suspected_duplicates import list_witnesses
 from fedrouter.client.ledger.partial import PartialLedger, find_changed_records
+from fedrouter.client.ledger.price_spans import list_paid_prices
 from fedrouter.client.ledger.registration import find_present_queries
 from fedrouter.client.ledger.renamed_models import list_moved_evaluations
 from fedrouter.client.ledger.retirement import Liveness, LogCoverage
@@ -65,6 +66,8 @@ def load_affected_records(
     header = ledger.totals.header
     if conditions != header.conditions or header.price_digest not in (None, hash_conditions(pool)):
         ledger.require_all_records("the settings or the pool have changed")
+    if header.paid_price_digest != hash_conditions(list_paid_prices(ledger, pool, ledger.totals.cells)):
+        ledger.require_all_records("a price is backdated")
     if not header.min_time_range[0] <= min_time_ms // 1000 <= header.min_time_range[1]:
         ledger.require_all_records("a row has passed the maximum age")
     has_many_rows = header.dropped_row_count > _MAX_DROPPED_ROW_SHARE * header.counts["rows"]
@@ -174,7 +177,8 @@ def settle_records(
     earlier, evaluations, counts = ledger.totals, ledger.evaluations.values, count_records(ledger)
     counts["retired_groups"] += int(np.count_nonzero(~groups.is_live[earlier.settled_group_count :]))
     counts["retired_cells"] += int(np.count_nonzero(~cells.is_live & ledger.find_unsettled_cells()))
-    is_waiting = coverage.is_evaluation_present & ~coverage.is_too_old & (evaluations["hold_id"] == 0)
+    is_waiting = coverage.is_evaluation_present & ~coverage.is_too_old & ~coverage.is_discarded
+    is_waiting &= evaluations["hold_id"] == 0
     is_waiting &= ledger.queries.values["withhold_reasons"][evaluations["query"]] == 0
     # The spare last entry is for NO_INDEX.
     is_open = ~np.append(totals.is_cell_settled, True)[evaluations["cell"]] | (
@@ -216,6 +220,7 @@ def complete_totals(
         rotated = evaluations[["period", "time_ms"]][coverage.is_evaluation_rotated]
         period = int(rotated["period"].max())
         header.rotation_end = period, int(rotated["time_ms"][rotated["period"] == period].max())
+    header.paid_price_digest = hash_conditions(list_paid_prices(ledger, pool, totals.cells))
     # An edited cost that follows a new price is no edit.
     if earlier.price_digest is not None or coverage.is_edited.any():
         header.price_digest = hash_conditions(pool)

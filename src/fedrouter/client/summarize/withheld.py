@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
+from fedrouter.client.ledger.discarded_rows import find_discarded_cells
 from fedrouter.client.ledger.retirement import LogCoverage
 from fedrouter.client.ledger.state import NO_INDEX, Ledger, WithholdReason, is_in_last_release
 from fedrouter.numerics.arrays import Array
@@ -18,7 +19,8 @@ def count_unsent_evaluations(
     """Call this after `sum_live_evidence`. An evaluation counts toward its first cause; docs/client.md lists them."""
     evaluations, cells = ledger.evaluations.values, ledger.cells.values
     # The spare last entries are for NO_INDEX.
-    is_sent = np.append(is_in_last_release(cells), False)[evaluations["cell"]]
+    is_in_sent_cell = np.append(is_in_last_release(cells), False)[evaluations["cell"]]
+    is_sent = is_in_sent_cell & (evaluations["row_count"] > 0)
     if not len(indices := np.flatnonzero(is_selected & coverage.is_evaluation_present & ~is_sent)):
         return Counter()
     member_cells, queries = evaluations["cell"][indices], ledger.queries.values[evaluations["query"][indices]]
@@ -32,6 +34,7 @@ def count_unsent_evaluations(
         )
 
     is_retired = select_members(~coverage.classify_cells().is_live)
+    is_cell_discarded = find_discarded_cells(ledger, coverage.is_discarded)
     reasons, hold_ids = queries["withhold_reasons"].copy(), evaluations["hold_id"][indices]
     is_rewritten = np.array([False, *(hold.resolution == "rewritten" for hold in ledger.header.holds)])[hold_ids]
     reasons[hold_ids > 0] |= WithholdReason.SUSPECTED_DUPLICATE.value
@@ -39,6 +42,8 @@ def count_unsent_evaluations(
     conditions = {name.lower(): reasons & reason.value > 0 for name, reason in WithholdReason.__members__.items()}
     conditions |= {
         "model_retired": ~np.isin(ledger.header.models, models)[evaluations["model"][indices]],
+        "near_copy": (member_cells != NO_INDEX) & (evaluations["row_count"][indices] == 0),
+        "period_discarded": coverage.is_discarded[indices] | select_members(is_cell_discarded),
         "too_old": coverage.is_too_old[indices] | select_cells_with(coverage.is_too_old),
         "cell_withdrawn": select_members(cells["is_erased"]),
         "cell_edited": is_retired & select_cells_with(coverage.is_edited),

@@ -4,7 +4,7 @@ from sqlalchemy import func, select, update
 
 from fedrouter.coordinator.rounds.rules import find_refusal_reason
 from fedrouter.coordinator.store.change_log import log_commands
-from fedrouter.coordinator.store.origins import read_origin
+from fedrouter.coordinator.store.origins import find_first_version, read_origin
 from fedrouter.coordinator.store.rounds import (
     RoundRow,
     change_state,
@@ -84,7 +84,9 @@ def request_refit(transaction: Transaction, request: Request) -> TableRecord:
 def _discard_periods(transaction: Transaction, version: int) -> None:
     """Keep the rows from between the build of the estimates in table `version` and that table out of later uploads."""
     origin = read_origin(transaction, version)
-    periods = (*transaction.state.discarded_periods, (origin.built_version, version))
+    # A table that was adopted before format version 6 does not name its build.
+    start_version = origin.built_version or find_first_version(transaction, origin)
+    periods = (*transaction.state.discarded_periods, (start_version, version))
     log_commands(transaction, [commands.SetValues({"discarded_periods": periods})])
     transaction.execute(update(rounds).where(rounds.c.round_id > origin.round_id).values(is_discarded=True))
 
