@@ -62,7 +62,7 @@ def test_erasure_of_a_matter_withholds_rows_whose_label_had_an_unknown_kind_in_r
         kinds = ledger.evaluations.values["label_kinds"]
         kinds[:] = kinds & ~np.uint32(sum(LABEL_BITS.values())) | UNKNOWN_LABEL_BIT
         summarize_rows(ROWS, ledger)
-        ledger.evaluations.values[["time_ms", "oldest_time_seconds"]] = 0
+        ledger.evaluations.values[["time_ms", "oldest_time_seconds", "span_ms"]] = 0
     for name in ("clients_and_matters", "evaluations"):
         assert len({getattr(ledger, name).values.tobytes() for ledger in ledgers}) == 1
     assert [count_erased_queries("matter", MATTER, ledger) for ledger in ledgers] == [100, 100]
