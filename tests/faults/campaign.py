@@ -40,7 +40,7 @@ from tests.faults.node_faults import RouterFaults
 from tests.faults.node_files import create_initial_blend
 from tests.faults.node_state import record_node_state
 from tests.faults.processes import ProcessControl, create_trigger_environment
-from tests.faults.provider import create_embedding_space, create_provider
+from tests.faults.provider import create_embedding_space, start_provider
 from tests.faults.routing_load import RoutingLoad, RoutingLoadSettings
 from tests.faults.service_faults import ServiceFaults
 from tests.faults.workload import RAW_FIRM_COUNT, RECOVERY_TIMEOUT_SECONDS, Workload
@@ -200,8 +200,7 @@ def run_campaign(arguments, mounts):
                 mounts.enter_context(mount_file_system(path))
         config_path = control.directory / "gateway.toml"
         options = {"floor_directory": str(floor_directory), "exploration_rate": EXPLORATION_RATE}
-        provider = create_provider(workload.queries, 0, config_path, **options)
-        threading.Thread(target=provider.serve_forever, daemon=True).start()
+        provider = start_provider(workload.queries, config_path, **options)
         for node in nodes:
             control.kill(node["name"])
             workload.route_through_proxies(load_credentials(node["credentials"])).save(node["credentials"])
@@ -223,6 +222,7 @@ def run_campaign(arguments, mounts):
             workload.finish()
         finally:
             workload.stop()
+            provider.close()
     history = load_history(directory / "history")
     for node in nodes:
         record_node_state(node["name"], control.list_disks(node["name"]), history, workload.writer)

@@ -2,6 +2,7 @@
 
 import contextlib
 import multiprocessing
+import os
 import random
 import re
 import secrets
@@ -124,6 +125,7 @@ class Provider:
 
 def _serve_models(history_directory, connection):
     """Send the port, and then receive the outages in force until the parent ends."""
+    os.setsid()
     handler = _ModelHandler(HistoryWriter(history_directory))
     server = create_json_server("127.0.0.1", 0, handler.handle_request)
     threading.Thread(target=server.serve_forever, daemon=True).start()

@@ -1,21 +1,19 @@
-"""The embedder and the models behind a gateway. A text that ends with the number i has query i as its embedding.
-
-Usage: python -m tests.faults.provider QUERIES_FILE PORT GATEWAY_CONFIG_OUTPUT
-"""
+"""The embedder and the models behind a gateway. A text that ends with the number i has query i as its embedding."""
 
 import base64
+import contextlib
 import json
-import sys
+import multiprocessing
+import os
+import threading
 import time
-from pathlib import Path
-
-import numpy as np
 
 from fedrouter.embedders import EmbedderSettings, create_embedder
 from tests.faults.completions import MONTHLY_BUDGET, create_answer, create_tool_call, get_delay_seconds
 from tests.faults.firms import ALL_MODELS
 from tests.faults.history import has_texts
 from tests.faults.json_server import create_json_server
+from tests.faults.routing_load import PROCESS_TABLE_LOCK
 
 _EMBEDDER_NAME = "query-index"
 
@@ -28,8 +26,8 @@ def create_embedding_space(dimension):
     return create_embedder(settings).embedding_space
 
 
-def create_provider(queries, port, config_path, **node_options):
-    """Return a server on loopback, and write the config of a gateway that uses it."""
+def _serve_provider(queries, connection):
+    """Send the port, and serve until the parent closes `connection`."""
 
     def handle_request(path, fields):
         if path == "/v1/embeddings":
@@ -42,16 +40,29 @@ def create_provider(queries, port, config_path, **node_options):
         tool_calls = [create_tool_call(fields["messages"][0]["content"])] if roles == ["system", "user"] else ()
         return create_answer(fields["model"], int(text.split()[-1]), fields.get("stream"), tool_calls)
 
-    server = create_json_server("127.0.0.1", port, handle_request)
-    base_url = f'base_url = "http://127.0.0.1:{server.server_port}/v1"'
+    os.setsid()
+    server = create_json_server("127.0.0.1", 0, handle_request)
+    threading.Thread(target=server.serve_forever, daemon=True).start()
+    connection.send(server.server_port)
+    with contextlib.suppress(EOFError):
+        connection.recv()
+
+
+def start_provider(queries, config_path, **node_options):
+    """Write the config of a gateway that uses the provider. That runs until the returned connection is closed.
+
+    It has its own process and session, because a gateway takes a reply that waits for the harness for a stall.
+    """
+    context = multiprocessing.get_context("spawn")
+    connection, child_connection = context.Pipe()
+    with PROCESS_TABLE_LOCK:
+        context.Process(target=_serve_provider, args=(queries, child_connection), daemon=True).start()
+    child_connection.close()
+    base_url = f'base_url = "http://127.0.0.1:{connection.recv()}/v1"'
     lines = [f"monthly_budget = {MONTHLY_BUDGET}", *(f"upstreams.{model}.{base_url}" for model in ALL_MODELS)]
     if not has_texts(queries):
         settings = f'model = "{_EMBEDDER_NAME}", dimension = {queries.shape[1]}, filter_words = false'
         lines += [f"embedder = {{{settings}, {base_url}}}"]
     lines += [f"node.{name} = {json.dumps(value)}" for name, value in node_options.items()]
     config_path.write_text("\n".join(lines))
-    return server
-
-
-if __name__ == "__main__":
-    create_provider(np.load(sys.argv[1]), int(sys.argv[2]), Path(sys.argv[3])).serve_forever()
+    return connection
