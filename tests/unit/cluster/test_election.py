@@ -256,3 +256,28 @@ def test_pause_is_detected_by_the_own_clock_or_those_of_all_peers(polls, expecte
     detector = PauseDetector(initial_offset_seconds=1000)
     assert not detector.record_poll(0, {"a": 1000})
     assert [detector.record_poll(*poll) for poll in polls] == expected
+
+
+@pytest.mark.parametrize(
+    ("announcements", "peers", "expected"),
+    [
+        pytest.param({"announcing_names": ("store-1", "store-2")}, {}, StopReason.ISOLATED, id="both_wait"),
+        pytest.param({"announcing_names": ("store-1",)}, {}, None, id="one_is_gone"),
+        pytest.param({"announcing_names": ("store-1",), "stopped_names": ("store-2",)}, {}, None, id="one_is_stopped"),
+        pytest.param(
+            {"announcing_names": ("store-1", "store-2")}, {"store-1": create_server(5)}, None, id="one_answers"
+        ),
+    ],
+)
+def test_primary_makes_way_only_for_two_running_nodes_that_it_cannot_reach(announcements, peers, expected):
+    tracker, primary = ServerTracker("store-0", 2, 100), create_server(5, is_primary=True)
+    states = (create_shared_state(revision=index + 1, leader_name="store-0", **announcements) for index in range(20))
+    assert next(filter(None, (tracker.record_poll(primary, state, peers) for state in states)), None) is expected
+
+
+def test_primary_stays_while_both_peers_copy_it():
+    """Each announces its start once, and then does not answer for as long as its copy takes."""
+    tracker, primary = ServerTracker("store-0", 2, 100), create_server(5, is_primary=True)
+    assert tracker.record_poll(primary, create_shared_state(leader_name="store-0"), {}) is None
+    state = create_shared_state(revision=2, announcing_names=("store-1", "store-2"), leader_name="store-0")
+    assert not any(tracker.record_poll(primary, state, {}) for _ in range(100))

@@ -15,12 +15,15 @@ MAX_POLLS_BEFORE_ELECTION = 4
 # The winner of an election may first have to replay max_wal_size of WAL.
 _MAX_POLLS_BEFORE_PROMOTION = 1200
 _PRESENCE_WINDOW_POLLS = 6
+# An announcement counts for half of these polls, so the single one of a peer that starts is not enough.
+MAX_ISOLATED_POLLS = 6
 
 
 class StopReason(enum.StrEnum):
     PATRONI_EXITED = "patroni_exited"
     DEPOSED = "deposed"
     DISK_FULL = "disk_full"
+    ISOLATED = "isolated"
     PAUSED = "paused"
     ROLLED_BACK = "rolled_back"
     CANNOT_FOLLOW = "cannot_follow"
@@ -64,6 +67,8 @@ class ServerTracker:
         self._promotion: Promotion | None = None
         self._poll_count_without_primary = 0
         self._recent_revisions: deque[int] = deque(maxlen=_PRESENCE_WINDOW_POLLS)
+        self._isolated_poll_count = 0
+        self._isolation_revisions: deque[int] = deque(maxlen=MAX_ISOLATED_POLLS // 2)
         # The `start_time` of the server process that has caught up.
         self.voting_start_time: str | None = None
 
@@ -92,6 +97,8 @@ class ServerTracker:
         # Also if Patroni has restarted it as a standby: its shutdown checkpoint is not in the new primary's history.
         if self._primary_position != NO_DATA and shared.promotion.name != self.name:
             return StopReason.DEPOSED
+        if self._record_isolation(bool(local and local.is_primary and not peers), shared):
+            return StopReason.ISOLATED
         primary = servers.get(shared.primary_name or "")
         if primary is None or not primary.is_primary:
             return self._record_missing_primary(shared, servers)
@@ -110,6 +117,17 @@ class ServerTracker:
         self._stalled_poll_count = self._stalled_poll_count + 1 if is_stalled else 0
         self._last_position = local.position
         return StopReason.CANNOT_FOLLOW if self._stalled_poll_count > MAX_STALLED_POLLS else None
+
+    def _record_isolation(self, is_lone_primary: bool, shared: SharedState) -> bool:
+        """Return whether this primary must make way. It keeps its lock, but cannot commit without a standby.
+
+        A running node that cannot reach the primary says so in each poll, by announcing no disk.
+        """
+        self._isolation_revisions.append(shared.revision)
+        disks = shared.get_disks(self._isolation_revisions[0]) if is_lone_primary else {}
+        waiting_names = {name for name, disk in disks.items() if disk is None} - {self.name}
+        self._isolated_poll_count = self._isolated_poll_count + 1 if len(waiting_names) >= QUORUM_SIZE else 0
+        return self._isolated_poll_count >= MAX_ISOLATED_POLLS
 
     def _record_missing_primary(self, shared: SharedState, servers: Mapping[str, ServerState]) -> StopReason | None:
         self._stalled_poll_count = 0

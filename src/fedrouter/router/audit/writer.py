@@ -57,7 +57,7 @@ class AuditWriter:
         """`store_blend_copy` takes a blend's digest, and raises OSError if a replay would lack that blend."""
         self._store_blend_copy = store_blend_copy
         self.stream_id = f"{get_time_ms():012x}{secrets.token_hex(4)}"
-        self.next_sequence = 0
+        self._dropped_end = 0
         self._directory = os.fspath(settings.data_directory / "audit")
         with contextlib.suppress(OSError):  # Unlike an empty file, a new directory needs free space.
             os.mkdir(self._directory, 0o700)
@@ -77,6 +77,15 @@ class AuditWriter:
         self.log = RecordLog("audit", self._write_group, close_files=self._close_stream, report_stall=report_stall)
         self._settings = settings
 
+    @property
+    def next_sequence(self) -> int:
+        """It follows from the log, so that no exception can come between a record and its sequence numbers."""
+        return max(self.log.queued_end, self._dropped_end)
+
+    @next_sequence.setter
+    def next_sequence(self, sequence: int) -> None:
+        self._dropped_end = sequence
+
     def append_records(self, table: RoutingTable, rows: DecisionRows, row_count: int) -> bool:
         """Queue the first `row_count` of `rows`, which start at `next_sequence`. Return False if they are dropped.
 
@@ -91,7 +100,8 @@ class AuditWriter:
             entry = _QueuedRecords(table, self.next_sequence, records, bytes(self._pending_label_sets))
             self.log.append_record(entry, self.next_sequence + row_count)
             self._pending_label_sets.clear()
-        self.next_sequence += row_count
+        else:
+            self.next_sequence += row_count
         return is_queued
 
     def close(self) -> None:

@@ -1,5 +1,6 @@
 """Reads a node's control files in a thread, so that a disk that blocks reads stops no decision."""
 
+import queue
 import threading
 import time
 from collections.abc import Callable
@@ -7,6 +8,7 @@ from typing import Generic, NamedTuple, TypeVar
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.router.storage.record_log import FLUSH_TIMEOUT_SECONDS, REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT
+from fedrouter.router.storage.waiters import ThreadWaiters
 
 ValueT = TypeVar("ValueT")
 
@@ -38,9 +40,10 @@ class FileWatcher(Generic[ValueT]):
             max_age_seconds,
         )
         self._snapshot: Snapshot[ValueT] | None = None
-        self._is_reading = self._is_closed = False
+        self._is_reading = False
         self._waited_tick_count = 0  # For the read in progress.
-        self._condition = threading.Condition()
+        self._requests: queue.SimpleQueue[None] = queue.SimpleQueue()
+        self._waiters, self._is_closed, self._close_mutex = ThreadWaiters(), False, threading.RLock()
         threading.Thread(target=self._serve_reads, name="fedrouter-files", daemon=True).start()
 
     def get_snapshot(self) -> Snapshot[ValueT]:
@@ -48,45 +51,42 @@ class FileWatcher(Generic[ValueT]):
         now, snapshot = time.monotonic(), self._snapshot
         if snapshot is not None and now - snapshot.start_time < self._max_age_seconds / 2:
             return snapshot
-        with self._condition:
-            while True:
-                # Under traffic, the next snapshot is ready before this one expires.
-                if not self._is_reading and not self._is_younger(now, self._max_age_seconds / 2):
-                    self._is_reading = True
-                    self._condition.notify_all()
-                if (snapshot := self._snapshot) is not None and (
-                    self._is_younger(now, self._max_age_seconds)
-                    or (
-                        self._waited_tick_count >= _STALL_TICK_COUNT
-                        and snapshot.change_marker == self._get_change_marker()
-                    )
-                ):
-                    return snapshot
-                if self._waited_tick_count >= REFUSAL_TICK_COUNT:
-                    raise RetryLaterError(
-                        "the blocked models cannot be read: the disk has stalled", "invalid_block_list"
-                    )
-                self._waited_tick_count += not self._condition.wait(_TICK_SECONDS)
+        while True:
+            # Under traffic, the next snapshot is ready before this one expires.
+            if not self._is_reading and not self._is_younger(now, self._max_age_seconds / 2):
+                # No call comes between these statements, so no signal handler can.
+                self._is_reading, self._waited_tick_count = True, 0
+                self._requests.put(None)
+            if (snapshot := self._snapshot) is not None and (
+                now - snapshot.start_time <= self._max_age_seconds
+                or (
+                    self._waited_tick_count >= _STALL_TICK_COUNT and snapshot.change_marker == self._get_change_marker()
+                )
+            ):
+                return snapshot
+            if self._waited_tick_count >= REFUSAL_TICK_COUNT:
+                raise RetryLaterError("the blocked models cannot be read: the disk has stalled", "invalid_block_list")
+            self._waited_tick_count += not self._waiters.wait_until(lambda: not self._is_reading, _TICK_SECONDS)
 
     def close(self) -> None:
-        with self._condition:
+        """Afterwards, the thread does not call `get_change_marker`."""
+        with self._close_mutex:
             self._is_closed = True
-            self._condition.notify_all()
+        self._requests.put(None)
 
     def _is_younger(self, now: float, age_seconds: float) -> bool:
         return self._snapshot is not None and now - self._snapshot.start_time <= age_seconds
 
     def _serve_reads(self) -> None:
         while True:
-            with self._condition:
-                self._condition.wait_for(lambda: self._is_reading or self._is_closed)
+            self._requests.get()
+            with self._close_mutex:
                 if self._is_closed:
                     return
                 start_time, change_marker = time.monotonic(), self._get_change_marker()
             try:
-                snapshot = Snapshot(start_time, change_marker, self._read_files())
+                self._snapshot = Snapshot(start_time, change_marker, self._read_files())
             except Exception as error:
-                snapshot = Snapshot(start_time, change_marker, error)
-            with self._condition:
-                self._snapshot, self._is_reading, self._waited_tick_count = snapshot, False, 0
-                self._condition.notify_all()
+                self._snapshot = Snapshot(start_time, change_marker, error)
+            self._waited_tick_count, self._is_reading = 0, False
+            self._waiters.wake_all()

@@ -15,6 +15,7 @@ from collections.abc import Callable
 from typing import Generic, TypeVar
 
 from fedrouter.errors import RetryLaterError
+from fedrouter.router.storage.waiters import ThreadWaiters
 
 RecordT = TypeVar("RecordT")
 
@@ -32,7 +33,7 @@ _logger = logging.getLogger(__name__)
 
 
 class RecordLog(Generic[RecordT]):
-    """It is thread-safe. A forked child needs a new one.
+    """It is thread-safe, and survives an exception from a signal handler in any caller. A forked child needs a new one.
 
     `write_group` makes its records durable in their order, or raises. `name` is "audit" for the error code
     `audit_failed`. `close_files` runs after the last group. `report_stall` is told when the log starts and stops
@@ -51,13 +52,13 @@ class RecordLog(Generic[RecordT]):
         self._queue: list[tuple[RecordT, int]] = []  # Each record with its end position.
         # The ends of the records that were queued, that the thread has finished, that have failed, and that were
         # queued at the latest timeout.
-        self._queued_end = self._finished_end = self._failed_end = self._refused_end = 0
+        self.queued_end = self._finished_end = self._failed_end = self._refused_end = 0
         self._has_failed = self._is_closed = False
         self._thread: threading.Thread | None = None
         self._waiters_by_loop: dict[asyncio.AbstractEventLoop, _LoopWaiter] = {}
         self._mutex = threading.RLock()  # The garbage collector can call `close` in a thread that holds it.
         self._queue_condition = threading.Condition(self._mutex)
-        self._flush_condition = threading.Condition(self._mutex)
+        self._flush_waiters = ThreadWaiters()
 
     def append_record(self, record: RecordT, end_position: int | None = None) -> int:
         """Queue `record`, which takes the positions up to `end_position`, by default one. Return the last of them.
@@ -70,11 +71,13 @@ class RecordLog(Generic[RecordT]):
                 thread = threading.Thread(target=self._write_queue, name=f"fedrouter-{self._name}", daemon=True)
                 thread.start()
                 self._thread = thread
-            self._queued_end = end_position or self._queued_end + 1
-            self._queue.append((record, self._queued_end))
-            if len(self._queue) in (1, self._full_group_size):
-                self._queue_condition.notify()
-            return self._queued_end - 1
+            # Python runs a signal handler after a call, so the only call that changes the queue comes last.
+            # An interrupted notification leaves a stale waiter, at which `notify` would stop.
+            if len(self._queue) + 1 in (1, self._full_group_size):
+                self._queue_condition.notify_all()
+            self.queued_end = end_position or self.queued_end + 1
+            self._queue.append((record, self.queued_end))
+            return self.queued_end - 1
 
     def check_disk(self) -> None:
         """Raise RetryLaterError between a timeout and the disk's recovery."""
@@ -82,14 +85,14 @@ class RecordLog(Generic[RecordT]):
             raise self._create_stall_error()
 
     def get_pending_count(self) -> int:
-        return self._queued_end - self._finished_end
+        return self.queued_end - self._finished_end
 
     def is_refused(self, position: int) -> bool:
         """Return whether the record's caller gets RetryLaterError. The record is still written if the disk recovers."""
         return position < self._refused_end
 
     def is_finished(self, position: int) -> bool:
-        return position < self._finished_end or position < self._refused_end or position >= self._queued_end
+        return position < self._finished_end or position < self._refused_end or position >= self.queued_end
 
     def flush_records(self, position: int) -> bool:
         """Wait until the records up to `position` are durable. Return False if the write has failed.
@@ -97,12 +100,11 @@ class RecordLog(Generic[RecordT]):
         A timeout raises RetryLaterError, for all records that are queued by then.
         """
         if not self.is_finished(position):
-            with self._mutex:
-                for _ in range(self.refusal_tick_count):
-                    if self._flush_condition.wait_for(lambda: self.is_finished(position), _get_tick_seconds()):
-                        break
-                else:
-                    self.refuse_queued_records()
+            for _ in range(self.refusal_tick_count):
+                if self._flush_waiters.wait_until(lambda: self.is_finished(position), _get_tick_seconds()):
+                    break
+            else:
+                self.refuse_queued_records()
         if position < self._refused_end:
             raise self._create_stall_error()
         return position >= self._failed_end
@@ -130,8 +132,8 @@ class RecordLog(Generic[RecordT]):
 
     def refuse_queued_records(self) -> None:
         with self._mutex:
-            if self._finished_end < self._queued_end:
-                self._refused_end = self._queued_end
+            if self._finished_end < self.queued_end:
+                self._refused_end = self.queued_end
                 self._report_stall(True)
         self._wake_waiters()
 
@@ -139,12 +141,15 @@ class RecordLog(Generic[RecordT]):
         """Wait for the queued records. If the disk is stalled, the thread writes them later, or they are lost."""
         with self._mutex:
             self._is_closed, thread = True, self._thread
-            self._queue_condition.notify()
+            self._queue_condition.notify_all()
         if thread not in (None, threading.current_thread()):
             assert thread is not None
             thread.join(_CLOSE_TIMEOUT_SECONDS)
 
     def _write_queue(self) -> None:
+        with self._mutex:
+            if self._thread is not threading.current_thread():
+                return  # Its start was interrupted, and the next record starts another.
         has_overlap = False
         while group := self._take_group(has_overlap):
             start_time, end_position, size = time.monotonic(), group[-1][1], len(group)
@@ -186,8 +191,7 @@ class RecordLog(Generic[RecordT]):
             return group
 
     def _wake_waiters(self) -> None:
-        with self._mutex:
-            self._flush_condition.notify_all()
+        self._flush_waiters.wake_all()
         for loop, waiter in self._waiters_by_loop.copy().items():
             if loop.is_closed():
                 self._waiters_by_loop.pop(loop, None)
