@@ -16,6 +16,7 @@ from fedrouter.http.server.application import HttpLimits, ServerState
 from fedrouter.http.server.listeners import bind_listeners, load_token
 from fedrouter.http.server.supervisor import Heartbeat, Worker, supervise_workers
 from fedrouter.http.server.worker import serve_http
+from fedrouter.numerics.compilation import is_compiling
 from fedrouter.router.engine import DecisionEngine
 from fedrouter.router.feedback.keys import derive_secret_key
 from fedrouter.router.feedback.recorder import FeedbackLog
@@ -121,6 +122,8 @@ class RouterServer:
 
     def _get_readiness(self) -> dict[str, object]:
         check_audit_logs(self._counters)
+        if is_compiling():
+            raise RetryLaterError("the node is compiling its kernels, and is too slow for a large batch", "compiling")
         return {"sync_state": get_sync_state(self._state)}
 
     def _close_inherited_files(self) -> None:

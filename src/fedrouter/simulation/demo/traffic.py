@@ -5,7 +5,6 @@ import threading
 from collections.abc import Callable
 from typing import Self
 
-import httpx
 import msgspec
 import numpy as np
 
@@ -42,7 +41,6 @@ class LiveTraffic:
         samples = [world.get_firm(index).sample_queries(count, _TRAFFIC_STREAM) for index in range(world.firm_count)]
         self._texts = [text for row in zip(*(sample.texts for sample in samples), strict=True) for text in row]
         self._lengths = np.stack([sample.input_tokens for sample in samples], axis=1).ravel()
-        self._url = url
         self._client = RouterClient([url], token=token, timeout_seconds=_TIMEOUT_SECONDS)
         # Query index, table version and model of each reply.
         self._replies: list[tuple[int, int, str]] = []
@@ -52,7 +50,7 @@ class LiveTraffic:
 
     def __enter__(self) -> Self:
         """Wait for the node's first table, then start."""
-        self._wait_until(lambda: httpx.get(f"{self._url}/readyz", trust_env=False, timeout=_TIMEOUT_SECONDS).is_success)
+        self._client.get_table_info()
         self._thread.start()
         return self
 
