@@ -20,4 +20,4 @@ so a wrong coordinator changes nothing. A reading costs two clock calls, and the
 that and the coordinator's was set back, and the coordinator's becomes the reference.
 
 **Not covered.** A gateway on SQLite that starts with a *fast* clock looks like one that was stopped for that long, beside a slow coordinator.
-It uses its own clock until that is corrected, which is a [known issue](privacy-limits.md#third-opinion). The reports of rate limits, a calibration's recipient records and the report's default month still follow the wall clock.
+It uses its own clock until that is corrected, which is a [known issue](privacy-limits.md#third-opinion). A calibration's recipient records and the report's default month still follow the wall clock.

@@ -80,6 +80,7 @@ def report_spend(
     from fedrouter.formats.usage import get_month
     from fedrouter.integrations.report.overview import UsageReader
     from fedrouter.integrations.report.page import format_recipients, render_page
+    from fedrouter.integrations.usage.reading import list_gaps
     from fedrouter.integrations.usage.report import create_report
 
     report = create_report(data_directory, month or get_month(time.time()), baseline_model, store_url)
@@ -88,6 +89,8 @@ def report_spend(
     with FirmStore(store_url, data_directory) as store:
         reader = UsageReader(store, data_directory, report.month)
         findings, recipients = reader.read_findings(), reader.read_recipients(client) if client else None
+        if client:  # The recipients cover all months.
+            report = replace(report, gaps=list_gaps(store, data_directory, report.month, is_unbounded=True))
         if html_path is not None:
             write_file_atomically(html_path, render_page(reader.read_overview(baseline_model, client)).encode())
     sections = ["\n".join([*report.describe_total(), *findings.describe_results()])]
@@ -95,6 +98,22 @@ def report_spend(
     if recipients is not None:
         sections.append(format_value(format_recipients(recipients) or "No call is recorded under that client."))
     print_result(asdict(report) | asdict(findings) | {"recipients": recipients}, as_json, "\n\n".join(sections))
+
+
+@app.command("end-gap")
+def end_gap(
+    writer_id: Annotated[str, typer.Argument(help="The worker's ID in the report's gap.")],
+    data_directory: Annotated[Path | None, typer.Option(help="That of the gateway. --store-url needs none.")] = None,
+    store_url: StoreUrlOption = None,
+    as_json: JsonOption = False,
+) -> None:
+    """State that a worker whose disk is lost no longer runs. Its lease returns, and later months list no gap for it."""
+    from fedrouter.firm_store import usage
+    from fedrouter.firm_store.core import FirmStore
+
+    with FirmStore(store_url, data_directory) as store:
+        store.run(usage.end_gap, writer_id)
+    print_result({"ended_writer_id": writer_id}, as_json)
 
 
 @app.command("simulate-models")

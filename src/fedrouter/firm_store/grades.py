@@ -12,7 +12,7 @@ from sqlalchemy import BigInteger, Column, Connection, Delete, Index, Table, Tex
 
 from fedrouter.firm_store import bulk, erasures
 from fedrouter.firm_store.erasure_filter import get_erased_set
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, Topic
 from fedrouter.formats.erasure_log import ErasedSet, RecordSelection
 from fedrouter.formats.identifiers import hash_identifier, hash_short_decision_ids, parse_labels
 from fedrouter.formats.key_files import KEY_SIZE
@@ -75,8 +75,10 @@ def add_grades(
     ):
         chunk, size = connection.execute(_LAST_CHUNK).first() or (0, 0)
         chunk, size = (chunk + 1, 0) if size >= CHUNK_ROW_COUNT else (chunk, size)
+        # The later of two clocks dates the rows, so one slow clock cannot expire them.
+        row_time = int(write_time or max(time.time(), connection.execute(select(STORE_TIME)).scalar_one()))
         rows = [
-            (key, chunk, size + index, int(write_time or time.time()), new_rows[key], *_compute_digests(new_rows[key]))
+            (key, chunk, size + index, row_time, new_rows[key], *_compute_digests(new_rows[key]))
             for index, key in enumerate(new_rows)
         ]
         bulk.insert_rows(connection, _grades, rows, "")

@@ -27,7 +27,8 @@ AccountKey = tuple[str, str]  # The month and the scope.
 class ScopeState(NamedTuple):
     """What the store has for one scope and month. The `other_` fields cover the other writers.
 
-    `other_held` is the unspent part of the live writers' claims. A lost writer's whole claim counts as spent.
+    `other_held` is the unspent part of the live writers' claims, and `other_lost` that of the silent writers', which
+    they may have spent.
     """
 
     own_cost: float = 0.0
@@ -37,6 +38,7 @@ class ScopeState(NamedTuple):
     other_open_count: int = 0
     other_waiting_count: int = 0
     max_output_tokens: int = 0
+    other_lost: float = 0.0
 
 
 class Signal(NamedTuple):
@@ -80,12 +82,15 @@ def renew_leases(
 
 @_CONTROLLER_TOPIC.procedure("exclusive")
 def update_controller(connection: Connection, month: str, update_state: Callable[[str, int, float], str]) -> None:
-    """Call `update_state` with the budget controller's state as JSON, and the firm's call count and cost."""
+    """Call `update_state` with the budget controller's state as JSON, and the firm's call count and cost.
+
+    Each month has its own state, because two writers can be in different months for a moment.
+    """
     sums = select(func.sum(spend.c.call_count), func.sum(spend.c.cost))
     call_count, cost = connection.execute(sums.where((spend.c.month == month) & (spend.c.scope == FIRM_SCOPE))).one()
-    content = usage.get_document(connection, "budget") or "{}"
+    content = usage.get_budget_state(connection, month) or "{}"
     if (new_content := update_state(content, int(call_count or 0), cost or 0.0)) != content:
-        usage.set_document(connection, "budget", new_content)
+        usage.set_document(connection, f"{usage.BUDGET_DOCUMENT_NAME} {month}", new_content)
 
 
 def _read_states(connection: Connection, writer_id: str, keys: Collection[AccountKey]) -> dict[AccountKey, ScopeState]:
@@ -101,7 +106,7 @@ def _read_states(connection: Connection, writer_id: str, keys: Collection[Accoun
         spend.c.month, spend.c.scope, sum_where(~is_other, spend.c.cost), func.max(spend.c.highest_cost),
         sum_where(is_other, spend.c.cost + compute_rest(spend.c.cost)),
         *(sum_where(is_other & IS_LIVE, value) for value in (held, spend.c.open_count, spend.c.waiting_count)),
-        func.max(spend.c.max_output_tokens),
+        func.max(spend.c.max_output_tokens), sum_where(is_other & ~IS_LIVE, held),
     )  # fmt: skip
     months, scopes = map(set, zip(*keys, strict=True))
     is_selected = spend.c.month.in_(months) & bulk.is_in(connection, spend.c.scope, scopes)

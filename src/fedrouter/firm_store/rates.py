@@ -1,10 +1,8 @@
 """What each gateway worker has recently counted toward rate limits, for the other workers to read."""
 
-import time
-
 from sqlalchemy import BigInteger, Column, Connection, LargeBinary, Table, Text, delete, select
 
-from fedrouter.firm_store.topic import Topic, create_insert
+from fedrouter.firm_store.topic import STORE_TIME, Topic, create_insert
 
 _RETENTION_SECONDS = 3600
 
@@ -28,14 +26,13 @@ def load_rate_reports(connection: Connection, worker_id: str) -> dict[str, bytes
 @TOPIC.procedure("shared")
 def exchange_rate_reports(connection: Connection, worker_id: str, content: bytes) -> dict[str, bytes]:
     """Replace the report of `worker_id`, and return those of the others."""
-    now = int(time.time())
-    statement = create_insert(connection, _reports).values(worker_id=worker_id, time=now, content=content)
+    statement = create_insert(connection, _reports).values(worker_id=worker_id, time=STORE_TIME, content=content)
     connection.execute(
-        statement.on_conflict_do_update(index_elements=["worker_id"], set_={"time": now, "content": content})
+        statement.on_conflict_do_update(index_elements=["worker_id"], set_={"time": STORE_TIME, "content": content})
     )
     return load_rate_reports(connection, worker_id)
 
 
 @TOPIC.procedure("exclusive")
 def delete_old_rate_reports(connection: Connection) -> None:
-    connection.execute(delete(_reports).where(_reports.c.time < int(time.time()) - _RETENTION_SECONDS))
+    connection.execute(delete(_reports).where(_reports.c.time < STORE_TIME - _RETENTION_SECONDS))

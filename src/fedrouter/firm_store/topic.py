@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 
-from sqlalchemy import DDL, Connection, Engine, MetaData, Table, event, extract, func, select
+from sqlalchemy import DDL, BigInteger, Connection, Engine, MetaData, Table, cast, event, extract, func, select
 from sqlalchemy.dialects import postgresql, sqlite
 
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
@@ -14,6 +14,9 @@ __all__ = ["LONG_TIMEOUT_SECONDS", "SHORT_TIMEOUT_SECONDS", "Procedure", "Script
 
 Parameters = ParamSpec("Parameters")
 ResultT = TypeVar("ResultT")
+
+# In Unix seconds. Shared rows are dated by this, so that the machines' clocks need not agree.
+STORE_TIME = cast(extract("epoch", func.now()), BigInteger)
 UpgradeStep = Callable[[Connection], None]
 
 # Raise it with any change to the tables of a released version. Release 0.4 writes version 1.

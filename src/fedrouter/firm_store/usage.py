@@ -24,7 +24,7 @@ from sqlalchemy import (
     Index,
     Table,
     Text,
-    cast,
+    case,
     delete,
     extract,
     func,
@@ -34,9 +34,10 @@ from sqlalchemy import (
 )
 
 from fedrouter.database.interface import Statement
+from fedrouter.errors import NotFoundError
 from fedrouter.firm_store import bulk, conversations, erasures
 from fedrouter.firm_store.erasure_filter import assume_erased_set, get_erased_set
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Script, Topic, create_insert
+from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, Script, Topic, create_insert
 from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.pricing import Prices
@@ -54,6 +55,8 @@ EXPIRY_ROW_COUNT = 10_000
 # An erasure finds records by the starts of their labels, because whole ones can exceed the size of an index entry.
 LABEL_PREFIX_LENGTH = 200
 LABEL_PREFIXES = tuple(f"substr({name}, 1, {LABEL_PREFIX_LENGTH})" for name in ("client", "matter"))
+# A month follows it. Without one, the state is imported or from release 0.4.0, and precedes all months.
+BUDGET_DOCUMENT_NAME = "budget"
 _SHARD_COUNT = 8
 _PRICES_PREFIX = "prices "
 _COLUMN_TYPES: dict[object, type[Any]] = {
@@ -99,7 +102,8 @@ spend = Table(
     Index("usage_spend_waiting", "waiting_count"),
 )
 # The store has all finished entries of a writer's log up to `sequence`, and the log has at least that one.
-# `complete_time` is that of the last heartbeat which left no entry behind.
+# `complete_time` is that of the last heartbeat which left no entry behind. `end_time` is when an operator stated that
+# the writer no longer runs.
 writers = Table(
     "usage_writers",
     TOPIC.metadata,
@@ -109,12 +113,14 @@ writers = Table(
     Column("heartbeat_time", BigInteger, nullable=False, index=True),
     Column("complete_time", BigInteger, nullable=False),
     Column("is_closed", Boolean, nullable=False),
+    Column("end_time", BigInteger),
 )
 documents = Table("usage_documents", TOPIC.metadata, Column("name", Text, primary_key=True), Column("content", Text))
 
-# The store's clock, so that writers' clocks need not agree.
-_NOW = cast(extract("epoch", func.now()), BigInteger)
-IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (writers.c.heartbeat_time >= _NOW - SILENCE_SECONDS)
+# A heartbeat in the future is from before a step of the store's clock.
+IS_LIVE: ColumnElement[bool] = ~writers.c.is_closed & (
+    func.abs(STORE_TIME - writers.c.heartbeat_time) <= SILENCE_SECONDS
+)
 _ADD_TOTALS = bulk.format_upsert(totals, bulk.format_additions(totals, SUM_NAMES))
 _SPEND_NAMES = spend.c.keys()[:8]
 _ADD_SPEND = bulk.format_upsert(
@@ -127,12 +133,12 @@ _ADD_SPEND = bulk.format_upsert(
     ],
 )
 _HEARTBEAT = (
-    "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, {1} * {0}, false) "
+    "INSERT INTO usage_writers VALUES ({0}, {0}, {0}, {1}, {1} * {0}, false, NULL) "
     + bulk.format_upsert(
         writers,
         [
             *(bulk.format_maximum(writers, name) for name in ("sequence", "complete_time")),
-            *bulk.format_replacements(("heartbeat_time", "is_closed")),
+            *bulk.format_replacements(("heartbeat_time", "is_closed", "end_time")),
         ],
     )
 ).format
@@ -143,7 +149,7 @@ _HEARTBEATS = {
 
 
 class Gap(msgspec.Struct, frozen=True):
-    """A writer on `node` has not been heard since `time`, and the store may lack its later calls.
+    """A writer on `node` has not sent all of its records since `time`, so the store may lack its later calls.
 
     `lease` is what it may have spent beyond its records under the firm's budget, in USD.
     """
@@ -281,8 +287,8 @@ def get_writer_state(connection: Connection, writer_id: str) -> tuple[int, bool]
 @TOPIC.procedure("read")
 def is_any_writer_behind(connection: Connection, start_time: int | None) -> tuple[int, bool]:
     """Return `start_time`, by default the store's time, and whether a record from before it may still arrive."""
-    start_time = start_time or connection.execute(select(_NOW)).scalar_one()
-    is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > _NOW - _MAX_AWAITED_SECONDS)
+    start_time = start_time or connection.execute(select(STORE_TIME)).scalar_one()
+    is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > STORE_TIME - _MAX_AWAITED_SECONDS)
     statement = select(writers).where(is_awaited & (writers.c.complete_time <= start_time)).limit(1)
     return start_time, connection.execute(statement).first() is not None
 
@@ -292,6 +298,10 @@ def close_writer(connection: Connection, writer_id: str) -> None:
     """Call this once the store has all of the writer's records. Its leases return."""
     connection.exec_driver_sql(_HEARTBEATS[connection.dialect.name], (writer_id, "", 0, 1))
     connection.execute(update(writers).where(writers.c.writer_id == writer_id).values(is_closed=True))
+    _return_leases(connection, writer_id)
+
+
+def _return_leases(connection: Connection, writer_id: str) -> None:
     own_rows = spend.c.writer_id == writer_id
     connection.execute(delete(spend).where(own_rows & (spend.c.call_count == 0)))
     connection.execute(update(spend).where(own_rows).values(cap=0, open_count=0, waiting_count=0))
@@ -352,12 +362,34 @@ def get_spend(connection: Connection, month: str) -> dict[str, float]:
 
 
 @TOPIC.procedure("read")
-def list_gaps(connection: Connection, month: str) -> list[Gap]:
+def list_gaps(connection: Connection, month: str, is_unbounded: bool = False) -> list[Gap]:
+    """A silent writer may still be running, so it is a gap in every month until its `end_time`.
+
+    `is_unbounded` adds the gaps of all other months.
+    """
     is_firm_row = (spend.c.writer_id == writers.c.writer_id) & (spend.c.month == month) & (spend.c.scope == "firm")
-    columns = writers.c.writer_id, writers.c.node, writers.c.heartbeat_time, spend.c.cap - spend.c.cost
-    statement = select(*columns).outerjoin(spend, is_firm_row).where(~writers.c.is_closed & ~IS_LIVE)
-    rows = connection.execute(statement.order_by(writers.c.heartbeat_time))
-    return [Gap(*row[:3], max(row[3] or 0.0, 0.0)) for row in rows if get_month(row[2]) == month]
+    start_time = case((writers.c.complete_time.between(1, writers.c.heartbeat_time), writers.c.complete_time),
+                      else_=writers.c.heartbeat_time)  # fmt: skip
+    columns = writers.c.writer_id, writers.c.node, start_time, spend.c.cap - spend.c.cost, writers.c.end_time
+    is_behind = ~IS_LIVE | (writers.c.complete_time < STORE_TIME - SILENCE_SECONDS)
+    statement = select(*columns).outerjoin(spend, is_firm_row).where(~writers.c.is_closed & is_behind)
+    now = connection.execute(select(STORE_TIME)).scalar_one()
+    return [
+        Gap(writer_id, node, gap_time, max(lease or 0.0, 0.0))
+        for writer_id, node, gap_time, lease, end_time in connection.execute(statement.order_by(start_time))
+        if is_unbounded
+        or (get_month(min(gap_time, now)) <= month and (end_time is None or month <= get_month(end_time)))
+    ]
+
+
+@TOPIC.procedure("shared")
+def end_gap(connection: Connection, writer_id: str) -> None:
+    """Record that a silent writer no longer runs, and return its leases. Its next heartbeat undoes the record."""
+    is_selected = (writers.c.writer_id == writer_id) & ~writers.c.is_closed & ~IS_LIVE
+    end_time = func.coalesce(writers.c.end_time, STORE_TIME)
+    if not connection.execute(update(writers).where(is_selected).values(end_time=end_time)).rowcount:
+        raise NotFoundError(f"no silent worker has writer_id={writer_id!r}; `gateway report` lists them as gaps")
+    _return_leases(connection, writer_id)
 
 
 @TOPIC.procedure("read")
@@ -374,6 +406,13 @@ def update_prices(connection: Connection, prices: Mapping[str, Prices]) -> None:
 
 def get_document(connection: Connection, name: str) -> str | None:
     return connection.execute(select(documents.c.content).where(documents.c.name == name)).scalar()
+
+
+def get_budget_state(connection: Connection, month: str = "9999-12") -> str | None:
+    """Return the budget controller's state in `month`, or else in the latest month before it."""
+    is_selected = documents.c.name.startswith(BUDGET_DOCUMENT_NAME)
+    contents = {row[0]: row[1] for row in connection.execute(select(documents).where(is_selected))}
+    return contents.get(max((name for name in contents if name <= f"{BUDGET_DOCUMENT_NAME} {month}"), default=""))
 
 
 def set_document(connection: Connection, name: str, content: str) -> None:

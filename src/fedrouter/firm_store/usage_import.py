@@ -45,8 +45,8 @@ def import_totals(connection: Connection, export: Export) -> None:
     usage.add_totals(connection, totals)
     usage.add_spend(connection, WRITER_ID, totals)
     usage.update_prices(connection, export.prices | usage.get_prices(connection))
-    if export.budget_state and usage.get_document(connection, "budget") is None:
-        usage.set_document(connection, "budget", export.budget_state)
+    if export.budget_state and usage.get_budget_state(connection) is None:
+        usage.set_document(connection, usage.BUDGET_DOCUMENT_NAME, export.budget_state)
 
 
 @TOPIC.procedure("read", _TIMEOUT_SECONDS)
@@ -54,7 +54,7 @@ def export_totals(connection: Connection) -> Export:
     last_id = select(records.c.decision_id).order_by(records.c.time.desc(), records.c.decision_id.desc()).limit(1)
     return Export(
         usage.list_totals(connection, None), list(connection.scalars(last_id)), usage.get_prices(connection),
-        usage.get_document(connection, "budget"),
+        usage.get_budget_state(connection),
     )  # fmt: skip
 
 

@@ -112,6 +112,8 @@ class RoutedRequest(ModelChoice):
         Without `may_add_model`, only the other endpoints of the models that have been tried remain.
         """
         owner, self._may_add_model, self._attempt = self._owner, may_add_model, None
+        if not owner.usage.start_syncing().may_call:
+            await owner.usage.wait_until_registered()
         if self._needs_lookup:
             await self.find_previous_turn()
         budget_error, likely_amount, may_be_stale = None, math.inf, True

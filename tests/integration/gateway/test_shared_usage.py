@@ -6,6 +6,7 @@ import csv
 import itertools
 import json
 import shutil
+import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import httpx
@@ -19,7 +20,7 @@ from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
 from tests.support.gateway import clear_volatile_state, format_toml, read_feedback_rows, run_gateway
-from tests.support.mock_upstream import reply_with_answer
+from tests.support.mock_upstream import reply_with_answer, reply_with_events
 from tests.support.usage import sum_costs
 
 pytestmark = pytest.mark.replicated
@@ -67,12 +68,30 @@ def send_grade(gateway, decision, quality=0.5):
     ).status_code
 
 
-def spend_budget(gateway):
-    """Return the number of answers before the first 402."""
-    statuses = (send_chat(gateway).status_code for _ in itertools.count())
-    answers = list(itertools.takewhile(lambda status: status != 402, statuses))
-    assert set(answers) <= {200}
-    return len(answers)
+def spend_budget(gateway, expected_code="budget_spent"):
+    """Return the number of answers before the first refusal."""
+    for answer_count in itertools.count():
+        if not (reply := send_chat(gateway)).is_success:
+            assert reply.json()["error"]["code"] == expected_code
+            return answer_count
+
+
+def test_orderly_stop_during_a_judges_call_leaves_no_gap(start_gateways, services, upstream, store_url):
+    gate, model = threading.Event(), services.models[-1]
+    upstream.handlers[model] = reply_with_events(gate, b"")
+    judge = {"model": model, "sample_rate": 1, "has_exclusions": False}
+    (gateway,) = start_gateways("a", monthly_budget=1000, cost_weight=1e6, judge=judge)
+    assert fetch_decision(gateway)["model"] != model
+    wait_until(lambda: any(json.loads(body)["model"] == model for _, body in upstream.requests))
+    gateway.process.terminate()
+    gateway.process.wait()
+    gate.set()
+    assert run_statement(store_url, "SELECT is_closed FROM usage_writers") == [(True,)]
+    assert run_statement(store_url, "SELECT max(cap) FROM usage_spend") == [(0,)]
+    assert sorted(run_statement(store_url, "SELECT outcome FROM usage_records WHERE outcome != 'embedding'")) == [
+        ("answer",),
+        ("judge",),
+    ]
 
 
 def lose_machine(gateway):
@@ -180,13 +199,17 @@ def test_lost_machine_loses_no_completed_call_and_no_grade(start_gateways, upstr
     assert len(read_grades(store_url, tmp_path / "state")) == len(completed_decisions)
 
     with ThreadPoolExecutor(4) as executor:
-        list(executor.map(spend_budget, [gateway, *start_gateways("a", monthly_budget=6)] * 2))
+        list(executor.map(spend_budget, [gateway, *start_gateways("a", monthly_budget=6)] * 2, ["budget_reserved"] * 4))
     report = run_report(store_url)
     (gap,) = report["gaps"]
     assert len(upstream.requests) * ANSWER_COST <= 6 * 1.01
     assert report["total"]["cost"] + gap["lease"] == pytest.approx(6, rel=0.01)
     # At most 8 open calls of 8 tokens each, and half of the busy writers' headroom.
     assert gap["lease"] <= 8 * 4 * ANSWER_COST + 0.05 * 6
+    run_command("gateway", "end-gap", gap["writer_id"], "--store-url", store_url)
+    wait_until(lambda: send_chat(gateway).is_success)
+    spend_budget(gateway)
+    assert run_report(store_url)["total"]["cost"] == pytest.approx(6, rel=0.01)
 
 
 def test_outage_lets_completions_go_on_and_refuses_grades(start_gateways, postgres_server, store_url, tmp_path):

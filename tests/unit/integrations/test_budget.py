@@ -7,20 +7,24 @@ import random
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
+import msgspec
 import pytest
 from sqlalchemy import select, update
 
 from benchmarks.gateway.budget import create_traffic, run_month
 from fedrouter.errors import RetryLaterError
-from fedrouter.firm_store import usage
+from fedrouter.firm_store import leases, usage
 from fedrouter.firm_store.leases import ScopeState
 from fedrouter.formats.usage import Caller, get_month
 from fedrouter.integrations.usage import recorder as recorder_module
 from fedrouter.integrations.usage.budget import BudgetState, ControllerSettings, update_budget_state
+from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.leases import Leases, Verdict
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
 from fedrouter.policy.decision import MAX_COST_WEIGHT
+from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from tests.support.cluster import wait_until
 from tests.support.routing import fail_writing
 from tests.support.usage import FEBRUARY, age_heartbeats, commit_records, create_record, stop_store, write_records
@@ -195,6 +199,45 @@ def test_lease_of_a_lost_writer_counts_as_spent_until_it_is_heard_again(open_rec
     assert sum(counts) == 6
 
 
+def test_only_recorded_spend_gives_402(open_recorder, firm_store, monkeypatch):
+    """The silent writer's open call reserves the whole budget."""
+    silent_recorder = open_recorder(1)
+    asyncio.run(start_call(silent_recorder, 2))
+    monkeypatch.setattr(silent_recorder.start_syncing(), "_ship_entries", fail_writing)
+    wait_until(lambda: silent_recorder.start_syncing().is_offline)
+    age_heartbeats(firm_store)
+    recorder = open_recorder(1)
+    for _ in range(2):  # The second refusal needs no renewal.
+        with pytest.raises(BudgetExhaustedError, match="gap") as error:
+            asyncio.run(start_call(recorder, 0.1))
+        assert (error.value.http_status, error.value.code) == (503, "budget_reserved")
+    firm_store.run(usage.end_gap, silent_recorder.start_syncing().writer_id)
+    counts = []
+    wait_until(lambda: counts.append(asyncio.run(spend_budget(recorder, 0.25, 0.25))) or sum(counts))
+    with pytest.raises(BudgetExhaustedError) as error:
+        asyncio.run(start_call(recorder, 0.1))
+    assert (sum(counts), error.value.http_status) == (4, 402)
+
+
+def test_controller_counts_each_request_once_while_writers_are_in_different_months(firm_store, tmp_path):
+    def update_controller(now):
+        def update_state(content, call_count, spend):
+            states.append(
+                update_budget_state(msgspec.json.decode(content, type=BudgetState), 9, now, call_count, spend)
+            )
+            return msgspec.json.encode(states[-1]).decode()
+
+        firm_store.run(leases.update_controller, get_month(now), update_state)
+
+    states = []
+    update_controller(FEBRUARY - 9)
+    with mock.patch.object(RETENTION_CLOCK, "get_time", lambda: FEBRUARY):
+        write_records(firm_store, tmp_path, [create_record(f"d-{n}", 0.01, time=FEBRUARY - 8) for n in range(200)])
+    for seconds in -7, 0, -4, 1, -3, 2, -2, 3:
+        update_controller(FEBRUARY + seconds)
+    assert [state.recent_request_count for state in states[1:]] == pytest.approx([200] * 8, rel=1e-3)
+
+
 @pytest.mark.parametrize("seed", range(40))
 def test_claims_never_exceed_the_budget_in_a_generated_history(seed):
     """Renewals fail before or after their commit, and calls start and end while one is in progress."""
@@ -254,6 +297,7 @@ def test_spent_budget_raises_the_weight_during_an_outage(open_recorder, firm_sto
 def test_budget_weight_follows_idle_days(open_recorder, firm_store, tmp_path, monkeypatch):
     def get_weight(day):
         monkeypatch.setattr(time, "time", lambda: FEBRUARY + day * 86_400)
+        monkeypatch.setattr(UsageClock, "get_time", lambda _: time.time())
         with contextlib.closing(open_recorder(15, is_ceiling=False)) as recorder:
             return recorder.budget_cost_weight
 

@@ -55,6 +55,14 @@ def test_clock_that_was_wrong_at_the_start_is_corrected(firm_store, tmp_path, st
     assert_true_time(clock)
 
 
+@pytest.mark.parametrize("store_url", ["postgres"], indirect=True)
+def test_new_node_with_a_wrong_clock_follows_the_store_without_a_coordinator(firm_store, tmp_path, steps, monkeypatch):
+    monkeypatch.setattr(clock_module, "read_stored_word", lambda *_: None)
+    clock, steps["wall"] = UsageClock(firm_store, tmp_path), 40 * DAY_SECONDS
+    clock.read_other_clocks()
+    assert_true_time(clock)
+
+
 def test_step_into_another_month_does_not_renew_a_spent_budget(firm_store, tmp_path, steps):
     with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
         recorder.set_firm_budget(1)

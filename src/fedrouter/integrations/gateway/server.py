@@ -117,9 +117,13 @@ class GatewayServer:
         keywords["prices"] = list_stated_prices(self._reloader.active.settings.upstreams)
         with Router(self._credentials_path, self._data_directory, feedback_secret=self._token, **keywords) as router:
             gc.set_threshold(*_GC_THRESHOLDS)
-            uvloop.run(self._serve_requests(router, listener, heartbeat))
+            # It closes after the event loop, whose cancelled tasks still record their calls.
+            with contextlib.ExitStack() as stack:
+                uvloop.run(self._serve_requests(router, listener, heartbeat, stack))
 
-    async def _serve_requests(self, router: Router, listener: Listener, heartbeat: Heartbeat) -> None:
+    async def _serve_requests(
+        self, router: Router, listener: Listener, heartbeat: Heartbeat, stack: contextlib.ExitStack
+    ) -> None:
         def apply_config(config: ActiveConfig) -> None:
             settings = config.settings
             text_router.apply_settings(settings.upstreams, settings, config.upstreams)
@@ -137,6 +141,7 @@ class GatewayServer:
         text_router = TextRouter(router, self.embedder, config.settings.upstreams, config.settings)
         text_router.on_grade = self._metrics.count_quality
         text_router.usage.start_syncing()
+        stack.callback(text_router.usage.close)
         access = AccessControl(router.settings, self._token, text_router.usage.set_budgets)
         completions = CompletionService(text_router, config, self._metrics, access)
         completions.grader = judge = Judge(text_router, self._settings, self._metrics)
@@ -150,7 +155,6 @@ class GatewayServer:
         followers.cancel()
         with contextlib.suppress(asyncio.CancelledError):  # Otherwise asyncio logs an error at each shutdown.
             await followers
-        text_router.usage.close()
         if self.embedder is not None:
             await self.embedder.close_async()
 

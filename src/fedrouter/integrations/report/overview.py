@@ -136,7 +136,7 @@ class UsageReader:
         return Overview(
             self._month, baseline_model, self._create_series(totals, months),
             self._create_series(self._sum_totals((), {"period": days}), days), breakdowns, self.read_findings(),
-            list_gaps(self._store, self._data_directory, self._month), client,
+            list_gaps(self._store, self._data_directory, self._month, is_unbounded=bool(client)), client,
             self.read_recipients(client) if is_listed else None,
         )  # fmt: skip
 

@@ -1,7 +1,8 @@
 """A process's local log of the calls that the firm store may lack. See journal/usage-in-the-store.md.
 
 Each writer has one file of JSON lines in the data directory's `usage/`, and a second in memory-backed storage while the
-disk is full or stalled. It locks them for as long as it lives, so unlocked files are a dead writer's.
+disk is full or stalled. It locks them for as long as it lives, so unlocked files are a dead writer's. An empty marker
+file exists while the store lists the writer as open.
 """
 
 import asyncio
@@ -28,6 +29,7 @@ from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
 
 DIRECTORY_NAME = "usage"
 LOG_SUFFIX = ".v2.log"
+_MARKER_SUFFIX = ".open"
 _MAX_VOLATILE_SIZE = 128 << 20
 
 
@@ -149,6 +151,12 @@ class CallLog:
         self.submit_entries()
         await self._log.wait_until_finished(self._position)
 
+    def flush_entries(self) -> None:
+        """`wait_until_written` for a thread."""
+        self.submit_entries()
+        with contextlib.suppress(RetryLaterError):
+            self._log.flush_records(self._position)
+
     def close(self, should_delete: bool) -> None:
         self.submit_entries()
         self._log.close()
@@ -215,8 +223,9 @@ def _split_group(items: list[list[_Item]]) -> tuple[list[LogEntry], list[LogEntr
 class WriterFiles:
     """One writer's open files. `last_sequence` is the highest that `read_entries` has seen."""
 
-    def __init__(self, writer_id: str, files: list[FileIO]) -> None:
+    def __init__(self, data_directory: Path, writer_id: str, files: list[FileIO]) -> None:
         self.writer_id, self._files, self.last_sequence = writer_id, files, 0
+        self.marker_path = get_marker_path(data_directory, writer_id)
         # A file without a link was replaced after it was opened.
         self.is_dead = all(try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink for file in files)
 
@@ -250,6 +259,15 @@ def _read_file(file: FileIO) -> Iterator[LogEntry]:
                 yield _decode_entry(line.strip(b"\0"))
 
 
+def get_marker_path(data_directory: Path, writer_id: str) -> Path:
+    return data_directory / DIRECTORY_NAME / f"{writer_id}{_MARKER_SUFFIX}"
+
+
+def has_open_writer(data_directory: Path) -> bool:
+    """Return whether the store lists a writer of this directory as open, and so as a gap while it is cut off."""
+    return any((data_directory / DIRECTORY_NAME).glob(f"*{_MARKER_SUFFIX}"))
+
+
 def list_directories(data_directory: Path) -> list[Path]:
     volatile_path = find_volatile_path(data_directory, DIRECTORY_NAME)
     return [data_directory / DIRECTORY_NAME, *([volatile_path] if volatile_path else [])]
@@ -265,4 +283,4 @@ def open_logs(data_directory: Path | None) -> Iterator[list[WriterFiles]]:
             for path in directory.glob(f"*{LOG_SUFFIX}"):
                 with contextlib.suppress(FileNotFoundError):
                     files_by_writer[path.name.removesuffix(LOG_SUFFIX)].append(stack.enter_context(FileIO(path)))
-        yield [WriterFiles(writer_id, files[::-1]) for writer_id, files in files_by_writer.items()]
+        yield [WriterFiles(data_directory or Path(), name, files[::-1]) for name, files in files_by_writer.items()]

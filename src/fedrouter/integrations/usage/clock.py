@@ -20,18 +20,22 @@ class UsageClock:
     """The wall clock or a reference. If they differ, the one that is nearer to the coordinator's clock applies.
 
     The reference is a shared store's clock, or else this one's earlier reading. So no single clock's step changes it.
+    A node that has never heard the coordinator follows a shared store.
     """
 
     def __init__(self, store: FirmStore, data_directory: Path) -> None:
         self._store, self._data_directory = store, data_directory
         # Each offset is a clock's Unix time less the uptime.
         self._reference_offset, self._coordinator_offset, self._coordinator_time_ms = _INITIAL_OFFSET, 0.0, 0
+        self._has_store_time = False
         self._record_offset: float | None = None  # Of a lone store's latest record at the start.
 
     def get_time(self) -> float:
         offset = (now := time.time()) - _get_uptime()
-        if abs(offset - self._reference_offset) < _TOLERANCE_SECONDS or not self._coordinator_time_ms:
+        if abs(offset - self._reference_offset) < _TOLERANCE_SECONDS:
             return now
+        if not self._coordinator_time_ms:
+            return now - offset + self._reference_offset if self._has_store_time else now
         return now - offset + min(offset, self._reference_offset, key=lambda own: abs(own - self._coordinator_offset))
 
     def read_other_clocks(self) -> None:
@@ -45,7 +49,7 @@ class UsageClock:
                 return self._update_lone_reference()
             start_uptime, store_time = _get_uptime(), self._store.run(usage.get_store_time)
             if (uptime := _get_uptime()) - start_uptime < _TOLERANCE_SECONDS:
-                self._reference_offset = store_time - uptime
+                self._reference_offset, self._has_store_time = store_time - uptime, True
 
     def _update_lone_reference(self) -> None:
         """A clock that is behind both the coordinator's and an earlier record was set back before the start."""

@@ -47,6 +47,9 @@ class _Account(msgspec.Struct, eq=False, gc=False):
     renewal_time: float = -math.inf
     next_renewal_time: float = math.inf
     refusal_end_time: float = -math.inf
+    # The silent writers' unspent claims, and what the budget has left if they were returned.
+    lost_amount: float = 0.0
+    unspent_amount: float = 0.0
 
 
 class Reservation(msgspec.Struct, eq=False, gc=False):
@@ -64,6 +67,13 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     likely_amount: float = math.inf
     max_amount: float = 0.0
     max_output_tokens: int = 0
+
+    def is_refused_for_lost_leases(self) -> bool:
+        """Return whether the leases of silent writers would have been enough for each of its scopes."""
+        accounts = self.accounts.values()
+        return any(account.lost_amount for account in accounts) and all(
+            _compute_needed_room(account, self) < account.unspent_amount for account in accounts
+        )
 
 
 class Renewal(NamedTuple):
@@ -168,7 +178,8 @@ class Leases:
         for key, state in states.items():
             account = self._accounts[key]
             account.spent = max(account.spent, state.own_cost)
-            account.highest_cost = max(account.highest_cost, state.highest_cost)
+            account.highest_cost, account.lost_amount = max(account.highest_cost, state.highest_cost), state.other_lost
+            account.unspent_amount = _compute_room(account, state) + state.other_held + state.other_lost
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
@@ -241,6 +252,12 @@ def _compute_max_amount(account: _Account, state: ScopeState) -> float:
     return rest + _TOLERANCE_SHARE * account.limit if rest > 0 else 0.0
 
 
+def _compute_needed_room(account: _Account, reservation: Reservation) -> float:
+    """Return the least room in which the call is admitted, if it runs alone."""
+    likely_amount = min(reservation.amount, account.highest_cost, reservation.likely_amount)
+    return max(likely_amount - _TOLERANCE_SHARE * account.limit, 0.0) if account.limit < math.inf else 0.0
+
+
 def _decide_admission(account: _Account, state: ScopeState, reservation: Reservation) -> Verdict:
     """A call that no lease can cover runs alone, so at most one call of the whole firm ends above the budget."""
     room, amount = _compute_room(account, state), reservation.amount
@@ -250,10 +267,7 @@ def _decide_admission(account: _Account, state: ScopeState, reservation: Reserva
         return Verdict.SPENT
     if account.open_count or state.other_open_count:
         return Verdict.WAITING
-    needed_room = max(
-        min(amount, account.highest_cost, reservation.likely_amount) - _TOLERANCE_SHARE * account.limit, 0.0
-    )
-    if needed_room < room:
+    if (needed_room := _compute_needed_room(account, reservation)) < room:
         return Verdict.GRANTED
     return Verdict.WAITING if needed_room < room + state.other_held else Verdict.SPENT
 

@@ -26,11 +26,11 @@ def list_totals(store: FirmStore, data_directory: Path | None, periods: Collecti
     return store.run(usage.list_totals, periods, _read_local_records(store, data_directory))
 
 
-def list_gaps(store: FirmStore, data_directory: Path | None, month: str) -> list[usage.Gap]:
+def list_gaps(store: FirmStore, data_directory: Path | None, month: str, is_unbounded: bool = False) -> list[usage.Gap]:
     """A writer whose log is in `data_directory` is none."""
     with open_logs(data_directory) as logs:
         local_ids = {files.writer_id for files in logs}
-    return [gap for gap in store.run(usage.list_gaps, month) if gap.writer_id not in local_ids]
+    return [gap for gap in store.run(usage.list_gaps, month, is_unbounded) if gap.writer_id not in local_ids]
 
 
 def find_records(

@@ -50,6 +50,13 @@ class BudgetExhaustedError(FedRouterError):
     max_amount, max_output_tokens = 0.0, 0
 
 
+class LostLeaseError(BudgetExhaustedError):
+    """The rest of the budget is leased to a worker that the store does not hear, and which may have spent it."""
+
+    code = "budget_reserved"
+    http_status = 503
+
+
 class UsageRecorder:
     """It is thread-safe. `budget_cost_weight` is the lowest weight that keeps the firm's budget, or 0 without one.
 
@@ -94,6 +101,17 @@ class UsageRecorder:
         self._leave_parent()
         if self._active_writer is None:
             await asyncio.to_thread(self.start_syncing)
+
+    async def wait_until_registered(self) -> None:
+        """Raise RetryLaterError unless the report would list a gap for calls that the store lacks."""
+        if not (writer := self.start_syncing()).may_call and not writer.is_offline:
+            await writer.wait_for_commit(writer.start_commit())
+        if not writer.may_call:
+            raise RetryLaterError(
+                "this worker has not reached the firm store since an orderly stop, so its calls would be missing from "
+                "the report without a gap",
+                "usage_failed",
+            )
 
     async def reserve_budget(
         self, caller: Caller, amount: float, likely_amount: float = math.inf
@@ -231,6 +249,8 @@ class UsageRecorder:
         budget = f"monthly_budget={writer.leases.limits.get(scope)}" + f" of scope={scope!r}" * (scope != FIRM_SCOPE)
         if reservation.verdict is Verdict.SPENT:
             error = BudgetExhaustedError(f"{budget} is spent")
+            if reservation.is_refused_for_lost_leases():
+                error = LostLeaseError(f"the rest of {budget} is leased to a worker that the report lists as a gap")
             error.max_amount, error.max_output_tokens = reservation.max_amount, reservation.max_output_tokens
             raise error
         if has_asked and seconds >= _ADMISSION_TIMEOUT_SECONDS:

@@ -124,10 +124,10 @@ def create_report(
 
 
 def describe_gap(gap: Gap) -> str:
-    lease = f" Its lease of {format_dollars(gap.lease)} counts as spent." if gap.lease else ""
+    lease = f" Its lease of {format_dollars(gap.lease)} stays reserved." if gap.lease else ""
     return (
-        f"Gap: a worker on {gap.node or 'an unnamed node'} has not reached the store since "
-        f"{datetime.fromtimestamp(gap.time, UTC):%Y-%m-%d %H:%M:%S}, so its later calls are missing.{lease}"
+        f"Gap: a worker on {gap.node or 'an unnamed node'} (writer_id={gap.writer_id}) has not sent its records since "
+        f"{datetime.fromtimestamp(gap.time, UTC):%Y-%m-%d %H:%M:%S}, so its later calls may be missing.{lease}"
     )
 
 

@@ -30,6 +30,7 @@ def ship_log(store: FirmStore, files: WriterFiles) -> None:
     while batch := list(itertools.islice(entries, MAX_BATCH_SIZE)):
         store.run(usage.add_batch, create_batch(files.writer_id, batch))
     if files.is_dead:
+        files.marker_path.unlink(missing_ok=True)
         if files.last_sequence >= sequence:
             store.run(usage.close_writer, files.writer_id)
         files.delete_files()

@@ -20,7 +20,7 @@ from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.usage import Turn, UsageRecord, get_month
 from fedrouter.integrations.shared_step import SharedStep
-from fedrouter.integrations.usage.call_log import CallLog, LogEntry, open_logs
+from fedrouter.integrations.usage.call_log import CallLog, LogEntry, get_marker_path, has_open_writer, open_logs
 from fedrouter.integrations.usage.leases import Leases, Renewal
 from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, create_batch, ship_log
 from fedrouter.router.storage.record_log import REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT, RecordLog
@@ -46,6 +46,8 @@ class Writer:
         self.open_entries: dict[str, LogEntry] = {}
         # Leases need the spend of earlier releases and of dead writers in the store.
         self.may_lease = self.is_offline = False
+        # A call that the store lacks must show as a gap. A lone store's report reads the logs instead.
+        self.may_call, self._is_registered = not store.is_shared or has_open_writer(data_directory), False
         self._log = CallLog(data_directory, self.writer_id)
         self._log.append_entry([LogEntry(0)])
         self._pending_entries = collections.deque[LogEntry]()
@@ -131,11 +133,13 @@ class Writer:
             for entry in list(self.open_entries.values()):
                 assert entry.record is not None
                 self.append_record(entry.record)
-        self.may_lease, is_closed = False, False
+        # The last heartbeat shows whether the store can be reached, before the marker is given up.
+        self.may_lease, self._heartbeat_time, is_closed = False, -math.inf, False
         self.start_commit()
         self._commits.close()
         if not self.is_offline and not self._pending_entries:
-            with contextlib.suppress(FedRouterError):
+            with contextlib.suppress(FedRouterError, OSError):
+                get_marker_path(self._data_directory, self.writer_id).unlink(missing_ok=True)
                 self._store.run(usage.close_writer, self.writer_id)
                 is_closed = True
         self._log.close(should_delete=is_closed)
@@ -160,7 +164,18 @@ class Writer:
                 _logger.error("budget leases cannot be renewed", extra={"error": str(error)})
             self._has_renewal_failed = error is not None
 
+    def _register_writer(self) -> None:
+        """Only a log can close a dead writer and return its leases, so that exists before the store hears of it."""
+        self._log.flush_entries()
+        self._store.run(usage.add_live_batch, usage.Batch(self.writer_id, (), ()), self._node_name, 0, False)
+        self.may_call = self._is_registered = True
+        if self._store.is_shared:
+            with contextlib.suppress(OSError):
+                get_marker_path(self._data_directory, self.writer_id).touch(0o600)
+
     def _ship_entries(self) -> None:
+        if not self._is_registered:
+            self._register_writer()
         while self._has_dropped_entries:
             self._ship_own_log()
         is_complete = False
