@@ -10,6 +10,7 @@ import typer
 
 from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
 from fedrouter.errors import InvalidInputError
+from fedrouter.formats.identifiers import canonicalize_label
 
 if TYPE_CHECKING:
     from fedrouter.firm_store.core import FirmStore
@@ -96,7 +97,7 @@ def list_keys(
             key
             for key in store.run(load_keys)[1] or ()
             if (with_revoked or not key.is_revoked)
-            and (team is None or team.casefold() == (key.team or "").casefold())
+            and (team is None or canonicalize_label(team) == canonicalize_label(key.team or ""))
             and (not users or key.has_user(users))
         ]
         _print_keys(keys, as_json, store.run(get_spend, get_month(time.time())))

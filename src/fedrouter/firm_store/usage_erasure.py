@@ -113,7 +113,8 @@ def _select_rows(entry: ErasureEntry, id_digests: frozenset[int], rows: Sequence
 
 def _is_erased(entry: ErasureEntry, client: str, matter: str) -> bool:
     """An untyped digest may be another kind's, whose labels would be lost for good."""
-    return not entry.identifiers.isdisjoint(parse_labels(client, matter).identifiers)
+    labels = parse_labels(client, matter)
+    return not entry.identifiers.isdisjoint(labels.identifiers + labels.legacy_identifiers)
 
 
 def _has_labels(table: Table) -> ColumnElement[bool]:

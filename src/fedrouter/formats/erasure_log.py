@@ -144,6 +144,7 @@ class ErasedSet:
             for kind in get_args(IdentifierKind)
         }
         self._digests["query_id"] = self._digests["query_id"].union(*(entry.decision_digests for entry in entries))
+        self.label_digests = self._digests["client"] | self._digests["matter"]
         self.all_digests = frozenset[int]().union(*self._digests.values())
 
     def __bool__(self) -> bool:
@@ -166,7 +167,7 @@ class ErasedSet:
     def has_labels(self, labels: LabelSet) -> bool:
         """Return whether `labels` names an erased client or matter."""
         is_untyped_match = not self.untyped_digests.isdisjoint(labels.untyped_digests)
-        return is_untyped_match or any(map(self.has_identifier, labels.identifiers))
+        return is_untyped_match or any(map(self.has_identifier, labels.identifiers + labels.legacy_identifiers))
 
 
 @dataclass(frozen=True)

@@ -1,7 +1,8 @@
 """The identifiers by which a firm excludes and erases records: query IDs, clients and matters.
 
 A store holds an identifier as a nonzero 64-bit *digest* whose hashed bytes include the kind. Stored data can also hold
-*untyped digests*, which short identifiers of two kinds can share. They cannot be recomputed, so they are still matched.
+*untyped digests*, which short identifiers of two kinds can share, and *legacy digests* of a label with its spaces and
+inner leading zeros. Neither can be recomputed, so they are still matched.
 """
 
 import itertools
@@ -18,10 +19,16 @@ IdentifierKind = Literal["query_id", "client", "matter"]
 # The stream ID, the sequence number and, unless the ID is short, the encrypted record.
 DECISION_ID_PATTERN = re.compile(r"([0-9a-f]{20})-(0|[1-9][0-9]{0,17})(?:\.(.*))?", re.DOTALL)
 HASH_PREFIX = "fedrouter-hash:"
+NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
 
 _UNTYPED_SEEDS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 # No UTF-8 text has the byte 0xFF, so no two kinds hash the same bytes.
 _KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xffclient ", "matter": b"\xffmatter "}
+# JavaScript writes "undefined" for a missing value.
+_PLACEHOLDERS = frozenset(spelling.casefold() for spelling in (*NULL_SPELLINGS, "undefined"))
+# Only a word with one number loses zeros, so that hexadecimal IDs such as `01a1` and `1a01` stay apart.
+_LEADING_ZEROS_PATTERN = re.compile(r"(?<![^\W_])([^\W\d_]*+)0+(?=\d++[^\W\d_]*+(?![^\W_]))")
+_SPACE_PATTERN = re.compile(r"(?<!\d) | (?!\d)")
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 _TOKEN_PATTERN = re.compile(
     r"""
@@ -69,12 +76,14 @@ class LabelSet(NamedTuple):
     """Every client and matter that one request or row names, also in a list such as `Acme; Beta`.
 
     A fixed-size record stores `set_id`, a hash of the sorted `identifiers` that is 0 if there are none, and its store
-    keeps a table of `encode_label_set`. `untyped_digests` only serve to match stored erasures, and are never stored.
+    keeps a table of `encode_label_set`. `untyped_digests` and `legacy_identifiers` only serve to match stored values,
+    and are never stored.
     """
 
     set_id: int
     identifiers: tuple[Identifier, ...]
     untyped_digests: tuple[int, ...] = ()
+    legacy_identifiers: tuple[Identifier, ...] = ()
 
     def list_digests(self, kind: IdentifierKind) -> list[int]:
         return [digest for other_kind, digest in self.identifiers if other_kind == kind]
@@ -86,10 +95,7 @@ def get_short_decision_id(value: str) -> str:
 
 
 def normalize_label(value: object) -> str:
-    """Return one spelling of a client or matter.
-
-    Case, spacing, Unicode form, leading zeros, invisible characters and the style of quotes and dashes are ignored.
-    """
+    """Ignore case, repeated spaces, Unicode form, initial zeros, invisible characters, and styles of punctuation."""
     text = str(value).translate(PLAIN_PUNCTUATION)
     characters = (entry for entry in text if entry.isspace() or unicodedata.category(entry) not in ("Cc", "Cf"))
     return _fold_label(text if text.isprintable() else "".join(characters))
@@ -101,9 +107,29 @@ def _fold_label(text: str) -> str:
 
 
 @lru_cache(maxsize=1 << 14)
+def canonicalize_label(label: str) -> str:
+    """Return the one spelling by which a client, matter or team is matched.
+
+    Beyond `normalize_label`, it lacks the leading zeros of each number, and every space that separates no two digits.
+    """
+    if parse_hash(text := normalize_label(label)):
+        return text
+    text = _SPACE_PATTERN.sub("", _LEADING_ZEROS_PATTERN.sub(r"\1", text) if "0" in text else text)
+    return text.rstrip(".")
+
+
+@lru_cache(maxsize=1 << 14)
+def has_label(kind: IdentifierKind, label: str | None) -> bool:
+    """Return False for blank text, an empty list, and what a program writes for a missing value, such as `None`."""
+    if label is None or canonicalize_label(label) in _PLACEHOLDERS:
+        return False
+    return not _PLACEHOLDERS.issuperset(map(canonicalize_label, split_label(label, kind)))
+
+
+@lru_cache(maxsize=1 << 14)
 def hash_identifier(kind: IdentifierKind, value: str) -> int:
     """Return the digest of one identifier, whatever its spelling."""
-    text = get_short_decision_id(value.strip()) if kind == "query_id" else normalize_label(value)
+    text = get_short_decision_id(value.strip()) if kind == "query_id" else canonicalize_label(value)
     return _hash_text(text, _KIND_PREFIXES[kind], 0)
 
 
@@ -112,10 +138,20 @@ def hash_short_decision_ids(decision_ids: Iterable[str]) -> list[int]:
     return [xxhash.xxh3_64_intdigest(value.encode()) or 1 for value in decision_ids]
 
 
+def compute_legacy_digest(kind: IdentifierKind, label: str) -> int:
+    return _hash_text(normalize_label(label), _KIND_PREFIXES[kind], 0)
+
+
 def list_untyped_digests(kind: IdentifierKind, value: str) -> list[int]:
     """Return the untyped digests of a client or matter. The second kept invisible characters and styled punctuation."""
     texts = () if kind == "query_id" else (normalize_label(value), _fold_label(value))
     return [_hash_text(text, b"", _UNTYPED_SEEDS[kind]) for text in dict.fromkeys(texts)]
+
+
+def list_stored_digests(kind: IdentifierKind, value: str) -> list[int]:
+    """Return `hash_identifier`, and then each other digest under which a store can hold this spelling."""
+    legacy_digests = () if kind == "query_id" else (compute_legacy_digest(kind, value),)
+    return [hash_identifier(kind, value), *legacy_digests, *list_untyped_digests(kind, value)]
 
 
 def _unquote_entry(entry: str) -> str:
@@ -270,10 +306,12 @@ def parse_labels(client: str | None, matter: str | None) -> LabelSet:
     """Parse the labels of a request. Call this where they enter the process, and pass the result on."""
     labels: dict[IdentifierKind, str] = {"client": client or "", "matter": matter or ""}
     entries = [(kind, entry) for kind, label in labels.items() for entry in (label, *split_label(label, kind)) if entry]
-    return create_label_set(
+    label_set = create_label_set(
         (Identifier(kind, hash_identifier(kind, entry)) for kind, entry in entries),
         (digest for kind, entry in entries for digest in list_untyped_digests(kind, entry)),
     )
+    legacy_identifiers = {Identifier(kind, compute_legacy_digest(kind, entry)) for kind, entry in entries}
+    return label_set._replace(legacy_identifiers=tuple(sorted(legacy_identifiers)))
 
 
 def encode_label_set(label_set: LabelSet) -> bytes:
@@ -287,13 +325,9 @@ def decode_label_set(content: bytes) -> LabelSet:
 
 
 def parse_identifier(kind: IdentifierKind, value: str) -> frozenset[Identifier]:
-    """Return every stored form of an identifier that a user names: each spelling's digest and untyped digests."""
+    """Return every stored form of an identifier that a user names: the digests of each spelling."""
     spellings = [value, *(() if kind == "query_id" else list_number_spellings(value))]
-    return frozenset(
-        Identifier(kind, digest)
-        for spelling in spellings
-        for digest in (hash_identifier(kind, spelling), *list_untyped_digests(kind, spelling))
-    )
+    return frozenset(Identifier(kind, digest) for text in spellings for digest in list_stored_digests(kind, text))
 
 
 def format_hash(value: int) -> str:

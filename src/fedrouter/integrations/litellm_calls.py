@@ -10,7 +10,7 @@ import functools
 import sys
 import weakref
 from collections import deque
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterator
 from contextvars import ContextVar
 from typing import Any
 
@@ -21,6 +21,12 @@ from litellm.router_api import fallback_chain, fallbacks_disabled
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.gateway.event_stream import EventBuffer, get_event_data
 from fedrouter.integrations.litellm_attempt import PendingAttempt, convert_model_object, convert_response, read_response
+from fedrouter.integrations.litellm_restrictions import (
+    read_call_keywords,
+    refuse_routing_headers,
+    replace_proxy_function,
+    wrap_pass_through,
+)
 from fedrouter.integrations.rules.answers import EventKind
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 from fedrouter.integrations.rules.restrictions import (
@@ -34,8 +40,6 @@ from fedrouter.integrations.rules.restrictions import (
 # LiteLLM keeps its own data, the plug-ins' signals included, in the first of these fields that a call has.
 METADATA_FIELDS = ("litellm_metadata", "metadata")
 SIGNALS_KEY = "routing_plugin_signals"
-# The log import reads labels from these headers. They restrict nothing.
-_LABEL_HEADERS = ("x-fedrouter-client", "x-fedrouter-matter")
 # In the metadata that the proxy passes to `Router.select` for a token count.
 _RESTRICTED_COUNT_KEY = "is_restricted_count"
 # Closing a silent Messages stream sometimes hangs in LiteLLM, which continues it in the background.
@@ -50,12 +54,18 @@ _APIS_BY_METHOD = {
 
 
 class RouterCall(msgspec.Struct):
-    """The plug-in's hooks append to `attempts`."""
+    """The plug-in's hooks append to `attempts`.
+
+    A fallback can replace the fields with the caller's routing parameters, `keywords`, and the plug-ins' `signals`.
+    """
 
     api: Api
     router: Any
     fallbacks: list[Any]
+    keywords: dict[str, Any]
+    signals: dict[str, Any] = {}
     attempts: list[PendingAttempt] = []
+    is_running: bool = False  # A task that LiteLLM starts keeps the context after the call.
     repeat_count: int = 0
     has_failed_reply: bool = False  # LiteLLM returns it as a success.
 
@@ -89,7 +99,7 @@ class RouterCall(msgspec.Struct):
 
     @contextlib.contextmanager
     def enter_context(self) -> Iterator[None]:
-        token = current_call.set(self)
+        token, self.is_running = current_call.set(self), True
         try:
             yield
         except Exception as error:
@@ -99,6 +109,7 @@ class RouterCall(msgspec.Struct):
                 attempt.restore_status()
             raise
         finally:
+            self.is_running = False
             current_call.reset(token)
 
 
@@ -106,6 +117,15 @@ current_call: ContextVar[RouterCall | None] = ContextVar("fedrouter_call", defau
 # True inside `Router.select`, whose caller contacts the deployment without any hook, as the proxy's token counts do.
 is_selecting: ContextVar[bool] = ContextVar("fedrouter_is_selecting", default=False)
 _active_metadata_ids: set[int] = set()
+
+
+def get_running_call() -> RouterCall | None:
+    return call if (call := current_call.get()) is not None and call.is_running else None
+
+
+def get_inherited_keywords() -> dict[str, Any]:
+    """Return the routing parameters that bind each call that LiteLLM makes on behalf of the running one."""
+    return {} if (call := get_running_call()) is None else call.keywords
 
 
 @functools.cache
@@ -118,6 +138,7 @@ def wrap_routers(plugin_type: type) -> None:
         if any(isinstance(plugin, plugin_type) for plugin in router.registry().plugins("routing")):
             _refuse_default_options(router.settings())
             _wrap_token_counts()
+            wrap_pass_through()
             router.select = _wrap_select(router.select)
             for name, api in _APIS_BY_METHOD.items():
                 setattr(router, name, _isolate_metadata(_wrap_method(router, getattr(router, name), api)))
@@ -146,10 +167,6 @@ def _refuse_default_options(settings: Any) -> None:
         )
 
 
-def refuse_routing_headers(names: Iterable[object]) -> None:
-    refuse_misplaced_parameters(name for name in names if str(name).lower() not in _LABEL_HEADERS)
-
-
 def _wrap_token_counts() -> None:
     """The proxy shows a token count's body to no hook, but derives the metadata of its selection from it."""
     utilities: Any = sys.modules.get("litellm.proxy.litellm_pre_call_utils")
@@ -168,9 +185,7 @@ def _wrap_token_counts() -> None:
             is_restricted = has_restriction(read_options(body or safe_get_request_parsed_body(request) or {}))
         return {**create_metadata(request, body, caller), _RESTRICTED_COUNT_KEY: is_restricted}
 
-    for name, module in list(sys.modules.items()):
-        if name.startswith("litellm.proxy.") and vars(module).get("request_routing_metadata") is create_metadata:
-            vars(module).update(request_routing_metadata=create_marked_metadata)
+    replace_proxy_function(create_metadata, create_marked_metadata)
 
 
 def _wrap_select(select: Callable[..., Awaitable[Any]]) -> Callable[..., Awaitable[Any]]:
@@ -215,7 +230,10 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         fallbacks = keywords.get("fallbacks") or router.settings().fallbacks or []
         # The hooks get the group behind an alias, but the alias can have fallbacks of its own.
         own_fallbacks = fallback_chain(fallbacks, str(arguments[0] if arguments else keywords.get("model")))[0]
-        call = RouterCall(api, router, [] if fallbacks_disabled(keywords) else [*(own_fallbacks or ()), *fallbacks])
+        fallbacks = [] if fallbacks_disabled(keywords) else [*(own_fallbacks or ()), *fallbacks]
+        call = RouterCall(api, router, fallbacks, get_inherited_keywords())
+        with contextlib.suppress(InvalidInputError):  # The hooks refuse the call, unless it is left alone.
+            call.keywords = read_call_keywords(keywords, call.keywords)
         retry_count = keywords.get("num_retries")
         retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:

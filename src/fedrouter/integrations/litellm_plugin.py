@@ -7,13 +7,13 @@ that needed a decision and got none. `litellm_calls` observes what the hooks do 
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 import uuid
 import weakref
 from collections.abc import Collection, Iterator, Mapping
 from typing import Any, TypeVar
-from urllib.parse import parse_qs, urlsplit
 
 import litellm
 import msgspec
@@ -29,30 +29,40 @@ from fedrouter.integrations.litellm_calls import (
     METADATA_FIELDS,
     SIGNALS_KEY,
     current_call,
+    get_inherited_keywords,
+    get_running_call,
     is_selecting,
-    refuse_routing_headers,
     schedule_call,
     wrap_routers,
+)
+from fedrouter.integrations.litellm_restrictions import (
+    may_substitute_model,
+    read_call_keywords,
+    refuse_head_parameters,
+    remove_label_headers,
+    remove_neutral_keywords,
+    wrap_synchronous_calls,
 )
 from fedrouter.integrations.messages import DEFAULT_BUDGET_POLICY, BudgetPolicy, DecisionReport, RoutingSettings
 from fedrouter.integrations.routed_request import RoutedRequest
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings, list_stated_prices
+from fedrouter.integrations.rules.labels import LABEL_HEADERS
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
+from fedrouter.integrations.rules.providers import ModelEndpoint
+from fedrouter.integrations.rules.request_fields import find_field_use
 from fedrouter.integrations.rules.restrictions import (
     FIELD_NAME,
     has_options,
     has_restriction,
     narrow_models,
-    read_options,
-    refuse_misplaced_parameters,
     refuse_misplaced_restrictions,
-    refuse_upstream_fallbacks,
     remove_options,
 )
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.router.in_process import Router
 from fedrouter.router.messages import FeedbackReceipt
+from fedrouter.router.options import RouteOptions, convert_options
 
 _Settings = TypeVar("_Settings")
 
@@ -117,12 +127,15 @@ class RoutingPlugin(CustomLogger):
         router.set_prices([*router.settings.prices, *list_stated_prices(settings[0])])
         self._models, self._model_groups = dict(models), set(model_groups)
         self._text_router.provider_names = {name: model.split("/")[-1] for name, model in models.items()}
+        endpoints = {name: [ModelEndpoint(name, "", model)] for name, model in self._text_router.provider_names.items()}
+        self._text_router.apply_settings(*settings, endpoints)
         self._pending_attempts: dict[str, PendingAttempt] = {}
         # Each of these models gets `stream_options` from its time on.
         self._stream_options_times = {
             name: math.inf for name, entry in settings[0].items() if "stream_options" in entry.unsupported
         }
         wrap_routers(RoutingPlugin)
+        wrap_synchronous_calls()
         # LiteLLM registers only one of two callbacks whose public attributes are equal.
         self.plugin_id = uuid.uuid4().hex
         litellm.logging_callback_manager.add_litellm_callback(self)
@@ -160,6 +173,8 @@ class RoutingPlugin(CustomLogger):
             call["previous_id"] = previous["decision_id"]
             if (pending := self._pending_attempts.get(previous["decision_id"])) is not None:
                 pending.record_failure(None)  # A stream's failure may not have been logged yet.
+        if (router_call := get_running_call()) is not None:
+            router_call.signals = context.signals
         if has_all_models or metadata.get("model_group") in self._model_groups:
             call.update(plugin_id=self.plugin_id, is_routed=True)
         call.setdefault("plugin_id", self.plugin_id)
@@ -176,7 +191,7 @@ class RoutingPlugin(CustomLogger):
         groups = {model, *(deployment.get("model_name") for deployment in healthy_deployments)}
         if call.get("plugin_id") == self.plugin_id and not groups.isdisjoint(self._model_groups):
             call["is_routed"] = True  # Behind an alias or in a fallback.
-        if call.get("plugin_id") != self.plugin_id or not (call.get("is_routed") or has_options(fields)):
+        if call.get("plugin_id") != self.plugin_id or not (call.get("is_routed") or _has_call_options(fields)):
             return healthy_deployments
         litellm_models = {deployment["litellm_params"]["model"] for deployment in healthy_deployments}
         models = [name for name, litellm_model in self._models.items() if litellm_model in litellm_models]
@@ -187,34 +202,46 @@ class RoutingPlugin(CustomLogger):
                 raise InvalidInputError("Router.select lacks the request, so its restrictions could not be applied")
             if any(has_options(deployment["litellm_params"]) for deployment in healthy_deployments):
                 raise InvalidInputError(f'litellm_params has an object "{FIELD_NAME}", expected it in each request')
+            deployments = healthy_deployments
+            if has_restriction(options := _read_call_options(fields)) or self._text_router.node.excluded_models:
+                deployments = [entry for entry in deployments if not may_substitute_model(entry["litellm_params"])]
+                kept_models = {entry["litellm_params"]["model"] for entry in deployments}
+                models = [name for name in models if self._models[name] in kept_models]
             try:
-                pending = await self._start_attempt(fields, model, models, call.get("previous_id"))
-            except NoEligibleModelError:
-                self._check_removed_models(fields, set(call["candidate_models"]) - litellm_models)
+                pending = await self._start_attempt(fields, options, model, models, call.get("previous_id"))
+            except NoEligibleModelError as error:
+                self._check_removed_models(options, set(call["candidate_models"]) - litellm_models)
+                if len(deployments) < len(healthy_deployments):
+                    cause = "a restricted request skips each deployment whose litellm_params name other models"
+                    raise NoEligibleModelError(f"{error}; {cause}") from None
                 raise
         signals[FIELD_NAME] = msgspec.to_builtins(pending.attempt.decision)
-        return [entry for entry in healthy_deployments if entry["litellm_params"]["model"] == pending.litellm_model]
+        return [entry for entry in deployments if entry["litellm_params"]["model"] == pending.litellm_model]
 
     async def async_pre_call_deployment_hook(self, kwargs: dict[str, Any], call_type: object) -> dict[str, Any] | None:
         """LiteLLM calls this for every asynchronous call of the process, right before it contacts the provider."""
         with _convert_errors(model := str(kwargs.get("model"))):
-            _refuse_head_parameters(kwargs)
-        call = _get_signals(kwargs).get(_CALL_KEY, {})
+            refuse_head_parameters(kwargs)
+        kwargs = kwargs | remove_label_headers(kwargs)
+        signals, router_call = _get_signals(kwargs), get_running_call()
+        if not signals and router_call is not None:
+            signals = router_call.signals
+        call = signals.get(_CALL_KEY, {})
         if call.get("plugin_id", self.plugin_id) != self.plugin_id:
-            return None
-        if not (call.get("is_routed") or has_options(kwargs)):
+            return kwargs
+        if not (call.get("is_routed") or _has_call_options(kwargs)):
             # A translated call passes here again without its object, but with the proxy's copies of the request.
-            if FIELD_NAME not in _get_signals(kwargs):
+            if FIELD_NAME not in signals:
                 with _convert_errors(model):
                     refuse_misplaced_restrictions(kwargs)
-            return None
-        pending, changes = self._find_attempt(kwargs), {}
+            return kwargs
+        pending, changes = self._pending_attempts.get(signals.get(FIELD_NAME, {}).get("decision_id")), {}
         # A call that LiteLLM translates passes here again, possibly with another provider prefix.
         if pending is None or pending.has_failed or not _is_same_model(pending.litellm_model, model):
             with _convert_errors(model):
                 is_node_restricted = call.get("is_routed") and self._text_router.node.allowed_models is not None
                 is_undecided = call.get("is_routed") and model in self._models.values()
-                if has_restriction(read_options(kwargs)) or is_node_restricted or is_undecided:
+                if has_restriction(_read_call_options(kwargs)) or is_node_restricted or is_undecided:
                     raise NoEligibleModelError(
                         f"the table did not choose model={model}, so restrictions such as allowed_models cannot hold"
                     )
@@ -224,11 +251,16 @@ class RoutingPlugin(CustomLogger):
         else:
             pending.call_type = call_type
             changes = self._prepare_call(pending, kwargs)
+            if not _get_signals(kwargs):  # The later hooks find the attempt by them.
+                field = _get_metadata_field(kwargs)
+                kwargs[field] = {**(kwargs.get(field) or {}), SIGNALS_KEY: signals}
             if pending.answer.api is COMPLETIONS_API and _STRIP_USAGE_FIELD in kwargs:
                 pending.hides_usage = True
                 kwargs = {name: value for name, value in kwargs.items() if name != _STRIP_USAGE_FIELD}
         metadata_field = _get_metadata_field(kwargs)
-        return remove_options(kwargs) | changes | ({metadata_field: kwargs[metadata_field]} if call else {})
+        if _get_signals(kwargs):
+            changes[metadata_field] = kwargs[metadata_field]
+        return remove_options(kwargs) | changes
 
     async def async_post_call_success_deployment_hook(
         self, request_data: dict[str, Any], response: object, call_type: object
@@ -285,15 +317,16 @@ class RoutingPlugin(CustomLogger):
         decision = get_decision(data.get(_get_metadata_field(data)) or {})
         return None if decision is None else decision.create_headers()
 
-    def _check_removed_models(self, fields: Mapping[str, Any], litellm_models: Collection[str]) -> None:
+    def _check_removed_models(self, options: RouteOptions, litellm_models: Collection[str]) -> None:
         """Raise RetryLaterError if the request allows one of `litellm_models`, whose deployments LiteLLM withholds."""
         models = [name for name, litellm_model in self._models.items() if litellm_model in litellm_models]
-        if names := narrow_models(read_options(fields), models).allowed_models:
+        if names := narrow_models(options, models).allowed_models:
             raise RetryLaterError(f"LiteLLM offers no deployment of models={list(names)}, as during a cooldown")
 
     async def _start_attempt(
-        self, fields: Mapping[str, Any], model_group: str, models: list[str], previous_id: str | None
-    ) -> PendingAttempt:
+        self, fields: Mapping[str, Any], options: RouteOptions, model_group: str, models: list[str],
+        previous_id: str | None,
+    ) -> PendingAttempt:  # fmt: skip
         """The restrictions are read again for each attempt, because a fallback can have other models and fields."""
         self._text_router.record_stalls()
         router_call, previous = current_call.get(), self._pending_attempts.get(previous_id or "")
@@ -302,11 +335,12 @@ class RoutingPlugin(CustomLogger):
             api, previous = router_call.api, router_call.attempts[-1] if router_call.attempts else None
         elif api.messages_field not in fields:
             raise InvalidInputError('the call has neither "messages" nor "input", so the table cannot route it')
-        _refuse_head_parameters(fields)
-        if has_restriction(options := read_options(fields)):
-            refuse_upstream_fallbacks({"models": fields.get("models"), **(fields.get("extra_body") or {})})
+        refuse_head_parameters(fields)
         await self._text_router.usage.wait_until_started()
-        routing = RoutedRequest(self._text_router, api, remove_options(fields), narrow_models(options, models))
+        fields = remove_options(fields)
+        routing = RoutedRequest(self._text_router, api, fields, narrow_models(options, models))
+        routing.restrictions, features = options, routing.profile.features
+        routing.find_field_use = functools.partial(find_field_use, api, remove_neutral_keywords(fields), features)
         headers = (fields.get("proxy_server_request") or {}).get("headers") or {}
         routing.is_retry = headers.get(RETRY_COUNT_HEADER, "0") != "0"
         if previous is not None:
@@ -396,12 +430,13 @@ def _is_same_model(litellm_model: str, other_model: str) -> bool:
     return litellm_model.split("/")[-1] == other_model.split("/")[-1]
 
 
-def _refuse_head_parameters(fields: Mapping[str, Any]) -> None:
-    """Refuse a routing parameter in the URL or the headers of the proxy's request, or in those for the provider."""
-    request = fields.get("proxy_server_request") or {}
-    refuse_misplaced_parameters(parse_qs(urlsplit(request.get("url") or "").query, keep_blank_values=True))
-    for headers in (request.get("headers"), fields.get("headers"), fields.get("extra_headers")):
-        refuse_routing_headers(headers or ())
+def _read_call_options(fields: Mapping[str, Any]) -> RouteOptions:
+    return convert_options(read_call_keywords(fields, get_inherited_keywords()))
+
+
+def _has_call_options(fields: Mapping[str, Any]) -> bool:
+    """A label in a header does not make a call to another group routed."""
+    return has_options(fields) or not get_inherited_keywords().keys() <= set(LABEL_HEADERS.values())
 
 
 def _get_metadata_field(fields: Mapping[str, Any]) -> str:

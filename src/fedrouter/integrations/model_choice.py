@@ -1,7 +1,7 @@
 """Which model and endpoint get a request's next attempt."""
 
 import functools
-from collections.abc import Collection, Iterator
+from collections.abc import Callable, Collection, Iterator
 
 import msgspec
 from msgspec.structs import replace
@@ -25,7 +25,9 @@ from fedrouter.integrations.rules.conversations import (
     should_hold_model,
 )
 from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
+from fedrouter.integrations.rules.request_fields import NO_FIELD_USE, FieldUse
 from fedrouter.integrations.rules.request_profile import RequestProfile
+from fedrouter.integrations.rules.restrictions import has_restriction
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.policy.decision import (
     MAX_COST_WEIGHT,
@@ -58,24 +60,47 @@ class Preference(msgspec.Struct, frozen=True, gc=False):
 class ModelChoice:
     """The rules act only through a decision's parameters, such as `allowed_models`, so the audit log replays it.
 
-    Only `allowed_providers` receive the request's text.
+    `restrictions` are the options of the caller and its key, before a named model or a group narrows them.
+    `find_field_use` is called only for a restricted request.
     """
 
     __slots__ = (
-        "_capable_models", "_cost_weight", "_decision_time", "_may_add_model", "_options", "_owner", "_pool",
-        "_preferences", "_probe_times_by_scope", "_reasons", "_rejected_preferences", "_space", "_spare_endpoints",
-        "allowed_providers", "inline_embedder", "previous_turn", "profile", "query", "refusal_scope",
+        "_allowed_providers",
+        "_capable_models",
+        "_cost_weight",
+        "_decision_time",
+        "_may_add_model",
+        "_options",
+        "_owner",
+        "_pool",
+        "_preferences",
+        "_probe_times_by_scope",
+        "_reasons",
+        "_rejected_preferences",
+        "_rule_state",
+        "_space",
+        "_spare_endpoints",
+        "find_field_use",
+        "inline_embedder",
+        "previous_turn",
+        "profile",
+        "query",
+        "refusal_scope",
         "refusals_by_model",
+        "restrictions",
     )  # fmt: skip
 
+    find_field_use: Callable[[], FieldUse]
     _pool: ModelPool
+    # As of the latest selection of models, which used `_rule_state`.
+    _allowed_providers: AllowedProviders
+    _rule_state: tuple[object, frozenset[str]]
     _capable_models: tuple[str, ...]
     _probe_times_by_scope: ProbeTimes
     _decision_time: float
 
     def __init__(self, owner: TextRouter, profile: RequestProfile, options: RouteOptions, header_lines: bytes) -> None:
-        self._owner, self._may_add_model = owner, True
-        self.allowed_providers: AllowedProviders = None
+        self._owner, self._may_add_model, self.restrictions = owner, True, options
         self.previous_turn: PreviousTurn | None = None
         # It holds the text until that is embedded, and then the embedding, which belongs to `_space`.
         self.query = Query(options)
@@ -109,8 +134,11 @@ class ModelChoice:
         return any(name not in self.refusals_by_model for name in self._capable_models)
 
     def may_embed(self) -> bool:
-        provider = self._owner.embedder_provider
-        return provider is None or self.allowed_providers is None or provider in self.allowed_providers
+        return (provider := self._owner.embedder_provider) is None or self._is_allowed(provider)
+
+    def is_restricted(self) -> bool:
+        """A model that the node excludes, as by a block, restricts every request."""
+        return bool(self._allowed_providers is not None or self._rule_state[1] or has_restriction(self.restrictions))
 
     def has_spare_endpoint(self) -> bool:
         return bool(self._spare_endpoints)
@@ -119,10 +147,22 @@ class ModelChoice:
         return any(min(times.values()) <= self._decision_time for times in self._probe_times_by_scope.values())
 
     def _select_models(self, pool: ModelPool) -> None:
-        self._pool = pool
-        self._capable_models = pool.select_capable_models(
-            self.profile, self._options.allowed_models, self.allowed_providers
-        )
+        rules, excluded_models = self._rule_state = self._owner.client_rules, self._owner.node.excluded_models
+        self._pool, self._allowed_providers = pool, rules.find_providers(self._options.client)
+        models: Collection[str] | None = self._options.allowed_models
+        if self.is_restricted() and (use := self.find_field_use()) is not NO_FIELD_USE:
+            allowed_models = self.restrictions.allowed_models
+            models = pool.select_accepting_models(use, models, self._allowed_providers)
+            self._allowed_providers = pool.select_shared_providers(
+                use, lambda name: name not in excluded_models and (allowed_models is None or name in allowed_models),
+                self._allowed_providers,
+            )  # fmt: skip
+        self._capable_models = pool.select_capable_models(self.profile, models, self._allowed_providers)
+
+    def _is_allowed(self, provider: str) -> bool:
+        """A reload can restrict the client while the request waits."""
+        providers = self._owner.client_rules.find_providers(self._options.client)
+        return providers is None or provider in providers
 
     def _list_endpoints(self, model: str) -> Collection[ModelEndpoint]:
         """Return those of a capable model that the request may still use."""
@@ -130,7 +170,7 @@ class ModelChoice:
         if model in self.refusals_by_model:
             spare_names = [endpoint.name for endpoint in self._spare_endpoints.get(model, ())]
             endpoints = [endpoint for endpoint in endpoints if endpoint.name in spare_names]
-        return select_endpoints(endpoints, self.allowed_providers)
+        return select_endpoints(endpoints, self._allowed_providers)
 
     def _take_endpoint(self, model: str, now: float) -> ModelEndpoint:
         """Return the first that is not skipped. A fixed order keeps a conversation with its prompt cache."""
@@ -147,10 +187,11 @@ class ModelChoice:
         return all(self._probe_times_by_scope.get(scope, {}).get(name, now) > now for name in names)
 
     def _get_options(self, table: RoutingTable) -> RouteOptions:
-        if table is not self._pool.table:
+        owner = self._owner
+        if table is not self._pool.table or self._rule_state != (owner.client_rules, owner.node.excluded_models):
             if table.embedding_space != self._space:
                 raise EmbeddingSpaceError("the embedding space changed during the request")
-            self._select_models(self._owner.get_pool(table))
+            self._select_models(owner.get_pool(table))
         now = self._decision_time
         preferences = (
             list(self._list_preferences(now)) if self._spare_endpoints else self._list_untried_preferences(now)

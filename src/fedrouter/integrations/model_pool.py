@@ -2,13 +2,14 @@
 
 import functools
 import operator
-from collections.abc import Collection, Mapping
+from collections.abc import Callable, Collection, Mapping
 
-from fedrouter.errors import NoEligibleModelError
+from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.integrations.rules.capabilities import ModelSettings, select_fitting_models, select_supporting_models
 from fedrouter.integrations.rules.providers import AllowedProviders, ModelEndpoint, select_endpoints
+from fedrouter.integrations.rules.request_fields import FieldUse, create_field_error
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.usage.costs import create_tariff
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -50,6 +51,37 @@ class ModelPool:
         names = self._names if allowed_models is None else self._names.intersection(allowed_models)
         features = profile.features & self._unsupported_features
         return select_fitting_models(*self._get_supporting_models(names, providers, features), profile)
+
+    def select_accepting_models(
+        self, use: FieldUse, allowed_models: Collection[str] | None, providers: AllowedProviders
+    ) -> list[str]:
+        """Return the allowed models whose `extra_fields` cover a restricted request."""
+        names = use.extra_fields if providers is None else use.extra_fields | use.location_fields
+        models = [name for name in self.models if allowed_models is None or name in allowed_models]
+        accepting_models = [name for name in models if names <= self.models[name].extra_fields]
+        if models and not accepting_models:
+            missing_names = [names - self.models[name].extra_fields for name in models]
+            raise create_field_error(sorted(missing_names, key=len)[0])
+        return accepting_models
+
+    def select_shared_providers(
+        self, use: FieldUse, is_allowed: Callable[[str], bool], providers: AllowedProviders
+    ) -> AllowedProviders:
+        """Return those of `providers` that serve each second model, so that the call's record names its recipient."""
+        for name in use.advisor_models | use.helper_models:
+            entries = [
+                (model, endpoint.provider)
+                for model, endpoints in self.endpoints_by_model.items()
+                for endpoint in endpoints
+                if endpoint.upstream_model == name
+            ]
+            if entries or name in use.advisor_models:
+                own_providers = frozenset(provider for model, provider in entries if is_allowed(model))
+                if not (providers := own_providers if providers is None else providers & own_providers):
+                    raise InvalidInputError(
+                        'a tool or "moderation" names a model that is not among the allowed ones', "field_not_allowed"
+                    )
+        return providers
 
     def compute_max_cost(self, model: str, profile: RequestProfile) -> float:
         """Return what the call can cost at the model's prices, or 0 without any."""

@@ -27,6 +27,7 @@ from fedrouter.integrations.rules.conversations import (
 )
 from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.integrations.rules.providers import ModelEndpoint
+from fedrouter.integrations.rules.request_fields import find_field_use
 from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
@@ -75,6 +76,7 @@ class RoutedRequest(ModelChoice):
         owner.usage.start_syncing()
         super().__init__(owner, create_profile(api, fields), options, header_lines)
         self._api, self.is_retry, self.conversation_tag = api, False, 0
+        self.find_field_use = functools.partial(find_field_use, api, fields, self.profile.features)
         # Of the attempt that is being started.
         self._reservation: Reservation | None = None
         self._attempt: tuple[DecisionReport, list[Scope], UsageRecord, Tariff | None, ModelEndpoint] | None = None
@@ -135,7 +137,8 @@ class RoutedRequest(ModelChoice):
                 elif self.may_embed():
                     if owner.embedder_provider is not None:
                         await self._record_embedding(owner.embedder_provider)
-                    self.query.embedding, self.query.text_record = await owner.embed_messages(embedder, messages)
+                    if self.may_embed():
+                        self.query.embedding, self.query.text_record = await owner.embed_messages(embedder, messages)
             self._rejected_preferences, may_be_stale = (), False
             try:
                 if owner.usage.has_budget:
@@ -152,9 +155,10 @@ class RoutedRequest(ModelChoice):
                 if budget_error is not None and isinstance(error, NoEligibleModelError):
                     raise budget_error from None
                 raise
-            if self._attempt is not None:
+            if self._attempt is not None and self._is_allowed(self._attempt[-1].provider):
                 break
-            self._cancel_attempt()  # A table of another embedding space has come into force.
+            # A table of another embedding space has come into force, or the client's providers have changed.
+            self._cancel_attempt()
         report, probed_scopes, estimate, tariff, endpoint = self._attempt
         call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
         if self.profile.is_deferred:
@@ -200,7 +204,7 @@ class RoutedRequest(ModelChoice):
         if self._attempt is not None:
             self._owner.usage.end_call(self._attempt[2].decision_id, may_be_billed=False)
         self._owner.usage.release_budget(self._reservation)
-        self._reservation = None
+        self._reservation = self._attempt = None
 
     def end_attempt(
         self, attempt: Attempt, may_be_billed: bool, answer: Answer | None = None, is_sent: bool = True

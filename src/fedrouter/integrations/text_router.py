@@ -35,7 +35,7 @@ from fedrouter.integrations.rules.capabilities import (
 )
 from fedrouter.integrations.rules.circuits import EMBEDDER_SCOPE, PROVIDER_SCOPE, Circuits
 from fedrouter.integrations.rules.loop_clock import LoopClock
-from fedrouter.integrations.rules.providers import ModelEndpoint
+from fedrouter.integrations.rules.providers import ClientRules, ModelEndpoint
 from fedrouter.integrations.rules.stalls import StallDetector
 from fedrouter.integrations.shared_memory import open_shared_map
 from fedrouter.integrations.shared_step import SharedStep
@@ -76,6 +76,7 @@ class TextRouter:
         self.tariffs: dict[str, Tariff] = {}
         # The names that providers use for the models, where those differ from the pool's.
         self.provider_names: Mapping[str, str] = {}
+        self.client_rules = ClientRules({})
         # The provider of a hosted embedder, which receives text too.
         self.embedder_provider = embedder.provider if embedder else None
         self.decisions = SharedStep[PendingDecision](lambda group: decide_group(node, self.circuits, self.usage, group))

@@ -43,7 +43,10 @@ def shared_proxy(services, tmp_path_factory):
         credentials_path=str(services.federation.credentials_path), models=services.models, cost_weight=1e6,
         fallbacks=[{"auto": ["backup"]}],
     )  # fmt: skip
-    with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory) as proxy:
+    # For the pass-through paths.
+    environment = {f"{name}_API_BASE": services.upstream.url.removesuffix("/v1") for name in ("ANTHROPIC", "OPENAI")}
+    environment |= {f"{name}_API_KEY": "k" for name in ("ANTHROPIC", "OPENAI")}
+    with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory, environment) as proxy:
         yield proxy
 
 
@@ -240,3 +243,33 @@ def test_token_count_of_another_group_is_local_only_if_it_may_be_restricted(prox
     assert count_requests({"metadata": {"fedrouter": {"max_cost": 1}}}) == count_requests(restriction) == 0
     assert count_requests({}, headers=restriction) == count_requests({}, parameters=restriction) == 0
     assert count_requests({}) and count_requests({}, headers={"x-fedrouter-client": "Acme"})
+
+
+@pytest.mark.parametrize("path", ["/anthropic/v1/messages", "/openai/v1/chat/completions"])
+def test_pass_through_path_refuses_restrictions_and_labels(proxy, upstream, path):
+    def send_request(fields, headers):
+        body = {"model": "outside", "max_tokens": 9, "messages": MESSAGES, **fields}
+        headers = {"authorization": f"Bearer {proxy.token}", **headers}
+        return httpx.post(proxy.url + path, json=body, headers=headers, timeout=60, trust_env=False).status_code
+
+    for fields, headers in (
+        ({"fedrouter": {"allowed_models": ["a"]}}, {}),
+        ({"metadata": {"fedrouter": {"client": "Acme"}}}, {}),
+        ({"allowed_models": ["a"]}, {}),
+        ({}, {"x-fedrouter-client": "Acme"}),
+    ):
+        assert send_request(fields, headers) == 400
+    assert upstream.requests == [] and send_request({}, {}) == 200
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+@pytest.mark.parametrize("path", ["chat/completions", "responses", "messages", "completions"])
+def test_restricted_request_passes_with_the_proxys_own_fields(proxy, upstream, services, path, is_stream):
+    prompt = {"responses": {"input": MARKER}, "completions": {"prompt": MARKER}}.get(path)
+    body = {"model": "auto", "stream": is_stream, **(prompt or {"messages": MESSAGES, "max_tokens": 9})}
+    body["fedrouter"] = {"allowed_models": [services.models[1]]}
+    headers = {"authorization": f"Bearer {proxy.token}", "anthropic-beta": "a", "x-litellm-timeout": "50"}
+    headers |= {"x-litellm-tags": "tax", "x-litellm-session-id": "s" * 12, "x-fedrouter-client": "Acme"}
+    for fields, expected_models in (({"deployment_id": "outside"}, set()), ({}, {services.models[1]})):
+        httpx.post(f"{proxy.url}/v1/{path}", json=body | fields, headers=headers, timeout=60, trust_env=False)
+        assert set(upstream.requested_models) == expected_models

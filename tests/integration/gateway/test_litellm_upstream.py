@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import tomllib
 from pathlib import Path
 
 import anthropic
@@ -42,6 +43,7 @@ def proxied_gateway(services, tmp_path_factory):
         config = yaml.safe_load(re.search(r"```yaml\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)[1])
         for entry in config["model_list"]:
             entry["litellm_params"]["api_base"] = clouds.url if entry["model_name"] == "mini" else origin
+        config["router_settings"]["fallbacks"] = [{"nova": ["gemini"]}]  # The page advises against it.
         (directory / "config.yaml").write_text(json.dumps(config))
         (directory / "vertex.json").write_text(json.dumps(create_service_account(f"{origin}/token")))
         environment = {"LITELLM_KEY": LITELLM_KEY, "OPENAI_API_KEY": "openai-key"}
@@ -51,7 +53,8 @@ def proxied_gateway(services, tmp_path_factory):
         for name, value in {"https_proxy": origin, "http_proxy": origin, "no_proxy": "127.0.0.1"}.items():
             environment |= {name: value, name.upper(): value}
         with run_litellm_proxy(os.environ["LITELLM_PROGRAM"], directory, environment) as proxy:
-            entry = {"base_url": f"{proxy.url}/v1", "api_key_variable": "LITELLM_KEY", "uses_stated_cost": False}
+            page_config = tomllib.loads(re.search(r"```toml\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)[1])
+            entry = page_config["upstreams"]["sonnet"] | {"base_url": f"{proxy.url}/v1"}
             entry |= {"input_price": 1000, "cached_input_price": 1000, "output_price": 1000}
             upstreams = {
                 model: entry | {"model": name, "provider": name}
@@ -62,7 +65,7 @@ def proxied_gateway(services, tmp_path_factory):
                 run_gateway(directory, services.federation, text, environment={"LITELLM_KEY": LITELLM_KEY}) as gateway,
                 anthropic.Anthropic(base_url=gateway.url, api_key=gateway.token, max_retries=0) as gateway.anthropic,
             ):
-                gateway.clouds = clouds
+                gateway.clouds, gateway.upstreams = clouds, upstreams
                 yield gateway
 
 
@@ -113,3 +116,34 @@ def test_gateway_makes_the_only_fallback_and_relays_token_counts(services, gatew
     assert reply.fedrouter["provider"] == "gemini" and len(gateway.clouds.calls) == 2
     count = gateway.anthropic.messages.count_tokens(model="mini", messages=REQUEST["messages"])
     assert (count.input_tokens, count.is_estimate) == (42, False)
+
+
+def count_fallback_calls(gateway, clouds, services):
+    clouds.calls, clouds.limited_name = [], "nova"
+    for path in ("chat/completions", "messages"):
+        for is_stream in (False, True):
+            body = REQUEST | {"stream": is_stream, "fedrouter": {"allowed_models": [services.models[1]]}}
+            gateway.http.post(f"/v1/{path}", json=body)
+    assert any("nova" in path for path, _ in clouds.calls)
+    return sum("gemini" in path for path, _ in clouds.calls)
+
+
+@pytest.mark.parametrize(
+    ("has_parameter", "has_replied"),
+    [(True, False), (False, True)],
+)
+def test_proxys_own_fallback_gets_no_restricted_text(services, gateway, start_gateway, has_parameter, has_replied):
+    upstreams = {
+        name: entry | ({} if has_parameter else {"parameters": {}}) for name, entry in gateway.upstreams.items()
+    }
+    with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:
+        if has_replied:
+            create_completion(new_gateway)
+        assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="nothing shows that an upstream is a LiteLLM proxy before its first reply")
+def test_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, gateway, start_gateway):
+    upstreams = {name: entry | {"parameters": {}} for name, entry in gateway.upstreams.items()}
+    with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:
+        assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0

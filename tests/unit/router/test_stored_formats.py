@@ -13,7 +13,7 @@ from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.identifiers import hash_identifier, list_untyped_digests, parse_labels
 from fedrouter.router.audit.explanation import explain_decision
-from fedrouter.router.audit.label_sets import get_label_value, read_label_table
+from fedrouter.router.audit.label_sets import list_stored_label_values, read_label_table
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
@@ -105,5 +105,6 @@ def test_erasure_log_label_sets_and_clock_offset_of_format_version_1_open():
     log = open_erasure_log(directory := FIXTURE_DIRECTORY / "erasures-v1")
     assert [log.get_erased_set().has_labels(parse_labels(name, None)) for name in ("Acme", "Beta")] == [False, True]
     assert (len(log.list_incomplete_entries("audit")), len(log.list_incomplete_entries("usage"))) == (0, 1)
-    assert hash_identifier("client", "Beta") in read_label_table(directory)[get_label_value("client", "Acme; Beta")]
+    (set_id,) = (table := read_label_table(directory)).keys() & list_stored_label_values("client", "Acme; Beta")
+    assert hash_identifier("client", "Beta") in table[set_id]
     assert read_clock_offset(directory, "2027-01-09.jsonl") == pytest.approx(10 * 86400, abs=5)

@@ -13,13 +13,15 @@ from numpy.typing import NDArray
 from fedrouter.client.logs.columns import RawBatch, decode_json_cell, normalize_name
 from fedrouter.client.logs.config import LogConfig
 from fedrouter.client.logs.presets import PRESETS
-from fedrouter.client.logs.scalars import NULL_SPELLINGS, encode_labels
+from fedrouter.client.logs.scalars import encode_labels
 from fedrouter.formats.identifiers import (
+    NULL_SPELLINGS,
     IdentifierKind,
+    has_label,
     hash_identifier,
     is_own_key,
     list_possible_labels,
-    list_untyped_digests,
+    list_stored_digests,
     normalize_label,
     split_label,
 )
@@ -82,12 +84,12 @@ def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
     return {f"{role}:{name}": (name,) for role, names in columns.items() for name in names}
 
 
-def read_labels(batch: RawBatch, untyped_digests: frozenset[int]) -> RowLabels:
-    """A label also gets those of the erased `untyped_digests` that it has."""
+def read_labels(batch: RawBatch, erased_digests: frozenset[int]) -> RowLabels:
+    """A label also gets those of `erased_digests` that are among its other stored forms."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
     possible_parts, names = [], []
     for role, texts, rows, indices in _read_label_texts(batch):
-        possible_digests, certain_digests = zip(*map(_create_cell_hasher(role, untyped_digests), texts), strict=True)
+        possible_digests, certain_digests = zip(*map(_create_cell_hasher(role, erased_digests), texts), strict=True)
         possible_parts.append(_expand_digests(possible_digests, rows, indices))
         if role in LABEL_KINDS:
             certain_parts[role].append(_expand_digests(certain_digests, rows, indices))
@@ -173,7 +175,7 @@ def _get_role(key: str) -> str | None:
 
 
 @lru_cache(maxsize=3)
-def _create_cell_hasher(role: str, untyped_digests: frozenset[int]) -> Callable[[str], tuple[bytes, bytes]]:
+def _create_cell_hasher(role: str, erased_digests: frozenset[int]) -> Callable[[str], tuple[bytes, bytes]]:
     """Return a function that gives the packed digests of the labels that a cell may name, and of those that it does."""
     kinds = [kind for kind in LABEL_KINDS if role in (kind, "possible")]
 
@@ -182,9 +184,10 @@ def _create_cell_hasher(role: str, untyped_digests: frozenset[int]) -> Callable[
         labels = list(filter(normalize_label, list_possible_labels(text)))
         possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
         for label in filter(normalize_label, split_label(text, role)) if role in LABEL_KINDS else ():
-            certain.append(hash_identifier(kinds[0], label))
-            if untyped_digests:
-                certain.extend(untyped_digests.intersection(list_untyped_digests(kinds[0], label)))
+            if has_label(kinds[0], label):
+                certain.append(hash_identifier(kinds[0], label))
+            if erased_digests:
+                certain.extend(erased_digests.intersection(list_stored_digests(kinds[0], label)).difference(certain))
         return possible.tobytes(), certain.tobytes()
 
     return hash_cell

@@ -40,7 +40,7 @@ class LangfuseIndex:
         observation_files: Sequence[Path],
         trace_files: Sequence[Path],
         config: LogConfig,
-        untyped_digests: frozenset[int],
+        erased_digests: frozenset[int],
     ) -> None:
         names = ("id", "trace_id", "type", "updated_at")
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
@@ -57,7 +57,7 @@ class LangfuseIndex:
             if is_trace := batch.path not in file_indices:
                 batch.check_rows()  # An unreadable trace could hold the label of an excluded client.
             labels, traces = (
-                read_labels(batch, untyped_digests),
+                read_labels(batch, erased_digests),
                 hash_identifiers(batch.get_cells("id" if is_trace else "trace_id")),
             )
             for kind, (rows, hashes) in labels.by_kind.items():

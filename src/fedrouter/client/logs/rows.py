@@ -283,7 +283,7 @@ class RowConverter:
             embeddings[texts.rows] = embed_distinct_texts(self.embedder, texts.strings.to_pylist())
 
     def read_labels(self, batch: RawBatch) -> RowLabels:
-        labels = read_labels(batch, self.release_filter.erased_set.untyped_digests)
+        labels = read_labels(batch, self.release_filter.erased_set.label_digests)
         return self.langfuse_index.add_trace_labels(batch, labels) if self.langfuse_index else labels
 
     def filter_rows(self, batch: RawBatch, labels: RowLabels) -> NDArray[np.uint8]:

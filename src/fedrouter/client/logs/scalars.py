@@ -17,12 +17,11 @@ from numpy.typing import NDArray
 
 from fedrouter.client.log_source import UNKNOWN_TIMESTAMP
 from fedrouter.client.logs.columns import list_values
-from fedrouter.formats.identifiers import HASH_PREFIX, hash_identifier, normalize_label
+from fedrouter.formats.identifiers import HASH_PREFIX, NULL_SPELLINGS, hash_identifier, normalize_label
 
 ScalarT = TypeVar("ScalarT", bound=np.generic)
 
 INVALID_TIMESTAMP = -2
-NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", "<NA>", "N/A", "n/a", "#N/A", "-")
 _BOOLEANS = {"true": 1.0, "t": 1.0, "yes": 1.0, "false": 0.0, "f": 0.0, "no": 0.0}
 _NUMBER_PATTERN = re.compile(r"(?:\$|us\$|usd)?\s*([-+]?[\d.,]+(?:e[-+]?\d+)?)\s*(\$|usd|%)?")
 # 1,234 is 1.234 in one locale and 1234 in another. So is 1.234, in a column that has decimal commas.

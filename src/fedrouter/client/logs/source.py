@@ -71,7 +71,7 @@ logger = logging.getLogger(__name__)
 ResultT = TypeVar("ResultT")
 
 # Part of every fingerprint. Increment it when the same bytes would give other rows, so that clients read them again.
-_READER_VERSION = 8
+_READER_VERSION = 9
 _MAX_MODEL_NAME_COUNT, _MAX_RECORDED_NAME_COUNT = 10_000, 1024
 
 
@@ -618,7 +618,7 @@ class FileLog:
             space.check_match(replace(space, dimension=embedding_join.dimension), "the log")
         index = score_join = None
         if config.preset == "langfuse":
-            index = langfuse.LangfuseIndex(part.files, part.trace_files, config, self.erased_set.untyped_digests)
+            index = langfuse.LangfuseIndex(part.files, part.trace_files, config, self.erased_set.label_digests)
         if config.scores:
             shared_traces = index.shared_traces if index else np.empty(0, np.uint64)
             score_join = ScoreJoin(part.score_paths, config.scores, config, shared_traces, models)

@@ -9,6 +9,7 @@ from typing import Literal, NamedTuple
 
 from fedrouter.errors import AuthenticationError, AuthorizationError, RetryLaterError
 from fedrouter.firm_store.keys import GatewayKey, Limits, Role, compute_key_digest
+from fedrouter.formats.identifiers import canonicalize_label
 from fedrouter.formats.usage import Caller
 from fedrouter.http.server.messages import RequestHead, convert_exception
 from fedrouter.integrations.gateway.key_copy import KeyCopy
@@ -70,7 +71,7 @@ class AccessControl:
         return grant
 
     def set_teams(self, teams: Mapping[str, Limits]) -> None:
-        self._teams, self._team_names = teams, {name.strip().casefold(): name for name in teams}
+        self._teams, self._team_names = teams, {canonicalize_label(name): name for name in teams}
         self._create_grants()
 
     async def fetch_keys(self) -> None:
@@ -114,8 +115,8 @@ class AccessControl:
 
     def _create_grant(self, key: GatewayKey) -> Grant:
         models, rate_limits = key.allowed_models, list_rate_limits(f"key:{key.key_id}", key)
-        # Another letter case must not lift the team's limits.
-        team_name = self._team_names.get((key.team or "").casefold(), key.team or "")
+        # Another spelling must not lift the team's limits.
+        team_name = self._team_names.get(canonicalize_label(key.team or ""), key.team or "")
         if (team := self._teams.get(team_name)) is not None:
             rate_limits += list_rate_limits(f"team:{team_name}", team)
             if team.allowed_models is not None:

@@ -117,7 +117,7 @@ class CompletionService:
 
     def apply_config(self, config: ActiveConfig) -> None:
         """A request in progress keeps its calls, and makes any further attempt under `config`."""
-        self.config = config
+        self.config, self._router.client_rules = config, config.client_rules
         self._admission.set_limits(config.settings.max_open_requests, config.settings.max_request_mib << 20)
 
     def start_completion(
@@ -174,7 +174,7 @@ class CompletionService:
         elif settings.holdout_share:
             create_routing = functools.partial(HoldoutRequest, str(settings.baseline_model), settings.holdout_share)
         routing = create_routing(self._router, request.api, request.fields, options, request.header_lines, grant.caller)
-        routing.allowed_providers = self.config.client_rules.find_providers(options.client)
+        routing.restrictions = request.options
         return routing
 
     async def _answer_request(self, exchange: _Exchange, ticket: Ticket) -> bytes:
@@ -250,7 +250,6 @@ class CompletionService:
         may_add_model = routing.count_attempts() < self.config.settings.max_attempts
         if not may_add_model and not routing.has_spare_endpoint():
             return None
-        routing.allowed_providers = self.config.client_rules.find_providers(exchange.request.options.client)
         try:
             return await routing.start_attempt(exchange.request.messages, may_add_model)
         except FedRouterError:

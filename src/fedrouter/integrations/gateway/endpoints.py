@@ -2,6 +2,7 @@
 
 import functools
 import math
+from collections.abc import Container
 from pathlib import Path
 from typing import Any
 
@@ -17,8 +18,9 @@ from fedrouter.integrations.gateway.requests import ModelRequest
 from fedrouter.integrations.gateway.settings import EndpointSettings, UpstreamSettings, merge_objects
 from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.providers import ModelEndpoint
+from fedrouter.integrations.rules.request_fields import UPSTREAM_FALLBACK_FIELDS, list_upstream_fallbacks
 from fedrouter.integrations.rules.request_profile import create_profile
-from fedrouter.integrations.rules.restrictions import FIELD_NAME, UPSTREAM_FALLBACK_FIELDS
+from fedrouter.integrations.rules.restrictions import FIELD_NAME
 
 _DEFAULT_TIMEOUT_SECONDS = 600.0
 # The gateway writes these itself.
@@ -29,13 +31,15 @@ _RESERVED_HEADERS = frozenset(
 _RESERVED_PARAMETERS = frozenset(
     ("model", "messages", "input", "stream", "stream_options", "n", "background", FIELD_NAME, *UPSTREAM_FALLBACK_FIELDS)
 )
+# The base URLs that have replied as a LiteLLM proxy. A reload keeps them.
+_litellm_urls: set[str] = set()
 
 
 class Upstream(ModelEndpoint):
     """One endpoint of the pool's `model`, which the provider knows as `upstream_model`."""
 
     def __init__(self, model: str, settings: EndpointSettings, name: str | None = None) -> None:
-        self.model, self.upstream_model = model, settings.model or model
+        self.model = model
         self.timeout_seconds = settings.timeout_seconds or _DEFAULT_TIMEOUT_SECONDS
         self.uses_stated_cost = settings.uses_stated_cost is not False
         # `stream_options` makes a chat stream report its usage. It is sent from this time on.
@@ -49,14 +53,19 @@ class Upstream(ModelEndpoint):
             self._parameters = {api.name: _select_parameters(settings.parameters or {}, api) for api in APIS}
         except InvalidInputError as error:
             raise InvalidInputError(f"[upstreams.{name or model}]: {error}") from error
+        self._base_url = str(settings.base_url)
         self._header_lines = {api.name: encode_headers(self._headers[api.name]) for api in APIS}
         profiles = [create_profile(api, self._parameters[api.name]) for api in APIS]
         self.max_output_tokens = max(profile.max_output_tokens for profile in profiles)
         self.service_tiers = tuple({tier for profile in profiles for tier in profile.service_tiers})
-        super().__init__(name or model, settings.provider or str(URL(str(settings.base_url)).host))
+        super().__init__(
+            name or model, settings.provider or str(URL(str(settings.base_url)).host), settings.model or model
+        )
 
     def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:
         document = {**request.document, "model": self.upstream_model}
+        if self._base_url in _litellm_urls and not list_upstream_fallbacks(document):
+            document["disable_fallbacks"] = True
         for name, value in self._parameters[request.api.name].items():
             old_value = document.get(name) if isinstance(value, dict) else None
             old_value = msgspec.json.decode(old_value) if isinstance(old_value, msgspec.Raw) else old_value
@@ -64,6 +73,11 @@ class Upstream(ModelEndpoint):
         if asks_for_usage:
             document["stream_options"] = {**(request.fields.get("stream_options") or {}), "include_usage": True}
         return self._post_document(request.api.path, request, document, may_reuse)
+
+    def record_headers(self, headers: Container[bytes]) -> None:
+        """A fallback of a LiteLLM proxy would be in no record, and could reach a provider that is not allowed."""
+        if b"x-litellm-version" in headers:
+            _litellm_urls.add(self._base_url)
 
     def send_token_count(self, request: ModelRequest) -> HttpReply:
         return self._post_document(TOKEN_COUNT_PATH, request, {**request.document, "model": self.upstream_model}, True)
@@ -112,7 +126,8 @@ def _select_parameters(parameters: dict[str, Any], api: Api) -> dict[str, Any]:
     selected: dict[str, Any] = merge_objects(
         {name: value for name, value in parameters.items() if name not in api_names}, own_parameters
     )
-    if names := sorted(_RESERVED_PARAMETERS & selected.keys()):
+    extra_names = extra_body if isinstance(extra_body := selected.get("extra_body"), dict) else ()
+    if names := sorted(_RESERVED_PARAMETERS & {*selected, *extra_names}):
         raise InvalidInputError(f"parameters cannot set {names}")
     return selected
 

@@ -2,27 +2,28 @@
 
 import functools
 from typing import Annotated, Any, NamedTuple
-from urllib.parse import parse_qs, unquote_to_bytes
+from urllib.parse import parse_qs
 
 import msgspec
 from msgspec.structs import replace
 
 from fedrouter.errors import InvalidInputError
-from fedrouter.formats.identifiers import IdentifierKind, hash_identifier
+from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
-from fedrouter.integrations.rules.labels import has_label
+from fedrouter.integrations.rules.labels import LABEL_HEADERS, add_header_labels, select_label
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
+from fedrouter.integrations.rules.request_fields import refuse_upstream_fallbacks
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS, SYSTEM_FIELDS
 from fedrouter.integrations.rules.restrictions import (
     CONTAINER_FIELDS,
     FIELD_NAME,
     has_restriction,
     read_options,
+    refuse_forwarded_options,
     refuse_misplaced_parameters,
-    refuse_upstream_fallbacks,
     remove_options,
 )
 from fedrouter.router.options import RouteOptions, convert_options
@@ -41,7 +42,7 @@ _UNSET_VALUES = msgspec.Raw(b"null"), msgspec.Raw(b"false")
 _FORWARDED_HEADERS = (
     b"anthropic-version", b"anthropic-beta", b"anthropic-workspace-id", b"anthropic-user-profile-id", b"openai-beta",
 )  # fmt: skip
-_LABEL_HEADERS = {b"x-fedrouter-client": "client", b"x-fedrouter-matter": "matter"}
+_LABEL_HEADERS = frozenset(map(str.encode, LABEL_HEADERS))
 _QUOTED_FIELD_NAME = f'"{FIELD_NAME}"'.encode()
 _repeated_key_check = RepeatedKeyCheck((FIELD_NAME, *CONTAINER_FIELDS, *RouteOptions.__struct_fields__))
 _PROMPT_PLACEHOLDER, _PROMPT_PREFIX_SIZE = b"[{}]", 64
@@ -105,16 +106,8 @@ def read_head_fields(head: RequestHead) -> HeadFields:
     refuse_misplaced_parameters([name.decode("latin-1") for name in headers if name not in _LABEL_HEADERS])
     if head.query:
         refuse_misplaced_parameters(parse_qs(head.query.decode("latin-1"), keep_blank_values=True))
-    for name in _LABEL_HEADERS:
-        # Java's URLEncoder and Python's quote_plus write a space as "+". A wrong guess would name another client.
-        if b"+" in headers.get(name, b""):
-            raise InvalidInputError(f'{name.decode()} has a "+"; write a space as %20, and a plus sign as %2B')
-    try:
-        labels = {
-            kind: unquote_to_bytes(headers[name]).decode() for name, kind in _LABEL_HEADERS.items() if headers.get(name)
-        }
-    except UnicodeError:
-        raise InvalidInputError("x-fedrouter-client and x-fedrouter-matter must be percent-encoded UTF-8") from None
+    labels: dict[str, Any] = {}
+    add_header_labels(labels, {name: headers.get(name.encode(), b"") for name in LABEL_HEADERS})
     if labels:
         convert_options(labels)
     is_retry = headers.get(RETRY_COUNT_HEADER.encode(), b"0") != b"0"
@@ -125,25 +118,15 @@ def apply_labels(
     options: RouteOptions, head: HeadFields, default_client: str | None, default_matter: str | None
 ) -> RouteOptions:
     """A request for another client than `default_client` does not get `default_matter`."""
-    client = _select_label("client", options.client, head.client, default_client)
+    client = select_label("client", options.client, head.client, default_client)
     if default_client and hash_identifier("client", client or "") != hash_identifier("client", default_client):
         default_matter = None
-    matter = _select_label("matter", options.matter, head.matter, default_matter)
+    matter = select_label("matter", options.matter, head.matter, default_matter)
     return (
         options
         if (client, matter) == (options.client, options.matter)
         else replace(options, client=client, matter=matter)
     )
-
-
-def _select_label(
-    kind: IdentifierKind, body_label: str | None, head_label: str | None, default_label: str | None
-) -> str | None:
-    """A placeholder such as `None` must not replace a label, or its text would escape that client's restrictions."""
-    labels = {label for label in (body_label, head_label) if has_label(kind, label)}
-    if len(labels) > 1:
-        raise InvalidInputError(f'the header x-fedrouter-{kind} differs from {kind} in "{FIELD_NAME}"')
-    return labels.pop() if labels else default_label or body_label or head_label
 
 
 def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -> bytes:
@@ -161,6 +144,8 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     request = (_decode_cached_fields if is_cached else _decode_fields)(api, header_lines, body_without_prompt)
     document, fields = request.document.copy(), request.fields.copy()
     document[name], fields[name] = prompt, _decode_field(name, prompt)
+    if _has_field_name(prompt):
+        refuse_forwarded_options(fields[name])
     return ModelRequest(api, document, fields, header_lines, request.model, request.is_stream, request.options)
 
 
@@ -175,18 +160,16 @@ def _remove_prompt(body: bytes, prompt: msgspec.Raw) -> bytes | None:
 
 def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     document: dict[str, Any] = decode_json(body, _JsonObject)
-    if _QUOTED_FIELD_NAME in body:
+    if has_field_name := _QUOTED_FIELD_NAME in body:
         _repeated_key_check.check_body(body)
     all_fields = {
         name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
         for name, content in document.items()
     }
-    nested_fields = {
-        name: _decode_field(name, content)
-        for name, content in all_fields.items()
-        if isinstance(content, msgspec.Raw) and _QUOTED_FIELD_NAME in bytes(content)
-    }
-    options, fields = read_options(all_fields | nested_fields), remove_options(all_fields)
+    options, fields = read_options(all_fields), remove_options(all_fields)
+    for name, value in fields.items() if has_field_name else ():
+        if _has_field_name(document[name]):
+            refuse_forwarded_options(_decode_field(name, value) if isinstance(value, msgspec.Raw) else value)
     document = {name: document[name] if value is all_fields[name] else value for name, value in fields.items()}
     if not fields.get("model"):
         raise InvalidInputError('the request needs "model"')
@@ -201,6 +184,10 @@ def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
 
 
 _decode_cached_fields = functools.lru_cache(_MAX_CACHED_PARAMETERS_COUNT)(_decode_fields)
+
+
+def _has_field_name(content: msgspec.Raw) -> bool:
+    return _QUOTED_FIELD_NAME in bytes(content)
 
 
 def _decode_field(name: str, content: msgspec.Raw) -> Any:

@@ -11,6 +11,7 @@ from fedrouter.embedders.settings import EmbedderSettings
 from fedrouter.firm_store.keys import Limits
 from fedrouter.formats.federation import ModelName, Name
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.identifiers import canonicalize_label, has_label
 from fedrouter.formats.settings_files import load_settings_file
 from fedrouter.integrations.messages import DEFAULT_MAX_ATTEMPTS, RoutingSettings
 from fedrouter.integrations.rules.capabilities import ModelSettings
@@ -133,8 +134,12 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
             raise ValueError(f"an upstream cannot be named {AUTO_MODEL!r}")
         if (self.shadow or self.holdout_share or self.baseline_model) and self.baseline_model not in self.upstreams:
             raise ValueError(f"baseline_model={self.baseline_model!r}, expected one of {list(self.upstreams)}")
-        if len({name.strip().casefold() for name in self.teams}) < len(self.teams):
-            raise ValueError("two tables of [teams] differ only in letter case or spaces, expected one for each team")
+        if len(set(map(canonicalize_label, self.teams))) < len(self.teams):
+            raise ValueError(
+                "two tables of [teams] differ only in case, spaces or leading zeros, expected one per team"
+            )
+        if not all(has_label("client", name) for name in self.clients):
+            raise ValueError("a table of [clients] is named like a missing value, such as None")
         if self.judge is not None and self.judge.model not in self.upstreams:
             raise ValueError(f"[judge] has model={self.judge.model!r}, expected one of {list(self.upstreams)}")
 

@@ -22,7 +22,7 @@ from fedrouter.integrations.rules.provider_errors import (
     find_retry_delay,
     refuses_stream_options,
 )
-from fedrouter.integrations.rules.restrictions import list_upstream_fallbacks
+from fedrouter.integrations.rules.request_fields import list_upstream_fallbacks
 
 # A failed connection opens the circuit at once and for this long, so that few requests wait for its timeout.
 _RECONNECT_SECONDS = 5.0
@@ -196,6 +196,7 @@ class UpstreamCall:
                     raise
                 may_reuse = False
             else:
+                self._upstream.record_headers(self._reply.headers)
                 if self._reply.status == 200:
                     break
                 error = await self._read_error()

@@ -18,6 +18,7 @@ from fedrouter.errors import FedRouterError, InvalidInputError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.identifiers import (
     IdentifierKind,
+    has_label,
     list_possible_labels,
     parse_labels,
 )
@@ -36,7 +37,6 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.rules import grades
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import CHAT_API
-from fedrouter.integrations.rules.labels import has_label
 from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.integrations.rules.providers import select_endpoints
 from fedrouter.integrations.rules.request_profile import ATTACHMENT_FEATURES, SYSTEM_FIELDS, create_profile

@@ -12,6 +12,7 @@ from fedrouter.formats.identifiers import (
     format_hash,
     hash_identifier,
     list_possible_labels,
+    list_stored_digests,
     parse_identifier,
 )
 
@@ -46,7 +47,7 @@ def list_recipients(deliveries: Sequence[Delivery], client: str | None = None) -
         for label in (client, *sorted({entry.client for entry in deliveries}))
         if label and HASH_PREFIX not in label
     ]
-    labels_by_hash = {format_hash(hash_identifier("client", label)): label for label in labels}
+    labels_by_hash = {format_hash(digest): label for label in labels for digest in list_stored_digests("client", label)}
     groups: dict[tuple[str, str], list[Delivery]] = {}
     for delivery in deliveries:
         label = _HASH_PATTERN.sub(lambda match: labels_by_hash.get(match[0], match[0]), delivery.client)

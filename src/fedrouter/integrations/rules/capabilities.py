@@ -11,6 +11,7 @@ from fedrouter.errors import InvalidInputError, NoEligibleModelError
 from fedrouter.formats.federation import ModelSpec, TokenPrice
 from fedrouter.formats.pricing import DEFAULT_CACHED_PRICE_SHARE, Surcharges
 from fedrouter.integrations.rules.circuits import Scope
+from fedrouter.integrations.rules.request_fields import UPSTREAM_FALLBACK_FIELDS
 from fedrouter.integrations.rules.request_profile import RequestProfile
 from fedrouter.integrations.rules.shared_map import compute_key
 
@@ -26,6 +27,7 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
 
     context_tokens: Annotated[int, msgspec.Meta(ge=1)] | None = None
     unsupported: frozenset[str] = frozenset()
+    extra_fields: frozenset[str] = frozenset()
     input_price: TokenPrice | None = None
     cached_input_price: TokenPrice | None = None
     output_price: TokenPrice | None = None
@@ -33,6 +35,8 @@ class ModelSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     cache_seconds: Annotated[float, msgspec.Meta(ge=0)] = 600.0
 
     def __post_init__(self) -> None:
+        if names := sorted(self.extra_fields.intersection((*UPSTREAM_FALLBACK_FIELDS, "extra_body.model"))):
+            raise ValueError(f"extra_fields has {names}, with which the upstream would choose the model")
         if (self.input_price is None) != (self.output_price is None):
             raise ValueError("input_price and output_price must be given together")
 

@@ -16,14 +16,15 @@ AllowedProviders = frozenset[str] | None
 class ModelEndpoint:
     """One address of a model. `name` identifies its circuit, and is the model's name if that has no other endpoint.
 
-    Its fixed parameters can replace a request's output limit and service tiers.
+    The provider knows the model as `upstream_model`. Its fixed parameters can replace a request's output limit and
+    service tiers.
     """
 
     max_output_tokens = 0
     service_tiers: tuple[str, ...] = ()
 
-    def __init__(self, name: str, provider: str = "") -> None:
-        self.name, self.provider = name, provider
+    def __init__(self, name: str, provider: str = "", upstream_model: str = "") -> None:
+        self.name, self.provider, self.upstream_model = name, provider, upstream_model or name
 
 
 _Endpoint = TypeVar("_Endpoint", bound=ModelEndpoint)

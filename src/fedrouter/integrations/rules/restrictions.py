@@ -17,6 +17,8 @@ CONTAINER_FIELDS = ("metadata", "litellm_metadata", "extra_body")
 
 _MODEL_RESTRICTION_NAMES = ("allowed_models", "min_quality", "max_cost", "max_quality_loss")
 _RESTRICTION_NAMES = (*_MODEL_RESTRICTION_NAMES, "min_table_version", "embedding_space")
+# A label selects the client's providers, so ignoring it lifts a restriction too.
+_BINDING_NAMES = (*_RESTRICTION_NAMES, "client", "matter")
 _DEFAULT_OPTIONS = RouteOptions()
 # In any letter case and with any separator, such as `allowedModels` or the header `x-fedrouter-max-cost`.
 _match_parameter_name = re.compile(
@@ -28,13 +30,19 @@ _match_model_restriction = re.compile(
 _MAX_NAME_LENGTH = 64
 # LiteLLM's own data can be cyclic.
 _MAX_SEARCH_DEPTH = 4
-# With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
-UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
+_NESTING_MESSAGE = (
+    f'an object "{FIELD_NAME}" with a restriction or label is inside another field than {CONTAINER_FIELDS}'
+)
 
 
-def read_options(fields: Mapping[str, Any]) -> RouteOptions:
-    """Return the union of every object `fedrouter` in the request `fields`."""
-    keywords: dict[str, Any] = {}
+def read_options(fields: Mapping[str, Any], inherited_keywords: Mapping[str, Any] | None = None) -> RouteOptions:
+    keywords = read_keywords(fields, inherited_keywords)
+    return convert_options(keywords) if keywords else _DEFAULT_OPTIONS
+
+
+def read_keywords(fields: Mapping[str, Any], inherited_keywords: Mapping[str, Any] | None = None) -> dict[str, Any]:
+    """Return the union of `inherited_keywords` and every object `fedrouter` in the request `fields`."""
+    keywords = dict(inherited_keywords or {})
     for container in _find_containers(fields):
         refuse_misplaced_parameters(container.keys() - {FIELD_NAME})
         if (entry := container.get(FIELD_NAME)) is None:
@@ -50,8 +58,8 @@ def read_options(fields: Mapping[str, Any]) -> RouteOptions:
             if name in keywords and keywords[name] != value:
                 raise InvalidInputError(f'two objects "{FIELD_NAME}" have different values of {name}')
             keywords[name] = value
-    _refuse_nested_restrictions(fields, keywords)
-    return convert_options(keywords) if keywords else _DEFAULT_OPTIONS
+    _refuse_nested_parameters(fields, keywords, _BINDING_NAMES)
+    return keywords
 
 
 def refuse_misplaced_restrictions(fields: Mapping[str, Any]) -> None:
@@ -60,7 +68,19 @@ def refuse_misplaced_restrictions(fields: Mapping[str, Any]) -> None:
         refuse_misplaced_parameters(
             name for name, value in container.items() if value is not None and _match_model_restriction(str(name))
         )
-    _refuse_nested_restrictions(fields, {})
+    _refuse_nested_parameters(fields, {}, _RESTRICTION_NAMES)
+
+
+def refuse_forwarded_options(value: object) -> None:
+    """Check decoded JSON that an upstream gets, at any depth. The arguments of a tool call are the tool's own."""
+    values = [value]
+    for value in values:  # The list grows meanwhile.
+        if isinstance(value, list):
+            values += value
+        elif isinstance(value, dict) and not str(value.get("type")).endswith("tool_use"):
+            if isinstance(entry := value.get(FIELD_NAME), dict) and any(map(entry.__contains__, _BINDING_NAMES)):
+                raise InvalidInputError(_NESTING_MESSAGE)
+            values += value.values()
 
 
 def remove_options(fields: Mapping[str, Any]) -> dict[str, Any]:
@@ -79,18 +99,6 @@ def refuse_misplaced_parameters(names: Iterable[object]) -> None:
             raise InvalidInputError(
                 f'routing parameters such as allowed_models belong in the object "{FIELD_NAME}" of the request body'
             )
-
-
-def list_upstream_fallbacks(fields: Mapping[str, Any]) -> list[str]:
-    if fields.keys().isdisjoint(UPSTREAM_FALLBACK_FIELDS):
-        return []
-    return [name for name in UPSTREAM_FALLBACK_FIELDS if fields.get(name) is not None]
-
-
-def refuse_upstream_fallbacks(fields: Mapping[str, Any]) -> None:
-    """Call this with the `fields` that an upstream gets, if the request restricts the model."""
-    if names := list_upstream_fallbacks(fields):
-        raise InvalidInputError(f"{names} would let an upstream choose a model outside the request's restrictions")
 
 
 def narrow_models(options: RouteOptions, models: Iterable[str]) -> RouteOptions:
@@ -112,12 +120,12 @@ def has_options(value: object) -> bool:
     return isinstance(value, Mapping) and any(FIELD_NAME in container for container in _find_containers(value))
 
 
-def _refuse_nested_restrictions(fields: Mapping[str, Any], applied_keywords: Mapping[str, Any]) -> None:
+def _refuse_nested_parameters(
+    fields: Mapping[str, Any], applied_keywords: Mapping[str, Any], names: Iterable[str]
+) -> None:
     for entry in _find_nested_options(fields, _MAX_SEARCH_DEPTH):
-        if any(entry.get(name) not in (None, applied_keywords.get(name)) for name in _RESTRICTION_NAMES):
-            raise InvalidInputError(
-                f'an object "{FIELD_NAME}" with a restriction is inside another field than {CONTAINER_FIELDS}'
-            )
+        if any(entry.get(name) not in (None, applied_keywords.get(name)) for name in names):
+            raise InvalidInputError(_NESTING_MESSAGE)
 
 
 def _find_nested_options(fields: Mapping[str, Any], depth: int) -> Iterator[Mapping[str, Any]]:

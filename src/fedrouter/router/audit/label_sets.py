@@ -10,7 +10,14 @@ from pathlib import Path
 
 import msgspec
 
-from fedrouter.formats.identifiers import IdentifierKind, LabelSet, decode_label_set, encode_label_set, parse_labels
+from fedrouter.formats.identifiers import (
+    IdentifierKind,
+    LabelSet,
+    create_label_set,
+    decode_label_set,
+    encode_label_set,
+    parse_labels,
+)
 from fedrouter.router.migration.erasures import read_label_lists
 
 LABEL_SETS_FILE_NAME = "label-sets.1"  # The name ends with the format version.
@@ -25,7 +32,17 @@ def parse_label(kind: IdentifierKind, label: str | None) -> LabelSet:
 
 @functools.lru_cache(16384)
 def get_label_value(kind: IdentifierKind, label: str | None) -> int:
+    return _get_set_value(parse_label(kind, label))
+
+
+def list_stored_label_values(kind: IdentifierKind, label: str | None) -> list[int]:
+    """Return each label value that a record of any format version can have for `label`."""
     labels = parse_label(kind, label)
+    legacy_set = create_label_set(labels.legacy_identifiers)
+    return [_get_set_value(labels), _get_set_value(legacy_set), *labels.untyped_digests]
+
+
+def _get_set_value(labels: LabelSet) -> int:
     return labels.identifiers[0].digest if len(labels.identifiers) == 1 else labels.set_id
 
 

@@ -21,7 +21,7 @@ from fedrouter.formats.identifiers import IdentifierKind
 from fedrouter.formats.table import TableHeader
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.policy.table.kernels import FLAG_EXPLORED, NO_MODEL
-from fedrouter.router.audit.label_sets import get_label_value, parse_label
+from fedrouter.router.audit.label_sets import get_label_value, list_stored_label_values
 from fedrouter.router.audit.reader import find_record, parse_decision_id
 from fedrouter.router.feedback.decision_ids import DecisionRecord, get_blend_prefix
 from fedrouter.router.feedback.decryption import TokenDecryptor
@@ -113,11 +113,7 @@ class FeedbackLog:
         # The record holds only digests, and a row without its labels would escape the firm's exclusions.
         labels: dict[IdentifierKind, str | None] = {"client": feedback.client, "matter": feedback.matter}
         for kind, label in labels.items():
-            if int(record.context[kind]) not in (
-                0,
-                get_label_value(kind, label),
-                *parse_label(kind, label).untyped_digests,
-            ):
+            if int(record.context[kind]) not in (0, *list_stored_label_values(kind, label)):
                 raise ConflictError(f"the request named its {kind}; pass the same {kind}, or the whole decision_id")
         header, decision = self._get_header(record.header.table_version), record.decision
         return DecisionRecord(

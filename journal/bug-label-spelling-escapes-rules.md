@@ -1,0 +1,13 @@
+# Another spelling escaped an exclusion, a team's limits or a key's client
+
+**Found by** an independent tester.
+
+**How it showed.** Excluding `1042-0003` uploaded 100 rows of `001042-0003`. A key of the team `real  estate` could call any model. The client `none` replaced a key's client, and lifted its providers.
+
+**Cause.** Three different foldings.
+
+**Fix.** `canonicalize_label` serves all of them. See [the options](label-spellings.md). In a log, a placeholder in any case now counts as no label.
+
+**Cost.** Clients read their logs again once. A client named `Nan`, `Na` or `Nat` counts as missing.
+
+**Test.** `tests/unit/formats/test_label_spellings.py` and `test_no_field_names_a_forbidden_recipient`.

@@ -1,0 +1,153 @@
+"""Where LiteLLM could lose a restriction: in its own keywords, a synchronous call or a pass-through path."""
+
+import functools
+import importlib
+import sys
+from collections.abc import Callable, Mapping
+from typing import Any
+from urllib.parse import parse_qs, urlsplit
+
+import litellm
+from litellm.exceptions import BadRequestError
+
+from fedrouter.errors import InvalidInputError
+from fedrouter.integrations.rules.labels import LABEL_HEADERS, add_header_labels
+from fedrouter.integrations.rules.request_fields import list_upstream_fallbacks
+from fedrouter.integrations.rules.restrictions import (
+    FIELD_NAME,
+    has_options,
+    has_restriction,
+    read_keywords,
+    read_options,
+    refuse_forwarded_options,
+    refuse_misplaced_parameters,
+    refuse_misplaced_restrictions,
+    remove_options,
+)
+
+# LiteLLM sends these to the provider.
+_HEADER_FIELDS = ("headers", "extra_headers")
+# LiteLLM consumes these, and each call that follows from one passes the plug-in's hooks.
+_NEUTRAL_KEYWORDS = frozenset(
+    """
+    acompletion additional_drop_params allowed_model_region allowed_openai_params api_key api_version atext_completion
+    attempted_targets cache cache_key caching caching_groups client_side_stream_ttft_timeout client_side_timeout
+    content_policy_fallbacks context_window_fallbacks disable_fallbacks drop_params enable_json_schema_validation
+    enable_prompt_caching enable_tag_filtering extra_headers fallback_depth fallbacks fastest_response guardrails
+    headers include_fallback_errors keepalive_seconds litellm_call_id litellm_disabled_callbacks litellm_logging_obj
+    litellm_metadata litellm_request_debug litellm_session_id litellm_trace_id litellm_trusted_callback_vars
+    max_fallbacks max_retries merge_reasoning_content_in_choices mock_response mock_timeout model_group_retry_policy
+    model_info no-log num_retries organization original_exception original_function original_generic_function
+    parent_otel_span preset_cache_key priority provider_specific_header proxy_server_request request_timeout
+    retry_policy retry_strategy routing_strategy secret_fields shared_session specific_deployment stream_options
+    stream_timeout stream_ttft_timeout tags text_completion thinking timeout ttl turn_off_message_logging user
+    """.split()  # noqa: SIM905
+)
+# LiteLLM's private state, and the settings of its logging callbacks.
+_NEUTRAL_PREFIXES = ("_", "user_api_key", "arize_", "dd_", "gcs_", "langfuse_", "langsmith_", "posthog_")
+
+
+def remove_neutral_keywords(fields: Mapping[str, Any]) -> dict[str, Any]:
+    return {
+        name: value
+        for name, value in fields.items()
+        if name not in _NEUTRAL_KEYWORDS and not name.startswith(_NEUTRAL_PREFIXES)
+    }
+
+
+def may_substitute_model(parameters: Mapping[str, Any]) -> bool:
+    """Return whether a deployment's `litellm_params` let its provider, or LiteLLM, call a model that no hook sees."""
+    extra_body = parameters.get("extra_body") or {}
+    names = parameters.get("models"), parameters.get("silent_model"), extra_body.get("model")
+    return any(names) or bool(list_upstream_fallbacks(extra_body))
+
+
+def read_call_keywords(fields: Mapping[str, Any], inherited_keywords: Mapping[str, Any]) -> dict[str, Any]:
+    """Return the routing parameters of a call, with the labels in its headers."""
+    keywords = read_keywords(fields, inherited_keywords)
+    for headers in _list_headers(fields):
+        add_header_labels(keywords, {str(name).lower(): str(value).encode() for name, value in headers.items()})
+    return keywords
+
+
+def refuse_head_parameters(fields: Mapping[str, Any]) -> None:
+    """Refuse a routing parameter in the URL or the headers of the proxy's request, or in those for the provider."""
+    url = (fields.get("proxy_server_request") or {}).get("url") or ""
+    refuse_misplaced_parameters(parse_qs(urlsplit(url).query, keep_blank_values=True))
+    for headers in _list_headers(fields):
+        refuse_routing_headers(headers)
+
+
+def refuse_routing_headers(headers: Mapping[str, Any]) -> None:
+    refuse_misplaced_parameters(name for name in headers if str(name).lower() not in LABEL_HEADERS)
+
+
+def remove_label_headers(fields: Mapping[str, Any]) -> dict[str, Any]:
+    """Return those of the provider's header fields that have a label, without it."""
+    return {
+        field: {name: value for name, value in headers.items() if str(name).lower() not in LABEL_HEADERS}
+        for field in _HEADER_FIELDS
+        if (headers := fields.get(field)) and any(str(name).lower() in LABEL_HEADERS for name in headers)
+    }
+
+
+def replace_proxy_function(function: Callable[..., Any], replacement: Callable[..., Any]) -> None:
+    """The proxy's modules import functions by name."""
+    for name, module in list(sys.modules.items()):
+        if name.startswith("litellm.proxy.") and vars(module).get(function.__name__) is function:
+            vars(module)[function.__name__] = replacement
+
+
+@functools.cache
+def wrap_synchronous_calls() -> None:
+    """LiteLLM runs no hook in a synchronous call, but starts each one with `function_setup`."""
+    utilities: Any = litellm.utils
+    set_up_function = utilities.function_setup
+
+    @functools.wraps(set_up_function)
+    def set_up_checked_function(*arguments: Any, is_async_call: bool = True, **keywords: Any) -> Any:
+        if not is_async_call:
+            try:
+                refuse_head_parameters(keywords)
+                if not has_options(keywords):
+                    refuse_misplaced_restrictions(keywords)
+                elif has_restriction(read_options(keywords)):
+                    raise InvalidInputError("a synchronous call is not routed, so restrictions cannot hold")
+            except InvalidInputError as error:
+                raise BadRequestError(f"{error.code}: {error}", str(keywords.get("model")), FIELD_NAME) from None
+            keywords = remove_options(keywords) | remove_label_headers(keywords)
+        return set_up_function(*arguments, is_async_call=is_async_call, **keywords)
+
+    utilities.function_setup = set_up_checked_function
+
+
+def wrap_pass_through() -> None:
+    """The proxy's paths such as `/anthropic/v1/messages` forward the caller's body and headers to one provider."""
+    if "litellm.proxy.proxy_server" not in sys.modules:
+        return
+    endpoints: Any = importlib.import_module("litellm.proxy.pass_through_endpoints.pass_through_endpoints")
+    if hasattr(forward_request := endpoints.pass_through_request, "refuses_restrictions"):
+        return
+
+    @functools.wraps(forward_request)
+    async def forward_checked_request(request: Any, *arguments: Any, **keywords: Any) -> Any:
+        is_multipart = "multipart/" in request.headers.get("content-type", "")
+        body = keywords.get("custom_body") or ({} if is_multipart else await endpoints.read_request_body(request))
+        try:
+            refuse_misplaced_parameters([*request.headers, *request.query_params])
+            if has_options(body):
+                raise InvalidInputError(f'the object "{FIELD_NAME}" would reach the provider')
+            refuse_misplaced_restrictions(body if isinstance(body, Mapping) else {})
+            refuse_forwarded_options(body)
+        except InvalidInputError as error:
+            message = f"a pass-through path takes no restriction or label: {error}"
+            raise endpoints.ProxyException(message, "invalid_request_error", FIELD_NAME, 400) from None
+        return await forward_request(request, *arguments, **keywords)
+
+    vars(forward_checked_request)["refuses_restrictions"] = True
+    replace_proxy_function(forward_request, forward_checked_request)
+
+
+def _list_headers(fields: Mapping[str, Any]) -> list[Mapping[str, Any]]:
+    entries = (fields.get("proxy_server_request") or {}).get("headers"), *map(fields.get, _HEADER_FIELDS)
+    return [headers for headers in entries if headers]
