@@ -2,7 +2,7 @@
 
 **Found by** an independent tester.
 
-**How it showed.** Excluding `1042-0003` uploaded 100 rows of `001042-0003`. A key of the team `real  estate` could call any model. The client `none` replaced a key's client, and lifted its providers.
+**How it showed.** Excluding `1042-0003` uploaded 100 rows of `001042-0003`. A key of the team `real  estate` could call any model. The client `none` replaced a key's client, and lifted its providers. A cell with JSON's quotes, or `1e+05` for 100000, escaped too.
 
 **Cause.** Three different foldings.
 

@@ -5,6 +5,7 @@ A store holds an identifier as a nonzero 64-bit *digest* whose hashed bytes incl
 inner leading zeros. Neither can be recomputed, so they are still matched.
 """
 
+import decimal
 import itertools
 import re
 import unicodedata
@@ -28,6 +29,9 @@ _KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xff
 _PLACEHOLDERS = frozenset(spelling.casefold() for spelling in (*NULL_SPELLINGS, "undefined"))
 # Only a word with one number loses zeros, so that hexadecimal IDs such as `01a1` and `1a01` stay apart.
 _LEADING_ZEROS_PATTERN = re.compile(r"(?<![^\W_])([^\W\d_]*+)0+(?=\d++[^\W\d_]*+(?![^\W_]))")
+_EXPONENT_PATTERN = re.compile(r"\d(?:\.\d{1,20})?e\+\d\d", re.ASCII)
+# A string in JSON or Python, and the two ways in which a spreadsheet keeps a number as text.
+_QUOTED_PATTERN = re.compile(r"""=?("(?:[^"\\]|\\.)*+")|('(?:[^'\\]|\\.)*+')|'(\d[^']*)""", re.DOTALL)
 _SPACE_PATTERN = re.compile(r"(?<!\d) | (?!\d)")
 _LIST_PATTERN = re.compile(r"\[.*]|\{.*}|\(.*\)", re.DOTALL)
 _TOKEN_PATTERN = re.compile(
@@ -110,10 +114,13 @@ def _fold_label(text: str) -> str:
 def canonicalize_label(label: str) -> str:
     """Return the one spelling by which a client, matter or team is matched.
 
-    Beyond `normalize_label`, it lacks the leading zeros of each number, and every space that separates no two digits.
+    Beyond `normalize_label`, it lacks enclosing quotes, the leading zeros of each number, and every space that
+    separates no two digits.
     """
-    if parse_hash(text := normalize_label(label)):
+    if parse_hash(text := normalize_label(_unwrap_label(label))):
         return text
+    if _EXPONENT_PATTERN.fullmatch(text) and (number := decimal.Decimal(text)) == int(number):
+        return str(int(number))
     text = _SPACE_PATTERN.sub("", _LEADING_ZEROS_PATTERN.sub(r"\1", text) if "0" in text else text)
     return text.rstrip(".")
 
@@ -160,6 +167,12 @@ def _unquote_entry(entry: str) -> str:
     )
     # JSON writes some characters as two surrogates.
     return text.encode("utf-16", "surrogatepass").decode("utf-16", "replace")
+
+
+def _unwrap_label(label: str) -> str:
+    if (match := _QUOTED_PATTERN.fullmatch(label.strip())) is None:
+        return label
+    return match[3] or _unquote_entry(match[1] or match[2])
 
 
 def remove_number_format(label: str) -> str:
@@ -262,7 +275,9 @@ def split_label(text: str, kind: IdentifierKind = "client") -> list[str]:
     These are the entries of a list, or the IDs and names of an object, as JSON, Python or PostgreSQL writes them.
     Other text names itself, each part of `Acme; Beta`, and the name after a note as in `[Closed] Acme`.
     """
-    if _is_collection(text := text.strip()):
+    if (unwrapped_text := _unwrap_label(text).strip()) != (text := text.strip()):
+        return list(dict.fromkeys([text, *split_label(unwrapped_text, kind)]))
+    if _is_collection(text):
         labels = _split_collection(text, kind)
         # Without quotes, text such as `[Acme, Inc.]` can also be one label.
         is_ambiguous = labels and not re.search("""['"]""", text) and not re.fullmatch(r"\[[\d\s.,]*]", text)

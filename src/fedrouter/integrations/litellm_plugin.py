@@ -249,6 +249,9 @@ class RoutingPlugin(CustomLogger):
                     usage = self._text_router.usage
                     usage.release_budget(await usage.reserve_budget(Caller(), 0.0))
         else:
+            if pending.routing.is_restricted() and may_substitute_model(kwargs):
+                with _convert_errors(model):  # LiteLLM adds its defaults after the decision.
+                    raise InvalidInputError("default_litellm_params name other models, so restrictions cannot hold")
             pending.call_type = call_type
             changes = self._prepare_call(pending, kwargs)
             if not _get_signals(kwargs):  # The later hooks find the attempt by them.

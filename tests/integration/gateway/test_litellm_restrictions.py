@@ -106,6 +106,13 @@ def test_deployment_that_names_other_models_gets_no_restricted_request(create_ro
     assert upstream.requests == [] and runner.run(router.acompletion("auto", MESSAGES)).choices
 
 
+def test_defaults_that_name_other_models_refuse_a_restricted_request(create_router, runner, upstream, services):
+    router, _ = create_router(default_litellm_params={"extra_body": {"models": ["outside"]}})
+    with pytest.raises(litellm.BadRequestError, match="name other models"):
+        runner.run(router.acompletion("auto", MESSAGES, fedrouter={"allowed_models": services.models}))
+    assert upstream.requests == []
+
+
 def test_label_headers_are_recorded_and_reach_no_provider(create_router, runner, upstream, node):
     headers, metadata = {"X-Fedrouter-Client": "Acme%20Ltd", "x-trace": "1"}, {}
     router, _ = create_router()

@@ -61,13 +61,18 @@ def test_labels_match_exactly_if_their_words_and_numbers_do(data, structure, oth
         ("Smith, John", "Smith,John", True),
         ("M0042", "m 42", True),
         ("J P Morgan", "JPMorgan", True),
+        ('"M\\u00fcller Ltd"', "Müller Ltd", True),
+        ("'Acme Corp'", "Acme Corp", True),
+        ('="001042"', "'01042", True),
+        ("2.0270141E+07", "20270141", True),
+        ("1e05", "100000", False),
         ("1 23", "12 3", False),
         ("01a1", "1a01", False),
         ("1042-100", "1042-1", False),
         ("fedrouter-hash:000000000000001f", "fedrouter-hash:1f", False),
     ],
 )
-def test_spacing_and_zeros_are_ignored_only_where_they_carry_no_meaning(first, second, is_same):
+def test_formats_are_ignored_only_where_they_carry_no_meaning(first, second, is_same):
     assert (hash_identifier("matter", first) == hash_identifier("matter", second)) == is_same
 
 
