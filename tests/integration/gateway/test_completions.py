@@ -106,9 +106,9 @@ def test_refused_request_reaches_no_upstream(gateway, upstream, fields, status, 
 
 @pytest.mark.parametrize("container", ["metadata", "litellm_metadata", "extra_body"])
 def test_nested_restriction_is_applied_and_not_forwarded(gateway, upstream, services, container):
-    fields = {container: {"fedrouter": {"allowed_models": services.models[2:], "client": "Acme"}, "kept": "1"}}
+    fields = {container: {"fedrouter": {"allowed_models": services.models[2:], "client": "Acme"}, "user": "1"}}
     gateway.client.chat.completions.create(model="auto", messages=MESSAGES, extra_body=fields)
-    expected_body = {"model": services.models[2], "messages": MESSAGES, container: {"kept": "1"}}
+    expected_body = {"model": services.models[2], "messages": MESSAGES, container: {"user": "1"}}
     assert [json.loads(body) for _, body in upstream.requests] == [expected_body]
 
 

@@ -31,7 +31,6 @@ ESCAPING_FIELDS = [
     {"provider": {"order": [FORBIDDEN]}},
     {"field_of_next_year": FORBIDDEN},
     {"fallbacks": [{"model": FORBIDDEN}]},
-    {"litellm_metadata": {"tags": [FORBIDDEN]}},
     {"moderation": {"model": FORBIDDEN}},
     {"tools": [ADVISOR]},
     {"tools": [ADVISOR | {"model": f"openai/{FORBIDDEN}"}]},
@@ -111,7 +110,8 @@ def test_listed_field_goes_only_to_the_model_that_lists_it(gateway, services, up
 
 
 def test_region_and_mcp_servers_need_listing_only_under_allowed_providers(gateway, services, upstream):
-    for api, fields in ((APIS[2], {"mcp_servers": []}), (APIS[1], {"tools": [{"type": "mcp", "server_label": "a"}]})):
+    cases = {"metadata": {"tags": ["us"]}}, {"tools": [{"type": "mcp", "server_label": "a"}]}, {"mcp_servers": []}
+    for api, fields in zip(APIS, cases, strict=True):
         assert send_request(gateway, fields | {"fedrouter": {"allowed_models": services.models}}, api).is_success
         assert send_request(gateway, fields | {"fedrouter": {"client": "Acme"}}, api).status_code == 400
 

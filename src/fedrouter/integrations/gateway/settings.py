@@ -136,7 +136,7 @@ class GatewayConfig(RoutingSettings, frozen=True, kw_only=True):
             raise ValueError(f"baseline_model={self.baseline_model!r}, expected one of {list(self.upstreams)}")
         if len(set(map(canonicalize_label, self.teams))) < len(self.teams):
             raise ValueError(
-                "two tables of [teams] differ only in case, spaces or leading zeros, expected one per team"
+                "two tables of [teams] differ only in letter case, spaces or zeros, expected one for each team"
             )
         if not all(has_label("client", name) for name in self.clients):
             raise ValueError("a table of [clients] is named like a missing value, such as None")

@@ -13,7 +13,7 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, MESSAGES_API, RESPONSES_API, Api
 
-_COMMON_FIELDS = "model stream temperature top_p metadata "
+_COMMON_FIELDS = "model stream temperature top_p metadata litellm_metadata "
 _OPENAI_FIELDS = (
     "moderation parallel_tool_calls prompt_cache_key prompt_cache_options prompt_cache_retention safety_identifier "
     "service_tier store stream_options tool_choice tools top_logprobs user "
@@ -54,8 +54,8 @@ ADVISOR_FIELDS = frozenset(
         "strict", "type",
     )
 )  # fmt: skip
-# The APIs define these. They keep the model, but choose a region or add a server.
-_LOCATION_FIELDS = frozenset(("inference_geo", "storage_routing", "mcp_servers", "tools.mcp"))
+# These keep the model, but choose a region or one of LiteLLM's deployments, or add a server.
+_LOCATION_FIELDS = frozenset(("inference_geo", "storage_routing", "mcp_servers", "tools.mcp", "metadata.tags"))
 # With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
 UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
 _remove_version = functools.partial(re.compile(r"_20[0-9_]{6,8}\Z").sub, "")
@@ -64,7 +64,7 @@ _MAX_PRINTED_NAME_COUNT = 8
 
 
 class FieldUse(NamedTuple):
-    """`extra_fields` are not in the API, and `location_fields` are. An advisor's model receives the conversation.
+    """`location_fields` matter only under `allowed_providers`. An advisor's model receives the conversation.
 
     `helper_models` are those that the provider's own image generation and moderation are to use.
     """
@@ -84,6 +84,8 @@ def find_field_use(api: Api, fields: Mapping[str, Any], features: Iterable[str])
     for name, value in _iterate_fields(fields):
         if name not in defined_names or name in _LOCATION_FIELDS:
             names.add(name)
+        elif name.endswith("metadata") and isinstance(value, Mapping) and isinstance(value.get("tags"), list):
+            names.add("metadata.tags")
         elif name == "tools":
             objects += tools if isinstance(tools := _decode_value(value), list) else [tools]
         elif name == "moderation" and isinstance(settings := _decode_value(value), Mapping):
@@ -137,7 +139,7 @@ def _iterate_fields(fields: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
         if name == "extra_body" and isinstance(value, Mapping):
             for inner_name, inner_value in _iterate_fields(value):
                 yield "extra_body.model" if inner_name == "model" else inner_name, inner_value
-        elif value is not None and not (name == "litellm_metadata" and value == {}):
+        elif value is not None:
             yield str(name), value
 
 
