@@ -307,3 +307,19 @@ def test_batches_beyond_the_size_limit_wait_in_the_client_and_delay_no_single_qu
     results, _ = run_client(send_calls, answer_single_queries, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=60)
     assert results == [[weight] for weight in range(10)]
     assert sorted(batch_weights) == [100, 101, 102, 103]
+
+
+def test_unanswered_grades_delay_no_query(monkeypatch):
+    def answer_queries(connection, cost_weights):
+        answer_all(connection, filter(None, cost_weights))
+
+    async def send_calls(client):
+        tasks = [asyncio.create_task(client.send_feedback(f"{'0' * 20}-{index}", 1, 0.01)) for index in range(8)]
+        await asyncio.sleep(0.1)
+        results, is_done = await route_all(client, [1]), any(task.done() for task in tasks)
+        for task in tasks:
+            task.cancel()
+        return results, is_done
+
+    monkeypatch.setattr("fedrouter.router.client.call_queue._MAX_ACTIVE_CALL_COUNT", 4)
+    assert run_client(send_calls, answer_queries, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=20)[0] == ([1], False)

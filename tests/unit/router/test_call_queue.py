@@ -46,3 +46,18 @@ def measure_goodput(bytes_per_second, batch_size, is_size_limited):
 def test_lasting_overload_with_batches_keeps_most_of_the_goodput(bytes_per_second, batch_size):
     assert measure_goodput(bytes_per_second, batch_size, is_size_limited=False) < 0.05
     assert measure_goodput(bytes_per_second, batch_size, is_size_limited=True) > 0.9
+
+
+def test_one_timeout_starves_no_caller_of_a_closed_loop():
+    queue, request, expired_count = CallQueue(1, False), SimpleNamespace(body=b""), 0
+    queue.calls.extend([(request, None, 0.0)] * 1500)
+    queue.note_timeout()
+    for step in range(int(3 * TIMEOUT_SECONDS / STEP_SECONDS)):
+        now = step * STEP_SECONDS
+        for _, _, call_time in list(queue.start_calls(now - TIMEOUT_SECONDS)):
+            if now >= call_time + TIMEOUT_SECONDS:
+                expired_count += 1
+                queue.note_timeout()
+            queue.finish_call(request)
+            queue.calls.append((request, None, now))
+    assert expired_count == 0

@@ -1,5 +1,6 @@
 """Blending is the follower's work, and it is done once for each table and blend."""
 
+import dataclasses
 from unittest import mock
 
 import pytest
@@ -48,3 +49,11 @@ def test_unchanged_blend_that_is_written_again_is_not_applied_again(publisher, s
         assert loader.has_new_blend(9)
         served_table = loader.load_table(9)
     assert served_table.route_batch(embeddings) == table.apply_blend(blend).route_batch(embeddings)
+
+
+def test_worker_with_another_blend_file_keeps_its_blend_at_a_new_table(publisher, settings, tmp_path):
+    (blend := create_blend(publisher.tables[9])).save(tmp_path / "own.blend")
+    worker = TableLoader(dataclasses.replace(settings, blend_path=tmp_path / "own.blend"))
+    assert worker.load_table(5).blend_digest == blend.digest
+    TableLoader(settings).prepare_table(publisher.tables[9])
+    assert worker.load_table(9).blend_digest == blend.digest

@@ -29,8 +29,9 @@ class CallQueue:
         self._min_active_count, self._is_size_limited = _MIN_ACTIVE_CALLS_PER_NODE * node_count, is_size_limited
         self._initial_size = _INITIAL_SIZE_PER_NODE * node_count
         self._max_active_size = self._initial_size if is_size_limited else math.inf
-        # From a timeout until the queue is empty, the newest call starts first. The oldest has too little time left.
-        self._is_overloaded = False
+        # After a timeout the newest call starts first, because the oldest has too little time left. That ends once as
+        # many calls have started without a further timeout as are waiting.
+        self._is_overloaded, self._started_count = False, 0
 
     def start_calls(self, expiry_time: float) -> Iterator[QueuedCall]:
         """Yield those that may start, and those from up to `expiry_time`, which fail without an attempt."""
@@ -38,16 +39,17 @@ class CallQueue:
         while calls and ((is_expired := calls[0][2] <= expiry_time) or self._has_capacity()):
             call = calls.pop() if self._is_overloaded and not is_expired else calls.popleft()
             self._active_count += 1
+            self._started_count += not is_expired
             self.active_size += len(call[0].body)
             yield call
-        self._is_overloaded &= bool(calls)
+        self._is_overloaded &= self._started_count < len(calls)
 
     def finish_call(self, request: Request[Any]) -> None:
         self._active_count -= 1
         self.active_size -= len(request.body)
 
     def note_timeout(self) -> None:
-        self._is_overloaded |= bool(self.calls)
+        self._is_overloaded, self._started_count = bool(self.calls), 0
 
     def record_duration(self, active_size: int, timeout_share: float) -> None:
         """A call has taken `timeout_share` of the timeout. `active_size` is from its start, and includes it."""

@@ -76,8 +76,8 @@ class Dispatcher:
             for node in pool.nodes
             for request_class, limits in LIMITS_BY_CLASS.items()
         }
-        # Indexed by `Request.is_batch`, so that no other call waits behind batches.
-        self._queues = CallQueue(len(pool.nodes), False), CallQueue(len(pool.nodes), True)
+        # For queries, batches and grades. No query then waits behind batches, or behind grades that are being repeated.
+        self._queues = [CallQueue(len(pool.nodes), is_size_limited) for is_size_limited in (False, True, False)]
         self._queued_count = 0
         self._active_calls: dict[_ActiveCall, None] = {}
         self._due_calls: list[_ActiveCall] = []
@@ -89,7 +89,8 @@ class Dispatcher:
 
     def submit_request(self, request: Request[ReplyT]) -> "asyncio.Future[ReplyT]":
         future = self.loop.create_future()
-        self._queues[request.is_batch].calls.append((request, future, time.monotonic()))
+        queue_index = 2 if request.request_class == "feedback" else request.is_batch
+        self._queues[queue_index].calls.append((request, future, time.monotonic()))
         self._queued_count += 1
         if not self._is_dispatch_scheduled:
             self._schedule_queued_calls()

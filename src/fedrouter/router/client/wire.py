@@ -34,6 +34,8 @@ Reply = tuple[int, bytes, int]
 RequestClass = Literal["query", "feedback", "large"]
 
 _MAX_PIPELINED_BODY_SIZE = 64 << 10
+# A node refuses a head of 16 KiB, and nginx a request line of 8 KiB.
+_MAX_TARGET_SIZE = 4 << 10
 _FLOAT32 = np.dtype("<f4")
 _ENCODER = msgspec.json.Encoder()
 _DECISION_DECODER = msgspec.json.Decoder(Decision)
@@ -100,18 +102,19 @@ def create_batch_request(
 ) -> Request[BatchDecision]:
     array = _convert_embeddings(embeddings, 2)
     fields = msgspec.to_builtins(_create_options(cost_weight, keywords, min_version))
+    counts_by_name = _convert_token_counts(len(array), input_tokens=input_tokens, cached_tokens=cached_tokens)
+    parameters = fields | dict.fromkeys((f"has_{name}" for name in counts_by_name), "true")
     if "allowed_models" in fields:
         # No model's name has a comma, and such an entry must not turn into two.
-        fields["allowed_models"] = ",".join(name for name in fields["allowed_models"] if "," not in name)
+        parameters["allowed_models"] = ",".join(name for name in fields["allowed_models"] if "," not in name)
     if len(array):
-        fields["dimension"] = array.shape[1]
-    body = array.tobytes()
-    for name, counts in _convert_token_counts(
-        len(array), input_tokens=input_tokens, cached_tokens=cached_tokens
-    ).items():
-        fields[f"has_{name}"] = "true"
-        body += np.array(counts, "<u4").tobytes()
-    target = b"/v1/route/batch?" + urlencode(fields, errors="surrogatepass").encode()
+        parameters["dimension"] = array.shape[1]
+    target = b"/v1/route/batch?" + urlencode(parameters, errors="surrogatepass").encode()
+    if len(target) > _MAX_TARGET_SIZE:
+        embeddings_field = b'"embeddings":%b' % _encode_json([row.tobytes() for row in array])
+        body = _add_field(_encode_json(fields | counts_by_name), embeddings_field)
+        return _create_batch_request(b"/v1/route/batch", b"application/json", body)
+    body = b"".join([array.tobytes(), *(np.array(counts, "<u4").tobytes() for counts in counts_by_name.values())])
     return _create_batch_request(target, b"application/octet-stream", body)
 
 

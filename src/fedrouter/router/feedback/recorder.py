@@ -108,7 +108,8 @@ class FeedbackLog:
             if error.code == "erased":
                 raise
             raise NotFoundError(
-                f"{error}. Pass the whole ID, to a node with the deciding node's token or feedback_secret"
+                f"{error}. Pass the whole ID, to a node with the deciding node's token or feedback_secret, and "
+                "with its firm store if it has one"
             ) from error
         # The record holds only digests, and a row without its labels would escape the firm's exclusions.
         labels: dict[IdentifierKind, str | None] = {"client": feedback.client, "matter": feedback.matter}

@@ -68,7 +68,9 @@ class TableLoader:
     def set_prices(self, prices: Iterable[ModelSpec]) -> None:
         """They replace those of the blend, and enter its digest and its stored copy, so their decisions replay."""
         self._prices = {model.name: model for model in prices}
-        self._price_suffix = f"-{compute_digest(msgspec.json.encode(self._prices))[:16]}" if self._prices else ""
+        # Processes of one node can differ in both, and must not take each other's prepared tables.
+        settings = os.fsencode(self._blend_path.absolute()), self._prices
+        self._settings_digest = compute_digest(msgspec.json.encode(settings))[:16]
 
     def prepare_table(self, table: RoutingTable) -> None:
         """Make `load_table` fast for a verified table, and fetch its embedder."""
@@ -115,7 +117,7 @@ class TableLoader:
         path = self._get_prepared_path(version)
         if self._loaded_table is not None and not os.path.exists(path):
             with contextlib.suppress(OSError):
-                paths = self._prepared_directory.glob(f"[!.]*{self._price_suffix}-{version}")
+                paths = self._prepared_directory.glob(f"[!.]*-{self._settings_digest}-{version}")
                 path = str(max(paths, key=os.path.getmtime, default=path))
         if (table := _read_prepared_table(path, version)) is None:
             path = self._get_prepared_path(version)
@@ -166,7 +168,7 @@ class TableLoader:
 
     def _get_prepared_path(self, version: int) -> str:
         signature = get_file_signature(self._blend_path) or "shared"
-        return f"{self._prepared_directory}/{signature}{self._price_suffix}-{version}"
+        return f"{self._prepared_directory}/{signature}-{self._settings_digest}-{version}"
 
     def _read_blend(self, table: RoutingTable | None) -> Blend | None:
         """Also create or repair the copy that a replay needs after the file is replaced. Keep an erased copy."""
