@@ -29,7 +29,13 @@ from sqlalchemy import (
 )
 
 from fedrouter.firm_store import bulk, erasures
-from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert, get_store_time_ms
+from fedrouter.firm_store.topic import (
+    LONG_TIMEOUT_SECONDS,
+    Topic,
+    create_insert,
+    disable_compression,
+    get_store_time_ms,
+)
 
 TOPIC = Topic("audit", dependencies=(erasures.TOPIC,))
 _MAX_DELETED_SEGMENT_COUNT = 8
@@ -51,6 +57,7 @@ _chunks = Table(
     Column("start", BigInteger, primary_key=True, autoincrement=False),
     Column("content", LargeBinary, nullable=False),
 )
+disable_compression(TOPIC, _chunks)
 _keys = Table(
     "audit_keys",
     TOPIC.metadata,

@@ -17,7 +17,7 @@ _blend = Table(
     Column("content", LargeBinary, nullable=False),
     Column("revision", BigInteger, nullable=False, server_default="0"),
 )
-disable_compression(_blend)
+disable_compression(TOPIC, _blend)
 
 
 class BlendVersion(NamedTuple):

@@ -27,7 +27,8 @@ _files = Table(
     Column("name", Text, primary_key=True),
     Column("content", LargeBinary, nullable=False),
 )
-disable_compression(_manifests, _files)
+disable_compression(TOPIC, _manifests)
+disable_compression(TOPIC, _files)
 
 
 class LedgerListing(NamedTuple):

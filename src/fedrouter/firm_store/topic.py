@@ -4,7 +4,7 @@ from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Concatenate, Generic, NamedTuple, ParamSpec, TypeVar
 
-from sqlalchemy import DDL, BigInteger, Connection, Engine, MetaData, Table, cast, event, extract, func, select
+from sqlalchemy import BigInteger, Connection, Engine, MetaData, Table, cast, extract, func, select
 from sqlalchemy.dialects import postgresql, sqlite
 
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS, SHORT_TIMEOUT_SECONDS, LockMode, Statement
@@ -79,11 +79,13 @@ def create_insert(connection: Connection, table: Table) -> postgresql.Insert | s
     return postgresql.insert(table) if connection.dialect.name == "postgresql" else sqlite.insert(table)
 
 
-def disable_compression(*tables: Table) -> None:
+def disable_compression(topic: Topic, table: Table) -> None:
     """PostgreSQL would spend most of a write of binary `content` on trying to compress it."""
-    statement = DDL("ALTER TABLE %(fullname)s ALTER COLUMN content SET STORAGE EXTERNAL")  # type: ignore[no-untyped-call]
-    for table in tables:
-        event.listen(table, "after_create", statement.execute_if(dialect="postgresql"))
+
+    @topic.upgrade_step(2)
+    def set_storage(connection: Connection) -> None:
+        if connection.dialect.name == "postgresql":
+            connection.exec_driver_sql(f"ALTER TABLE {table.name} ALTER COLUMN content SET STORAGE EXTERNAL")
 
 
 def get_store_time_ms(connection: Connection) -> int:

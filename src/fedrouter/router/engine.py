@@ -1,5 +1,6 @@
 """Makes one process's decisions: from the node's active table, under its controls, recorded and counted."""
 
+import asyncio
 import functools
 import itertools
 import logging
@@ -32,6 +33,7 @@ from fedrouter.router.messages import PREPARED_VERSION_HEADER, TableInfo
 from fedrouter.router.options import SharedOptions
 from fedrouter.router.queries import Outcome, Query
 from fedrouter.router.settings import NodeSettings, RateWithFeedback
+from fedrouter.router.shared_store.pacing import BatchPacer
 from fedrouter.router.state.block_list import BlockList
 from fedrouter.router.state.counters import (
     AUDIT_FAILURE_COUNT,
@@ -43,7 +45,7 @@ from fedrouter.router.state.counters import (
 )
 from fedrouter.router.state.file_watcher import FileWatcher, Snapshot
 from fedrouter.router.state.identity import load_identity
-from fedrouter.router.state.shared_state import ACTIVE_VERSION, SharedState
+from fedrouter.router.state.shared_state import ACTIVE_VERSION, STORE_BATCH_RATE, SharedState
 from fedrouter.router.state.table_loader import TableLoader
 from fedrouter.router.text_records import TextRecord, create_text_contexts, write_text_records
 
@@ -95,7 +97,7 @@ class DecisionEngine:
         self.embedder: Embedder | None = None
         self.excluded_models: frozenset[str] = frozenset()
         self.table_event = threading.Event()  # Set once a table is loaded.
-        self._key_provider = KeyProvider(settings)
+        self._key_provider, self._batch_pacer = KeyProvider(settings), BatchPacer()
         self._exploration, self._is_exploring = ExplorationSchedule(settings.exploration_rate), False
         self._table: RoutingTable | None = None
         self._load_retry_time = self._feedback_time = 0.0
@@ -253,6 +255,8 @@ class DecisionEngine:
         if not row_count:
             yield batch, [b"[]"]
             return
+        if self._settings.store.is_shared:
+            self._batch_pacer.rate = self._state.get_word(STORE_BATCH_RATE)
         rows, id_parts = self._record_decisions(table, parameters, contexts, decisions, queries, row_count), []
         for part in self.token_encoder.encode_ids(rows):
             id_parts.append(part)
@@ -271,6 +275,8 @@ class DecisionEngine:
     def flush_batch(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
             self.flush_records(parse_decision_id(batch.first_decision_id)[1], len(batch.models))
+            if delay_seconds := self._batch_pacer.reserve_rows(len(batch.models)):
+                time.sleep(delay_seconds)
 
     async def flush_decision_async(self, decision: Decision) -> Decision:
         await self.audit_writer.log.wait_until_finished(sequence := _get_sequence(decision))
@@ -284,8 +290,10 @@ class DecisionEngine:
 
     async def flush_batch_async(self, batch: BatchDecision) -> None:
         if batch.first_decision_id:
-            await self.audit_writer.log.wait_until_finished(parse_decision_id(batch.first_decision_id)[1])
-            self.flush_batch(batch)
+            await self.audit_writer.log.wait_until_finished(sequence := parse_decision_id(batch.first_decision_id)[1])
+            self.flush_records(sequence, len(batch.models))
+            if delay_seconds := self._batch_pacer.reserve_rows(len(batch.models)):
+                await asyncio.sleep(delay_seconds)
 
     def close(self) -> None:
         self.audit_writer.close()

@@ -22,7 +22,7 @@ from fedrouter.errors import RetryLaterError
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.client import wire
 from tests.support.cluster import run_command, wait_until
-from tests.support.routing import TOKEN, RouterProcess, create_embeddings
+from tests.support.routing import TOKEN, RouterProcess, TablePublisher, create_embeddings
 
 EMBEDDINGS = create_embeddings(200)
 
@@ -253,3 +253,19 @@ def test_node_answers_probes_while_its_disk_stalls_and_is_not_ready_once_it_refu
         assert node.get_metric("ready") == 0
     node.wait_for_version(5)
     assert node.route(EMBEDDINGS[0], client="Doe; Roe").status_code == 200
+
+
+def test_connections_leave_descriptors_for_the_audit_log(tmp_path):
+    with contextlib.closing(TablePublisher(tmp_path)) as publisher, contextlib.ExitStack() as stack:
+        node = RouterProcess(publisher, tmp_path / "node", "--workers=1")
+        node.command[:0] = "prlimit", "--nofile=256:256"
+        stack.callback(node.kill)
+        publisher.publish_table(1)
+        node.start().wait_for_version(1)
+        client = stack.enter_context(httpx.Client(headers={"authorization": f"Bearer {TOKEN}"}, timeout=60))
+        assert client.get(f"{node.url}/readyz").is_success
+        connections = [stack.enter_context(socket.create_connection(("127.0.0.1", node.port))) for _ in range(300)]
+        connections[175].settimeout(60)
+        assert b"overloaded" in connections[175].recv(4096)
+        reply = client.post(f"{node.url}/v1/route", json={"embedding": create_embeddings(1)[0].tolist()})
+        assert reply.is_success and "audit_failures_total 0" in client.get(f"{node.url}/metrics").text

@@ -27,6 +27,7 @@ from fedrouter.router.state.retention_clock import RETENTION_CLOCK
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, COORDINATOR_TIME_MS, SharedState
 from fedrouter.router.state.table_loader import TableLoader, load_served_table
 from fedrouter.router.state.table_store import TableStore
+from tests.support.firm_store import run_statement
 from tests.support.routing import create_blend, create_embeddings
 from tests.support.samples import create_table_data
 from tests.unit.router.test_stored_formats import FIXTURE_DIRECTORY
@@ -203,3 +204,18 @@ def test_store_stops_growing_and_its_whole_retention_replays(open_node, postgres
     load_table = functools.partial(load_stored_table, store, node.publisher.credentials)
     report = replay_log(StoredSegments(store), load_table)
     assert (report.is_verified, report.replayed_count) == (True, 11)
+
+
+@pytest.mark.replicated
+def test_store_keeps_the_records_of_a_node_with_a_slow_clock_and_no_coordinator(open_node, postgres_database_url):
+    node, slow_time = open_node(10, postgres_database_url), time.time() - 40 * DAY_SECONDS
+    node.run_round(0)
+    node.state.set_word(COORDINATOR_TIME_MS, 0)
+    with mock.patch("time.time", lambda: slow_time), mock.patch("time.time_ns", lambda: int(1e9 * slow_time)):
+        table = node.engine._switch_table(node.loader.load_table(node.engine.get_table().version))
+        query = Query(RouteOptions(), None, create_embeddings(1, DIMENSION)[0])
+        node.engine.flush_decision(node.engine.route_queries(table, [query])[0])
+        os.utime((segment := list_segments(node.directory)[-1]).get_path(node.directory), (slow_time, slow_time))
+        node.uploader.upload_segments()
+    statement = f"SELECT expiry_ms / 1000 FROM audit_segments WHERE name = '{segment.get_name()}'"
+    assert run_statement(postgres_database_url, statement)[0][0] > time.time() + 9 * DAY_SECONDS

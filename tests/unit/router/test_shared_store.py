@@ -1,6 +1,8 @@
 """In-process nodes with a shared firm store, and the data directories of earlier releases in it."""
 
+import contextlib
 import functools
+import math
 import multiprocessing
 import os
 import shutil
@@ -12,6 +14,7 @@ import pytest
 
 from fedrouter.cluster.processes import send_signal
 from fedrouter.cluster.store.postmaster import find_server_processes
+from fedrouter.firm_store import audit
 from fedrouter.firm_store.blend import get_blend_version
 from fedrouter.firm_store.controls import wait_for_nodes
 from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry
@@ -24,6 +27,7 @@ from fedrouter.router.shared_store.blend import BlendExchange, publish_blend
 from fedrouter.router.shared_store.tables import load_stored_table
 from fedrouter.router.state.table_loader import load_served_table
 from tests.support.cluster import wait_until
+from tests.support.firm_store import stop_database
 from tests.support.routing import create_blend, create_embeddings
 from tests.unit.router.test_stored_formats import CREDENTIALS, DATA_DIRECTORY, FIXTURE_DIRECTORY
 
@@ -107,3 +111,42 @@ def test_paused_store_stops_neither_decisions_nor_a_restart(publisher, open_rout
     wait_until(lambda: router.table.version == 2)
     wait_for_nodes(router.store, "audit_revision", 60)
     assert replay_store(router.store, publisher.credentials).replayed_count == len(versions)
+
+
+def test_size_limit_deletes_only_the_records_that_the_store_has(publisher, open_router, postgres_server):
+    def get_audit_size():
+        with contextlib.suppress(FileNotFoundError):
+            return sum(path.stat().st_size for path in router.data_directory.glob("audit/*.audit"))
+        return math.inf
+
+    publisher.publish_table(1)
+    router = open_router(store_url=(store_url := postgres_server.create_database()), audit_size_mib=1)
+    with stop_database(postgres_server, store_url):
+        for _ in range(30):
+            router.route_batch(create_embeddings(300))
+        publisher.wait_for_polls(6)
+    wait_until(lambda: get_audit_size() <= 1 << 20)
+    confirmation = wait_for_nodes(router.store, "audit_revision", 60)
+    report = replay_store(router.store, publisher.credentials, confirmation.follower_ids)
+    assert (report.replayed_count, report.gaps) == (9000, [])
+
+
+def test_batches_wait_for_a_store_that_takes_their_records_slowly(
+    publisher, open_router, postgres_database_url, monkeypatch
+):
+    def append_slowly(connection, name, content, *arguments, append_chunk=audit.append_chunk.function):
+        time.sleep(len(content) / 5e6)  # About 15,000 records a second.
+        return append_chunk(connection, name, content, *arguments)
+
+    def count_stored_rows():
+        return replay_store(router.store, publisher.credentials).replayed_count
+
+    monkeypatch.setattr(audit.append_chunk, "function", append_slowly)
+    publisher.publish_table(1)
+    router, embeddings = open_router(store_url=postgres_database_url), create_embeddings(2048)
+    for _ in range(15):
+        router.route_batch(embeddings)
+    wait_until(lambda: count_stored_rows() >= 15 * len(embeddings))
+    for _ in range(75):
+        router.route_batch(embeddings)
+    assert 90 * len(embeddings) - count_stored_rows() < 5 * 15_000

@@ -51,7 +51,8 @@ class Acceptor:
             count, min_count = self.publish_connection_count(), min(self._listener.connection_counts)
             if min_count != self._min_count:
                 self._min_count, self._pause_count = min_count, 0
-            if count > _MAX_IMBALANCE * min_count and self._pause_count < _MAX_PAUSE_COUNT:
+            is_imbalanced = count > _MAX_IMBALANCE * min_count and self._pause_count < _MAX_PAUSE_COUNT
+            if is_imbalanced or count >= self._state.max_accepted_count:
                 self._pause_accepting()
                 return
             try:

@@ -1,6 +1,8 @@
 """What an application provides to the server, and the state that the connections of one worker share."""
 
 import re
+import resource
+import sys
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple, Protocol
@@ -69,6 +71,7 @@ class HttpLimits:
     max_head_size: int = 16 << 10
     max_buffered_size: int = 512 << 20
     max_connection_count: int = 16384
+    descriptors_per_connection: int = 1
     # Requests with text have one head for each length. Those share their parsed headers, which take most of the memory.
     max_template_count: int = 1024
     head_timeout_seconds: int = 10
@@ -89,6 +92,15 @@ class ServerState:
         self.limits = limits
         self.encode_error = encode_error
         self.connections: set[ManagedConnection] = set()
+        self.refused_connections: set[ManagedConnection] = set()  # Those that wait for their client to close them.
+        # A quarter of the descriptors stays free for the worker's own files, such as the audit log.
+        soft_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[0]
+        descriptor_count = 3 * (soft_limit if soft_limit >= 0 else sys.maxsize) // 4
+        served_descriptor_count = descriptor_count - (refused_count := descriptor_count // 8)
+        self.max_served_count = min(
+            limits.max_connection_count, served_descriptor_count // limits.descriptors_per_connection
+        )
+        self.max_accepted_count = self.max_served_count + refused_count
         self.cached_heads: dict[bytes, CachedHead] = {}
         self._heads_by_template: dict[tuple[bytes, bytes], tuple[RequestHead, Endpoint]] = {}
         self.buffered_size = 0

@@ -58,8 +58,9 @@ class HttpProtocol(asyncio.Protocol):
 
     def connection_made(self, transport: Any) -> None:
         self._transport, self.write = transport, transport.write
-        self._state.connections.add(self)
-        if len(self._state.connections) > self._state.limits.max_connection_count:
+        (state := self._state).connections.add(self)
+        if len(state.connections) - len(state.refused_connections) > state.max_served_count:
+            state.refused_connections.add(self)
             self._refuse_request(RetryLaterError("the server has too many connections", "overloaded"))
 
     def data_received(self, data: bytes) -> None:
@@ -93,6 +94,7 @@ class HttpProtocol(asyncio.Protocol):
 
     def connection_lost(self, error: Exception | None) -> None:
         self._state.connections.discard(self)
+        self._state.refused_connections.discard(self)
         self._is_closing, self._is_idle, self._buffer, self.write = True, False, b"", _discard_output
         self._release_body()
         if self._task is not None:

@@ -47,8 +47,8 @@ from fedrouter.router.state.table_store import save_changed_file
 STOP_TIMEOUT_SECONDS = 60.0
 # A new worker leaves connections in the backlog for this long while the node loads its table.
 _TABLE_TIMEOUT_SECONDS = 5.0
-# Each key has heads of its own.
-_HTTP_LIMITS = HttpLimits(request_timeout_seconds=120, max_template_count=8192)
+# Each key has heads of its own, and each request a connection to its upstream.
+_HTTP_LIMITS = HttpLimits(request_timeout_seconds=120, max_template_count=8192, descriptors_per_connection=2)
 # Longer than for a routing node, because killing a worker aborts answers that a provider has billed.
 _HEARTBEAT_TIMEOUT_SECONDS = 60
 # A collection stops all streams, for about 1 ms per 1,000 objects. So the young generations stay small, and a full

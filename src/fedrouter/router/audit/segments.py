@@ -138,11 +138,13 @@ def parse_segment_names(names: Iterable[str]) -> list[Segment]:
 
 
 def delete_old_segments(
-    data_directory: Path, max_size: int, is_expired: Callable[[Segment, float], bool] = lambda *_: False
-) -> list[Segment]:
+    data_directory: Path, max_size: int, is_expired: Callable[[Segment, float], bool] = lambda *_: False,
+    may_rotate: Callable[[Segment], bool] = lambda _: True,
+) -> list[Segment]:  # fmt: skip
     """Delete the least recently written segments until `max_size` bytes are left. Return the others in that order.
 
-    Also delete those for which `is_expired` holds, which gets the Unix time of the last write.
+    Also delete those for which `is_expired` holds, which gets the Unix time of the last write. Any other segment
+    stays unless `may_rotate` holds.
     """
     statuses = {}
     for segment in list_segments(data_directory):
@@ -163,7 +165,8 @@ def delete_old_segments(
                 os.utime(segment.get_path(data_directory), ns=(time_ns, time_ns))
     last_segments = {segment.stream_id: segment for segment in statuses}
     for segment in segments:
-        if total_size <= max_size and not is_expired(segment, write_times[segment] / 1e9):
+        is_surplus = total_size > max_size and may_rotate(segment)
+        if not is_surplus and not is_expired(segment, write_times[segment] / 1e9):
             continue
         is_last = last_segments[segment.stream_id] == segment
         if delete_expired_file(

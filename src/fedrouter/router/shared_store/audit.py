@@ -13,6 +13,7 @@ from fedrouter.firm_store import audit, files
 from fedrouter.firm_store.audit import SegmentStatus
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.erasure_log import ErasureEntry, merge_entries
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.router.audit.label_sets import LabelTable, read_label_table
 from fedrouter.router.audit.reader import count_records, get_record_size
 from fedrouter.router.audit.segments import (
@@ -30,6 +31,7 @@ from fedrouter.router.erasure.audit_blocks import CHUNK_ROW_COUNT, create_memory
 from fedrouter.router.erasure.log import exchange_erasures, open_erasure_log
 from fedrouter.router.erasure.records import AuditStore, create_audit_chunk
 from fedrouter.router.settings import NodeSettings
+from fedrouter.router.shared_store.pacing import UploadPacer
 from fedrouter.router.shared_store.tables import store_audited_table
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.retention_clock import get_retention_time, read_clock_offset
@@ -44,7 +46,11 @@ _MAX_REDACTED_CHUNK_COUNT = 256  # Of one transaction.
 class AuditUploader:
     """Any number of uploaders may work on one directory, because the store takes each record once."""
 
-    def __init__(self, settings: NodeSettings, follower_id: str | None = None) -> None:
+    def __init__(
+        self, settings: NodeSettings, follower_id: str | None = None, pacer: UploadPacer | None = None
+    ) -> None:
+        self.uploaded_segments: set[Segment] = set()  # They have no writer, and the store needs none of their records.
+        self._pacer = pacer
         self._settings, self._store, self._directory = settings, settings.store, settings.data_directory
         self._follower_id, self._erasure_log = follower_id, open_erasure_log(settings.data_directory)
         self._erasure_count = 0
@@ -58,10 +64,17 @@ class AuditUploader:
         segments = {segment.get_name(): segment for segment in list_segments(self._directory, stream_id)}
         if new_names := [name for name in segments if name not in self._statuses]:
             self._statuses |= dict.fromkeys(new_names) | self._store.run(audit.get_statuses, new_names)
+        self.uploaded_segments = self.uploaded_segments.intersection(segments.values())
         for name, segment in segments.items():
-            if not ((status := self._statuses[name]) and status.is_final):
-                with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(self._directory)) as file:
-                    self._upload_segment(segment, file)
+            if (status := self._statuses[name]) and status.is_final:
+                self.uploaded_segments.add(segment)
+                continue
+            self.uploaded_segments.discard(segment)
+            with contextlib.suppress(FileNotFoundError), FileIO(segment.get_path(self._directory)) as file:
+                is_written = has_writer(file) or not has_header(file)
+                self._upload_segment(segment, file)
+                if not is_written:
+                    self.uploaded_segments.add(segment)
 
     def delete_expired_records(self) -> None:
         now_ms = int(1000 * get_retention_time(self._directory))
@@ -72,6 +85,7 @@ class AuditUploader:
         self._cache_end_time = time.monotonic() + _CACHE_SECONDS
         self._statuses: dict[str, SegmentStatus | None] = {}
         self._stored_tables: set[tuple[files.BlendedTable, int]] = set()
+        self._store_clock_ms: int | None = None  # The store's time minus the monotonic one.
         self._label_table: LabelTable = {}
         self._label_signatures: list[str | None] = []
 
@@ -95,7 +109,7 @@ class AuditUploader:
         if header is not None:
             self._upload_table(files.BlendedTable(*header.get_table_key()), expiry_ms)
         while stored != status and not (stored and (stored.is_final or stored.size > size)):
-            start = stored.size if stored else 0
+            start, start_time = stored.size if stored else 0, time.monotonic()
             end = min(size, start + CHUNK_ROW_COUNT * record_size)
             content = self._read_records(segment, file, header, start, end) if header else b""
             if len(content) < end - start:
@@ -110,13 +124,17 @@ class AuditUploader:
                 raise RetryLaterError("the firm store has lost audit records, which the next upload sends again")
             else:
                 self._statuses[segment.get_name()] = stored = result
+                if self._pacer is not None and end > start:
+                    self._pacer.record_chunk(segment.stream_id, (end - start) // record_size, start_time)
 
     def _get_write_time_ms(self, segment: Segment, status: os.stat_result) -> int:
-        """If the coordinator's clock was ahead of the node's, the store's clock decides between them."""
+        """If the coordinator's clock was ahead of the node's, or the store's is, the store's clock decides."""
+        if self._store_clock_ms is None:
+            self._store_clock_ms = self._store.run(audit.get_server_time_ms) - time.monotonic_ns() // 1_000_000
         time_ms = status.st_mtime_ns // 1_000_000
-        if offset_seconds := read_clock_offset(self._directory, segment.get_name()):
-            return max(time_ms, min(time_ms + 1000 * offset_seconds, self._store.run(audit.get_server_time_ms)))
-        return time_ms
+        store_time_ms = self._store_clock_ms + time.monotonic_ns() // 1_000_000
+        offset_ms = max(1000 * read_clock_offset(self._directory, segment.get_name()), store_time_ms - get_time_ms())
+        return max(time_ms, min(time_ms + offset_ms, store_time_ms))
 
     def _read_records(self, segment: Segment, file: FileIO, header: SegmentHeader, start: int, end: int) -> bytes:
         """Apply the erasures that have yet to reach the file, so that an upload never waits for them."""

@@ -1,6 +1,7 @@
 """Follows a shared firm store: its blocks, erasures and blend come to the node, and the node's audit log goes there."""
 
 import contextlib
+import functools
 import logging
 import os
 import secrets
@@ -19,6 +20,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.messages import Block, Blocks
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.segments import Segment
 from fedrouter.router.erasure.follower import has_incomplete_entries
 from fedrouter.router.erasure.log import ErasureCopies, exchange_erasures
 from fedrouter.router.erasure.stored import finish_store_erasures
@@ -26,10 +28,11 @@ from fedrouter.router.feedback.stored import GradeSharing
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader
 from fedrouter.router.shared_store.blend import BlendExchange
+from fedrouter.router.shared_store.pacing import UploadPacer
 from fedrouter.router.shared_store.tables import record_table
 from fedrouter.router.state.block_list import BlockList, get_judge_model_path
 from fedrouter.router.state.locks import get_file_signature
-from fedrouter.router.state.shared_state import STORE_UPLOAD_MS, SYNC_FAILURE_COUNT, SharedState
+from fedrouter.router.state.shared_state import STORE_BATCH_RATE, STORE_UPLOAD_MS, SYNC_FAILURE_COUNT, SharedState
 from fedrouter.router.state.version_floor import open_floors
 from fedrouter.supervision import StepSupervisor
 
@@ -65,7 +68,8 @@ class StoreFollower:
         self._first_poll_event = threading.Event()
         node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
-        self._uploader = AuditUploader(settings, self._report.follower_id)
+        self._pacer = UploadPacer(functools.partial(self._set_word, STORE_BATCH_RATE))
+        self._uploader = AuditUploader(settings, self._report.follower_id, self._pacer)
         self._grade_sharing = grade_sharing = GradeSharing(settings)
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
@@ -79,6 +83,10 @@ class StoreFollower:
     def table_version(self) -> int:
         """The firm's version floor at the last successful poll, or 0."""
         return self._state.table_version if self._state else 0
+
+    @property
+    def uploaded_segments(self) -> set[Segment]:
+        return self._uploader.uploaded_segments
 
     @property
     def is_usable(self) -> bool:
@@ -114,8 +122,10 @@ class StoreFollower:
                 self._stop_event.wait(_POLL_INTERVAL_SECONDS)
 
     def _repeat(self, step: Callable[[], None], interval_seconds: float, event: threading.Event | None = None) -> None:
+        start_time = time.monotonic()
         while True:
-            (event or self._stop_event).wait(interval_seconds)
+            (event or self._stop_event).wait(start_time + interval_seconds - time.monotonic())
+            start_time = time.monotonic()
             if self._stop_event.is_set():
                 return
             if event is not None:
@@ -131,6 +141,7 @@ class StoreFollower:
             state = self._store.run(controls.poll_store, report, self._start_time_ms)
         except Exception:
             self._is_reachable = False
+            self._set_word(STORE_BATCH_RATE, 0)
             raise
         if self._stop_event.is_set():
             return
@@ -192,11 +203,14 @@ class StoreFollower:
         revision, time_ms = self._state.revision, get_time_ms()
         if revision != self._report.audit_revision:
             self._uploader.clear_cache()  # A command waits, and the store may have returned from a backup.
-        self._uploader.upload_segments()
+        is_successful = False
+        try:
+            self._uploader.upload_segments()
+            is_successful = True
+        finally:
+            self._pacer.finish_upload(is_successful)
         self._report.audit_revision = revision
-        with self._stop_mutex:
-            if not self._stop_event.is_set():
-                self._words.set_word(STORE_UPLOAD_MS, time_ms)
+        self._set_word(STORE_UPLOAD_MS, time_ms)
 
     def _finish_erasures(self) -> None:
         """This reads the whole store, so one node does it, and only if no `client erase` is running."""
@@ -210,3 +224,8 @@ class StoreFollower:
         with self._stop_mutex:
             if not self._stop_event.is_set():
                 self._words.set_word(SYNC_FAILURE_COUNT, self._words.get_word(SYNC_FAILURE_COUNT) + 1)
+
+    def _set_word(self, index: int, value: int) -> None:
+        with self._stop_mutex:
+            if not self._stop_event.is_set() and self._words.get_word(index) != value:
+                self._words.set_word(index, value)

@@ -4,6 +4,7 @@ import contextlib
 import os
 import time
 from collections import defaultdict
+from collections.abc import Collection
 from pathlib import Path
 
 from fedrouter.router.audit.reader import find_start_time_ms
@@ -30,10 +31,14 @@ class DirectoryRetention:
         self._keys_by_segment: dict[Segment, TableKey | None] = {}
         self._attempted_keys: set[TableKey] = set()
 
-    def delete_old_files(self) -> None:
-        """Examining a month's segments takes a fraction of a second, so it needs a new file or another hour."""
+    def delete_old_files(self, uploaded_segments: Collection[Segment] | None = None) -> None:
+        """With a shared store, the size limit deletes only `uploaded_segments`.
+
+        Examining a month's segments takes a fraction of a second, so it needs a new file, upload or hour.
+        """
         directories = [self._directory / name for name in ("audit", "tables", "blends")]
         change_times = [path.stat().st_mtime_ns for path in directories if path.exists()]
+        change_times.append(len(uploaded_segments or ()))
         if abs((now := get_retention_time(self._directory)) - self._check_time) >= _CHECK_INTERVAL_SECONDS:
             self._check_time, self._attempted_keys = now, set()
         elif change_times == self._change_times:
@@ -50,7 +55,10 @@ class DirectoryRetention:
             key = self._get_key(segment) if is_old else None
             return key is not None and key[2] >= _FIRST_EXPIRING_FORMAT_VERSION
 
-        segments = delete_old_segments(self._directory, self._settings.audit_size_mib << 20, is_expired)
+        def may_rotate(segment: Segment) -> bool:
+            return uploaded_segments is None or segment in uploaded_segments
+
+        segments = delete_old_segments(self._directory, self._settings.audit_size_mib << 20, is_expired, may_rotate)
         self._keys_by_segment = {segment: self._get_key(segment) for segment in segments}
         self._state.set_word(AUDIT_START_MS, find_start_time_ms(self._directory, segments))
         versions = {self._state.get_word(ACTIVE_VERSION), *(segment.table_version for segment in segments)}

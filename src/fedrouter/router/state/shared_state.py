@@ -35,6 +35,7 @@ AUDIT_START_MS = 10  # The time of the oldest audit record.
 # The version floor while the disk has no space for `floor.json`, or 0. It is overwritten in place, and flushed.
 UNSAVED_FLOOR = 11
 STORE_UPLOAD_MS = 12  # A shared store has every audit record from before this time.
+STORE_BATCH_RATE = 13  # The batch rows per second of each worker whose records a shared store can take, or 0.
 # A follower that takes over from a paused one has its own word for ACTIVE_VERSION, and the highest of them applies.
 # So the paused one cannot lower the version with a store that it was about to make.
 _FIRST_STANDBY_VERSION, FOLLOWER_SLOT_COUNT = 24, 8

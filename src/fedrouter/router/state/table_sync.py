@@ -148,7 +148,7 @@ class TableFollower:
                     self._erasures.merge_copies()
                     if self._erasures.needs_finish:
                         self._ensure_thread("erasures", self._erasures.finish_entries)
-                    self._retention.delete_old_files()
+                    self._retention.delete_old_files(self._firm.uploaded_segments if self._firm else None)
                     if not self._synchronizer.block_list.update_copies() and self._firm is None:
                         self._ensure_thread("blocks", self._back_up_blocks)
                 finally:  # An error above must not keep an erased blend in force.

@@ -1,0 +1,54 @@
+"""Slows batches to the rate at which a shared store takes their audit records. See journal/audit-backpressure.md."""
+
+import time
+from collections.abc import Callable
+
+# The rest of the uploader's time is for single queries, and for a backlog.
+_BATCH_SHARE = 0.8
+_BURST_SECONDS, _MAX_DELAY_SECONDS = 0.5, 2.0
+# The time of a smaller chunk is mostly that of its transaction.
+_MIN_CHUNK_ROW_COUNT = 1024
+# The weight of the earlier chunks in the measured rate, and the chunk that is assumed before the first.
+_DECAY, _INITIAL_ROW_COUNT, _INITIAL_SECONDS = 0.8, 4096, 0.04
+
+
+class UploadPacer:
+    """The follower's side. `publish_rate` gets the batch rows per second of each worker, or 0 for no limit."""
+
+    def __init__(self, publish_rate: Callable[[int], None]) -> None:
+        self._publish_rate = publish_rate
+        self._row_count, self._seconds, self._stream_count = float(_INITIAL_ROW_COUNT), _INITIAL_SECONDS, 1
+        self._stream_ids: set[str] = set()  # Those with a large chunk in the current upload.
+
+    def record_chunk(self, stream_id: str, row_count: int, start_time: float) -> None:
+        if row_count >= _MIN_CHUNK_ROW_COUNT:
+            self._row_count = _DECAY * self._row_count + row_count
+            self._seconds = _DECAY * self._seconds + time.monotonic() - start_time
+            self._stream_ids.add(stream_id)
+            self._stream_count = max(self._stream_count, len(self._stream_ids))
+            self._publish_rate(self._compute_rate())
+
+    def finish_upload(self, is_successful: bool) -> None:
+        """A store that is down slows no batch."""
+        self._stream_count, self._stream_ids = len(self._stream_ids) or self._stream_count, set()
+        self._publish_rate(self._compute_rate() if is_successful else 0)
+
+    def _compute_rate(self) -> int:
+        """At the lowest rate, batches still fill chunks that measure it."""
+        return max(int(_BATCH_SHARE * self._row_count / self._seconds / self._stream_count), 2 * _MIN_CHUNK_ROW_COUNT)
+
+
+class BatchPacer:
+    """A worker's side. A race between its threads only shortens a delay."""
+
+    def __init__(self) -> None:
+        self.rate = 0
+        self._end_time = 0.0  # When the store will have the batches so far.
+
+    def reserve_rows(self, row_count: int) -> float:
+        """Return the seconds for which the reply to a batch must wait."""
+        if not (rate := self.rate):
+            return 0.0
+        now = time.monotonic()
+        self._end_time = min(max(self._end_time, now) + row_count / rate, now + _BURST_SECONDS + _MAX_DELAY_SECONDS)
+        return max(self._end_time - now - _BURST_SECONDS, 0.0)
