@@ -1,19 +1,25 @@
 """The preview's words against a real coordinator, over two rounds."""
 
+import random
 from dataclasses import replace
 
 import pyarrow.parquet
+import pytest
 
 from fedrouter.client.logs import open_log
 from fedrouter.client.upload.preview import preview_upload
 from fedrouter.client.uploader import prepare_upload, upload_log
 from fedrouter.client.vocabulary.word_list import create_lexicon
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.embedders import resolve_embedder
+from fedrouter.embedders import load_embedder, resolve_embedder
+from fedrouter.embedders.decoding import MIN_WORD_SCORE, WordDecoder
+from fedrouter.embedders.word_filter import split_words
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 from fedrouter.simulation.legal import LegalWorld
 from tests.support.cluster import run_cluster
+from tests.support.logs import create_legal_questions, write_config, write_json_lines
 from tests.unit.privacy.test_preview import remove_names
 
 WORLD = LegalWorld(seed=7, firm_count=1, min_row_count=6000, max_row_count=6000, round_growth=0.01)
@@ -53,3 +59,37 @@ def test_preview_decodes_what_the_second_upload_adds(tmp_path):
         pending_preview = preview_upload(*arguments)
         assert pending_preview.statistics is None
         assert set(matter.facts) <= set(pending_preview.words.decoded_words)
+
+
+@pytest.mark.parametrize("is_same_round", [True, False])
+def test_party_that_is_listed_after_a_failed_upload_is_in_no_later_one(tmp_path, is_same_round):
+    def create_rows(row_count, word):
+        return [
+            {"query": text, "model": "small", "quality": generator.random(), "cost": 0.01}
+            for text in create_legal_questions(row_count, generator, word)
+        ]
+
+    def compute_word_score(content):
+        words = sorted({word for row in rows for word in split_words(row["query"])})
+        decoder = WordDecoder(load_embedder(resolve_embedder("default")).embed_texts(words))
+        return decoder.score_words(Summary.from_bytes(content).centroids)[:, words.index("walnut")].max()
+
+    generator, state_directory = random.Random(0), tmp_path / "state"
+    rows = [*create_rows(1000, ""), *create_rows(100, "walnut " * 4)]
+    log_path = write_json_lines(tmp_path / "log.jsonl", rows)
+    (tmp_path / "parties.txt").write_text("Walnut")
+    with (
+        run_cluster(tmp_path / "cluster", ["small"], router_count=0, embedder="default") as cluster,
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        CoordinatorConnection(credentials := admin.add_firm("firm", 20)) as connection,
+    ):
+        admin.open_round(600)
+        assert compute_word_score(prepare_upload(log_path, connection, state_directory).content) > MIN_WORD_SCORE
+        if not is_same_round:
+            admin.close_round()
+            admin.open_round(600)
+        options = {"log_config": write_config(tmp_path, 'party_list = "parties.txt"')}
+        preview = preview_upload(log_path, credentials, state_directory, **options)
+        result = upload_log(log_path, credentials, state_directory, approved_digest=preview.content_digest, **options)
+    assert preview.words.removed_words["party"] == ["walnut"] and result.statistics.released_query_count > 500
+    assert compute_word_score(max(state_directory.glob("uploads/*.summary")).read_bytes()) < MIN_WORD_SCORE

@@ -160,7 +160,7 @@ def preview_summary(
     store_url: StoreUrlOption = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Show the words that an upload would disclose, and then all of it. Nothing is sent or recorded."""
+    """Show the words that an upload would disclose, and then all of it. Only a hosted embedder is sent anything."""
     from fedrouter.client.upload.preview import preview_offline, preview_upload
 
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)

@@ -24,9 +24,12 @@ _REMOVAL_DESCRIPTIONS = {
 
 def format_preview(preview: "Preview") -> str:
     sizes = [centroid.size for centroid in preview.centroids]
+    outcome = "Nothing has been sent."
+    if provider := preview.words and preview.words.embedder_provider:
+        outcome = f"The operator has received nothing. The log's filtered texts went to the embedder at {provider}."
     introduction = (
         f"This upload holds no text. It describes {sum(sizes):,} queries by {len(sizes)} averages (centroids) of at "
-        f"least {min(sizes)} queries each, with totals of their grades and costs. Nothing has been sent."
+        f"least {min(sizes)} queries each, with totals of their grades and costs. {outcome}"
     )
     paragraphs = [_wrap_text(introduction), *_describe_words(preview.words)]
     return "\n\n".join([*paragraphs, "=" * _LINE_WIDTH, _format_fields(preview)])

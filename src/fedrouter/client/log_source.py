@@ -169,6 +169,18 @@ class FileLogSource(LogSource, Protocol):
         """Return a new value for `LedgerHeader.common_words`, if the passes so far have shown one."""
         ...
 
+    def get_party_words(self) -> bytes:
+        """Return today's value for `LedgerHeader.party_words`."""
+        ...
+
+    def has_party_list(self) -> bool:
+        """Return whether the file `party_list` has a name."""
+        ...
+
+    def search_texts(self, word_hashes: NDArray[np.uint32]) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:
+        """Return `compute_text_digest` of each text, and whether the allowlist lets one of these words pass in it."""
+        ...
+
     def hash_erased_texts(self) -> set[int]:
         """Return a hash of each text that the passes so far have read with an erased identifier."""
         ...

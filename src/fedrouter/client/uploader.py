@@ -30,6 +30,7 @@ from fedrouter.client.upload.file_sizes import save_file_sizes
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
+from fedrouter.client.vocabulary.stored_vectors import find_new_party_words
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import adds_default_allowlist
@@ -189,11 +190,12 @@ def load_pending_upload(
         release.exclusion_digest,
     ):
         return None
-    # A changed log or log config can give a row of those bytes an excluded or erased identifier.
-    if header.has_exclusions or header.erasures:
-        set_default_embedder(source, session.status.embedder, session.connection.fetch_file)
-        if not is_log_unchanged(header, source, open_round.models, session.status.embedding_space):
-            return None
+    # A changed log or log config can give a row of those bytes an excluded or erased identifier, or name a new party.
+    set_default_embedder(source, session.status.embedder, session.connection.fetch_file)
+    if not is_log_unchanged(header, source, open_round.models, session.status.embedding_space) and (
+        header.has_exclusions or header.erasures or len(find_new_party_words(header, source))
+    ):
+        return None
     try:
         Summary.from_bytes(content).validate(settings.min_centroid_size, settings.min_cell_size)
     except InvalidSummaryError:
@@ -208,6 +210,7 @@ def create_round_summary(
     status, open_round = session.status, session.status.open_round
     firm_id, pool = session.connection.credentials.name, (open_round or status).models
     set_default_embedder(source, status.embedder, session.connection.fetch_file)
+    ledger.disclosed_sequence = session.find_disclosed_sequence(ledger.header)
     periods = Periods(status.table_version or INITIAL_PERIOD, status.discarded_periods)
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings, periods)
     table = fetch_table(session.connection, status, session.store.directory)

@@ -3,7 +3,7 @@
 import itertools
 import os
 import sqlite3
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
 from hashlib import blake2b
 from pathlib import Path
@@ -14,30 +14,39 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.embedders.base import Embedder, EmbedderError
-from fedrouter.embedders.word_filter import fold_word, split_words
+from fedrouter.embedders.word_filter import split_words
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import EmbeddingSpace
 from fedrouter.formats.files import create_private_directory, inherit_owner
 from fedrouter.numerics.hashing import HASH_FACTOR
 
 FILE_NAME = "embeddings.sqlite3"
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 # An interrupted run loses at most this many embeddings.
 _COMMIT_TEXT_COUNT = 2048
 _LOOKUP_KEY_COUNT = 500
 # A query ID is recorded as its digest xor this, so that it differs from an untyped digest of a label.
 QUERY_ID_MASK = HASH_FACTOR
 # `secure_delete` overwrites deleted content, which SQLite would otherwise leave in free pages.
+# `kept_words` has a bit for each distinct word of the text, which is set if the vector holds that word.
 _SETUP_SCRIPT = """
     PRAGMA secure_delete = ON;
-    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT, parties BLOB);
+    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT, kept_words BLOB);
     CREATE TABLE IF NOT EXISTS identifiers (hash BLOB, key BLOB, PRIMARY KEY (hash, key)) WITHOUT ROWID;
 """
-_UPGRADE_SCRIPT = """
-    CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
-    ALTER TABLE embeddings ADD COLUMN space TEXT;
-    ALTER TABLE embeddings ADD COLUMN parties BLOB;
-"""
+_UPGRADE_SCRIPTS = {
+    1: """
+        CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL);
+        ALTER TABLE embeddings ADD COLUMN space TEXT;
+        ALTER TABLE embeddings ADD COLUMN kept_words BLOB;
+    """,
+    2: """
+        CREATE TABLE IF NOT EXISTS embeddings (key BLOB PRIMARY KEY, vector BLOB NOT NULL, space TEXT, parties BLOB);
+        PRAGMA secure_delete = ON;
+        UPDATE embeddings SET parties = NULL WHERE parties IS NOT NULL;
+        ALTER TABLE embeddings RENAME COLUMN parties TO kept_words;
+    """,
+}
 
 
 def get_default_cache_directory() -> Path:
@@ -130,8 +139,8 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
     try:
         with closing(sqlite3.connect(path, timeout=60)) as connection:
             (format_version,) = connection.execute("PRAGMA user_version").fetchone()
-            if format_version == 1:
-                connection.executescript(f"BEGIN; {_UPGRADE_SCRIPT} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
+            if script := _UPGRADE_SCRIPTS.get(format_version):
+                connection.executescript(f"BEGIN; {script} PRAGMA user_version = {FORMAT_VERSION}; COMMIT;")
             elif format_version == 0:
                 connection.execute(f"PRAGMA user_version = {FORMAT_VERSION}")
             elif format_version != FORMAT_VERSION:
@@ -145,9 +154,8 @@ def _open_database(path: Path) -> Iterator[sqlite3.Connection]:
 class EmbeddingCache:
     """A context manager that maps a hash of (embedding space, text) to a vector. It stores no text."""
 
-    def __init__(self, embedder: Embedder, directory: Path | None = None, party_words: Set[str] = frozenset()) -> None:
-        """`party_words` are those that the firm's word list removes because they name the firm's parties."""
-        self._embedder, self._party_words = embedder, party_words
+    def __init__(self, embedder: Embedder, directory: Path | None = None) -> None:
+        self._embedder = embedder
         path = create_private_directory(directory or get_default_cache_directory()) / FILE_NAME
         path.touch(0o600)
         inherit_owner(path)
@@ -164,7 +172,7 @@ class EmbeddingCache:
             new_keys, new_texts, new_inputs = zip(*missing_entries[start : start + _COMMIT_TEXT_COUNT], strict=True)
             new_vectors = map(bytes, self._embedder.embed_texts(new_inputs).astype("<f4"))
             names = itertools.repeat(self._embedder.embedding_space.name)
-            rows = zip(new_keys, new_vectors, names, map(self._hash_parties, new_texts), strict=False)
+            rows = zip(new_keys, new_vectors, names, map(self._pack_kept_words, new_texts, new_inputs), strict=False)
             with self._connection:
                 self._connection.executemany("INSERT OR IGNORE INTO embeddings VALUES (?, ?, ?, ?)", rows)
             # A concurrent process may have stored a slightly different vector first.
@@ -172,11 +180,21 @@ class EmbeddingCache:
         content = b"".join(map(vectors.__getitem__, keys))
         return np.frombuffer(content, "<f4").reshape(len(keys), self._embedder.embedding_space.dimension)
 
-    def delete_outdated_vectors(self, texts: Iterable[str]) -> None:
-        """Delete the vectors that may hold a word which has become a party's since. Other words cost no new call."""
-        rows = [(self._compute_key(text), parties) for text in texts if (parties := self._hash_parties(text))]
+    def delete_outdated_vectors(self, entries: Iterable[tuple[str, str]]) -> None:
+        """For each (text, input), delete a vector that holds a word which today's input lacks.
+
+        A word that the input has gained costs no new call.
+        """
+        keys = []
+        for text, text_input in set(entries) if self._embedder.word_filter else ():
+            query, key = "SELECT kept_words FROM embeddings WHERE key = ?", self._compute_key(text)
+            for (kept_words,) in self._connection.execute(query, (key,)).fetchall():
+                if kept_words is None:  # Format version 2 recorded no list, and filtered capitals as lower case.
+                    kept_words = self._pack_kept_words(text, text if text.isupper() else self._filter_text(text))
+                if int.from_bytes(kept_words) & ~int.from_bytes(self._pack_kept_words(text, text_input)):
+                    keys.append((key,))
         with self._connection:
-            self._connection.executemany("DELETE FROM embeddings WHERE key = ? AND parties IS NOT ?", rows)
+            self._connection.executemany("DELETE FROM embeddings WHERE key = ?", keys)
 
     def has_text(self, text: str) -> bool:
         return bool(self._read_vectors([self._compute_key(text)]))
@@ -198,9 +216,17 @@ class EmbeddingCache:
             statement = "INSERT OR IGNORE INTO identifiers SELECT ?, key FROM embeddings WHERE key = ?"
             self._connection.executemany(statement, rows)
 
-    def _hash_parties(self, text: str) -> bytes | None:
-        words = self._party_words and sorted(self._party_words & set(map(fold_word, split_words(text))))
-        return self._compute_key("\n".join([text, *words])) if words else None
+    def _pack_kept_words(self, text: str, text_input: str) -> bytes:
+        """Return the value of the column `kept_words` for the vector of `text_input`."""
+        if (word_filter := self._embedder.word_filter) is None:
+            return b""
+        words = dict.fromkeys(split_words(word_filter.prepare_text(self._embedder.sample_texts([text])[0])))
+        kept_words = set(split_words(text_input))
+        return np.packbits([word in kept_words for word in words]).tobytes() if words else b""
+
+    def _filter_text(self, text: str) -> str:
+        assert self._embedder.word_filter is not None
+        return self._embedder.word_filter.filter_text(self._embedder.sample_texts([text])[0])
 
     def _compute_key(self, text: str) -> bytes:
         return _compute_key(self._embedder.embedding_space, text)

@@ -99,8 +99,7 @@ class WordFilter:
         return join_texts([self.prepare_text(text).encode("utf-8", "replace") for text in texts])
 
     def prepare_text(self, text: str) -> str:
-        """In a text without lower case, capitals mark no name."""
-        text = text.lower() if text.isupper() else text
+        """Put spaces between the words of a script without them."""
         return _UNSPACED_PATTERN.sub(self._insert_spaces, text) if self.unspaced_words else text
 
     def _insert_spaces(self, match: re.Match[str]) -> str:

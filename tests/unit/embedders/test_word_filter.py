@@ -51,7 +51,7 @@ SECRETS = [
         ("Meridian paid John Smith's firm.", "paid 's firm."),
         ("did gallagher or smith pay meridian", "did or pay "),
         ("Is the target of Target liable?", "Is the target of liable?"),
-        ("DID GALLAGHER SIGN THE LEASE?", "did sign the lease?"),
+        ("DID GALLAGHER OR VISA BREACH THE LEASE?", "DID OR BREACH THE LEASE?"),
         ("Pay $1,250.50 or twelve million by 3rd March.", "$0 or by 0 ."),
         ("Mail j.patel@initech.example about AB12345.", "j.@.example about ."),
         ("Sue Иванов and 田中商事 or Ⓖⓐⓛ", "and or "),
@@ -141,7 +141,7 @@ def test_own_allowlist_names_another_space(tmp_path):
 def test_text_without_spaces_is_split_by_the_words_of_the_list(tmp_path):
     (path := tmp_path / "chinese.txt").write_text("租赁 租赁合同 纠纷 的 GDPR", "utf-8")
     word_filter, text = read_allowlist(path), "王伟的租赁合同纠纷GDPR"
-    assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "gdpr"]
+    assert word_filter.filter_text(text).split() == ["的", "租赁合同", "纠纷", "GDPR"]
     assert word_filter.filter_into_bytes([text])[0].decode() == word_filter.filter_text(text)
     content, _, _ = word_filter.table.filter_texts(*word_filter.encode_texts([text]), np.arange(6) != 4)
     assert content.decode().split() == ["纠纷"]

@@ -190,6 +190,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `first_table_version` is the table that was in force at the first pass.
     `mixed_bills` has, per model, decaying sums over the cells whose rows paid different shares of the list price: their
     number, their bills, and their mean shares times their list prices.
+    `party_words` likewise holds the parties' words that the log used at the latest pass. No waiting vector and no
+    undisclosed group holds one. `has_party_list` means that the file `party_list` had a name then.
     """
 
     firm_id: str | None = None
@@ -208,6 +210,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     barred_text_hashes: list[int] = []
     has_exclusions: bool = False
     common_words: bytes | None = None
+    party_words: bytes = b""
+    has_party_list: bool = False
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
     first_table_version: int = 0
@@ -358,6 +362,8 @@ class Ledger:
     def __init__(self, header: LedgerHeader | None = None) -> None:
         self.header, self.totals, self.is_stored = header or LedgerHeader(), Totals(), False
         self.next_totals: Totals | None = None
+        # The latest release that is known to have left the firm. An uploader lowers it to that of the latest receipt.
+        self.disclosed_sequence = self.header.sequence
         self.queries = GrowableArray(QUERY_DTYPE)
         self.signatures = GrowableArray("<u8", (SIGNATURE_WORD_COUNT,))
         # An erasure finds a node's records from before a change of the embedder by these.

@@ -30,13 +30,11 @@ class CachedTexts:
         directory: Path | None,
         erased_hashes: frozenset[int],
         space_names: Sequence[str],
-        party_words: frozenset[str],
         state_directory: Path | None = None,
     ) -> None:
         """`erased_hashes` are those of the erased texts, each in one of the spaces `space_names`."""
         self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
-        self._spaces, self._party_words = list(map(EmbeddingSpace, space_names)), party_words
-        self._state_directory = state_directory
+        self._spaces, self._state_directory = list(map(EmbeddingSpace, space_names)), state_directory
         self._erased_texts: set[str] = set()
         self._erased_text_hashes: set[int] = set()
 
@@ -70,7 +68,7 @@ class CachedTexts:
         """Fill in the embeddings of `batch.texts`. Omit and return the erased rows whose vectors are not cached."""
         self.find_erased_texts([batch])
         texts = batch.texts
-        with EmbeddingCache(self._embedder, self._directory, self._party_words) as cache:
+        with EmbeddingCache(self._embedder, self._directory) as cache:
             if earlier_texts:
                 new_texts = [text for text in set(texts.values()) - self._erased_texts if not cache.has_text(text)]
                 labeled_rows = set(join_labels(batch.labels.values()).rows.tolist())
@@ -81,7 +79,9 @@ class CachedTexts:
                 self._erased_texts |= equal_texts | (similar_texts & unlabeled_texts)
             rows = [row for row, text in texts.items() if text in self._erased_texts and not cache.has_text(text)]
             batch.omit_rows(rows, Problem.ERASED)
-            cache.delete_outdated_vectors(set(texts.values()) - self._erased_texts)
+            cache.delete_outdated_vectors(
+                (text, batch.inputs[row]) for row, text in texts.items() if text not in self._erased_texts
+            )
             cache.record_identifiers(entries := _list_text_identifiers(batch))
             cache.record_earlier_identifiers(entries, self._spaces)
             if (provider := self._embedder.provider) and self._state_directory:

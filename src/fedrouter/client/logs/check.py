@@ -34,6 +34,7 @@ from fedrouter.formats.identifiers import hash_identifier
 MAX_SAMPLE_TEXT_COUNT = 2000
 _MIN_DISTINCT_SHARE = 0.5
 _PROBE_TEXTS = ["Summarize the attached lease.", "What is the derivative of a logarithm?"]
+_PROBE_WORD_COUNT = 5
 # Discounts and prompt caches stay within this factor of the list price; cents entered as dollars do not.
 _MAX_PRICE_RATIO = 20
 
@@ -109,7 +110,7 @@ def check_log(
         )
     elif not can_release:
         errors.append(_describe_too_few_queries(report, vector_count, settings))
-    if log.embedder and np.dot(*log.embedder.embed_texts(_PROBE_TEXTS)) > MAX_MEMBER_COSINE:
+    if log.embedder and np.dot(*log.embedder.embed_texts(_choose_probe_texts(log.embedder))) > MAX_MEMBER_COSINE:
         errors.append("the embedder returns nearly the same vector for two unrelated test sentences")
     identity, notes = get_row_identity(log, settings), [describe_pending_holds(ledger.header)]
     suggestion, rows = None if identity else trial.key_check.suggest_row_identity(), ledger.evaluations.values
@@ -139,6 +140,16 @@ def check_log(
         ],
         errors=errors,
     )
+
+
+def _choose_probe_texts(embedder: Embedder) -> list[str]:
+    """Return two unrelated texts that pass the allowlist, which may be that of another language."""
+    word_filter = embedder.word_filter
+    if word_filter is None or not any(map(word_filter.list_removed_words, _PROBE_TEXTS)):
+        return _PROBE_TEXTS
+    words = [min(forms) for forms in word_filter.forms_by_word.values()]
+    words = words[:: max(len(words) // (2 * _PROBE_WORD_COUNT), 1)]
+    return [" ".join(words[0::2]), " ".join(words[1::2])]
 
 
 def _find_models(log: FileLog) -> list[str]:

@@ -46,6 +46,7 @@ class LangfuseIndex:
         request = FieldRequest({name: (name,) for name in names} | request_label_fields(config), ["id"])
         file_indices = {path: index for index, path in enumerate(observation_files)}
         observation_parts = [np.empty(0, _OBSERVATION_DTYPE)]
+        self._trace_names: set[str] = set()
         label_parts: dict[tuple[str, bool], list[NDArray[Any]]] = {}
 
         def add_labels(key: tuple[str, bool], traces: NDArray[np.uint64], hashes: NDArray[np.uint64]) -> None:
@@ -63,7 +64,9 @@ class LangfuseIndex:
             for kind, (rows, hashes) in labels.by_kind.items():
                 add_labels((kind, is_trace), traces[rows], hashes)
             add_labels(("possible", True), traces[labels.possible.rows], labels.possible.hashes)
-            if not is_trace:
+            if is_trace:
+                self._trace_names.update(labels.names)
+            else:
                 observation_parts.append(_describe_observations(batch, traces, file_indices[batch.path]))
         self._labels = {key: _sort_labels(np.concatenate(parts)) for key, parts in label_parts.items()}
         # An updated observation is exported again, and an export can hold it in both tables. The last version counts.
@@ -91,7 +94,7 @@ class LangfuseIndex:
             by_kind[kind] = join_labels([own_labels, self._look_up_labels((kind, False), unlabeled_traces)])
         rows, hashes = join_labels([labels.possible, self._look_up_labels(("possible", True), traces)])
         indices = np.unique(hashes + rows.astype(np.uint64), return_index=True)[1]
-        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]), labels.names)
+        return RowLabels(by_kind, Labels(rows[indices], hashes[indices]), [*labels.names, *self._trace_names])
 
     def _look_up_labels(self, key: tuple[str, bool], traces: NDArray[np.uint64]) -> Labels:
         sorted_traces, hashes = self._labels.get(key, (traces[:0], traces[:0]))

@@ -35,7 +35,7 @@ class _Header(msgspec.Struct):
 
 
 # Another release may count differently. Increment the number when the arrays of any totals change.
-_RELEASE = metadata.version("fedrouter"), 2
+_RELEASE = metadata.version("fedrouter"), 3
 
 
 def update_totals(

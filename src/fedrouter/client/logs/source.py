@@ -50,7 +50,14 @@ from fedrouter.client.logs.scalars import encode_categories
 from fedrouter.client.logs.vectors import find_dimension
 from fedrouter.client.segments import SegmentRecord, SegmentSelection
 from fedrouter.client.settings import RowIdentity
-from fedrouter.client.vocabulary.log_words import convert_words, create_word_list, create_word_request, read_party_list
+from fedrouter.client.vocabulary.log_words import (
+    BatchWords,
+    convert_words,
+    create_word_list,
+    create_word_request,
+    read_parties,
+    read_party_list,
+)
 from fedrouter.client.vocabulary.word_counts import WordCounts
 from fedrouter.client.vocabulary.word_list import WordList
 from fedrouter.embedders import Embedder, create_embedder, load_embedder
@@ -193,18 +200,35 @@ class FileLog:
         if not (self.embedder and self.embedder.word_filter):
             return None
         counts, space = WordCounts(self.embedder.word_filter), self.embedder.embedding_space
-        query_part = self._listed_parts[0] if self._reads_queries else None
 
         def add_segments(selection: SegmentSelection | None) -> None:
-            for part in (part for part in self._listed_parts if part.select_segments(selection)):
-                request = create_word_request(part.config, "query" if part is query_part else "model")
-                convert = partial(convert_words, self._create_converter(part, (), space))
-                for _, (texts, digests, labels) in part.map_batches(request, convert, selection):
-                    counts.add_labels(labels)
-                    counts.add_texts(texts, digests)
+            for texts, digests, labels in self._read_words(selection):
+                counts.add_labels(labels)
+                counts.add_texts(texts, digests)
 
         self.fill_totals("word-counts", counts, add_segments, (), space)
         return create_word_list(counts, self.config, self.earlier_common_words)
+
+    def _read_words(self, selection: SegmentSelection | None) -> Iterator[BatchWords]:
+        for part in (part for part in self._listed_parts if part.select_segments(selection)):
+            has_only_queries = self._reads_queries and part is self._listed_parts[0]
+            request = create_word_request(part.config, "query" if has_only_queries else "model")
+            convert = partial(convert_words, self._create_converter(part, (), self.detect_embedding_space()))
+            yield from (words for _, words in part.map_batches(request, convert, selection))
+
+    def get_party_words(self) -> bytes:
+        return self.word_list.party_words if self.word_list else b""
+
+    def has_party_list(self) -> bool:
+        return bool(read_parties(self.config))
+
+    def search_texts(self, word_hashes: NDArray[np.uint32]) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:
+        assert self.word_list is not None
+        digests, has_word = [np.empty(0, np.uint64)], [np.empty(0, np.bool_)]
+        for words in self._read_words(None):
+            digests.append(words.digests)
+            has_word.append(self.word_list.search_texts(words.texts, word_hashes))
+        return np.concatenate(digests), np.concatenate(has_word)
 
     def fill_totals(
         self, name: str, totals: Totals, add_segments: Callable[[SegmentSelection | None], None], models: Sequence[str],
@@ -245,7 +269,7 @@ class FileLog:
             return None
         if self._cache_directory:
             record_cache_directory(self._cache_directory, self.config.cache_directory)
-        return self._create_cached_texts(self.embedder, self.word_list)
+        return self._create_cached_texts(self.embedder)
 
     @cached_property
     def _earlier_cached_texts(self) -> list[CachedTexts]:
@@ -256,17 +280,12 @@ class FileLog:
         paths = sorted(path for path in directories if path and os.access(path / CACHE_FILE_NAME, os.W_OK))
         return [self._create_cached_texts(self.embedder, directory=path) for path in paths]
 
-    def _create_cached_texts(
-        self, embedder: Embedder, word_list: WordList | None = None, directory: Path | None = None
-    ) -> CachedTexts:
+    def _create_cached_texts(self, embedder: Embedder, directory: Path | None = None) -> CachedTexts:
         directory, space_names = directory or self.config.cache_directory, [embedder.embedding_space.name]
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
-        party_words = word_list.list_party_words() if word_list else frozenset()
         directory = directory or self._cache_directory
-        return CachedTexts(
-            embedder, directory, self.erased_set.text_digests, space_names, party_words, self._cache_directory
-        )
+        return CachedTexts(embedder, directory, self.erased_set.text_digests, space_names, self._cache_directory)
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
         return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)
@@ -354,7 +373,7 @@ class FileLog:
             erased_hashes = erased_set.all_digests if config.exclude.get_labels() else erased_set.untyped_digests
             settings = [_READER_VERSION, config, sorted(erased_hashes), self._accepts_any_model, embedding_space]
             # A file of scores names models too.
-            settings += [read_party_list(config), self._digests.compute_digests(joined), config.scores and models]
+            settings += [read_party_list(self.config), self._digests.compute_digests(joined), config.scores and models]
             digest = xxhash.xxh3_128_digest(msgspec.json.encode([*settings, *part.keys], enc_hook=str))
             # Of two equal files of an export, only the later has usable rows.
             contexts += [

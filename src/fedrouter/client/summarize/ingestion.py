@@ -33,6 +33,7 @@ from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.windows import Window, read_windows
+from fedrouter.client.vocabulary.stored_vectors import apply_word_list
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
@@ -71,6 +72,9 @@ def ingest_log(
     for _ in range(_MAX_READ_COUNT):
         if not log_read:
             ledger.require_all_records("the log must be read again")
+            log_read = LogRead(ledger.header, source, pool)
+        if (log_read.changes.unread or log_read.changes.departed_ids) and apply_word_list(ledger, source):
+            ledger.header.segments = []
             log_read = LogRead(ledger.header, source, pool)
         count, needs_full_read = _ingest_changed_segments(
             ledger, source, log_read, settings, now_ms, predictor, withhold_queries

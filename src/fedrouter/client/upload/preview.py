@@ -107,7 +107,6 @@ def preview_upload(
         settings = apply_federation_floors(session, settings)
         pending = load_pending_upload(session, header, source, settings)
         if pending and not session.store.load_receipt(pending.sequence):
-            set_default_embedder(source, session.status.embedder, connection.fetch_file)
             return _add_words(describe_upload(pending.content), pending.content, source, session.store)
         _, (summary, statistics) = session.store.run_pass(
             lambda ledger: create_round_summary(session, ledger, source, settings)
@@ -143,7 +142,8 @@ def _add_words(preview: Preview, content: bytes, source: LogSource, store: Ledge
         with suppress(FileNotFoundError, InvalidSummaryError):
             previous_summary = Summary.from_bytes(store.get_upload_path(sequence).read_bytes())
             break
-    return msgspec.structs.replace(preview, words=review_words(source, Summary.from_bytes(content), previous_summary))
+    words = review_words(source, Summary.from_bytes(content), previous_summary, is_pending=preview.statistics is None)
+    return msgspec.structs.replace(preview, words=words)
 
 
 def describe_upload(content: bytes, statistics: ReleaseStatistics | None = None) -> Preview:

@@ -157,6 +157,18 @@ class LedgerSession:
                 return receipt
         return None
 
+    def find_disclosed_sequence(self, header: LedgerHeader) -> int:
+        """Return the sequence number of the latest release that is known to have left the firm, or 0."""
+        acknowledged_release = self.find_acknowledged_release(header)
+        for release in reversed(header.releases):
+            if (
+                release.kind == "summary"
+                or release is acknowledged_release
+                or self.store.load_receipt(release.sequence)
+            ):
+                return release.sequence
+        return 0
+
     def find_acknowledged_release(self, header: LedgerHeader) -> Release | None:
         """Return the release that the coordinator's latest receipt acknowledges."""
         receipt = self.status.latest_receipt

@@ -31,6 +31,7 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
     `decoded_words` begins with those that the fewest texts have. Each list of `removed_words` begins with the most
     frequent names, and holds at most 1,000 of its `removed_word_counts`. `decoded_removed_words` are in both, because
     an earlier upload or a ready vector holds them. `feedback_row_count` counts the feedback without an excerpt.
+    `embedder_provider` is the host of a service that has received the filtered texts.
     """
 
     decoded_words: list[str] | None
@@ -43,10 +44,16 @@ class WordReview(msgspec.Struct, frozen=True, kw_only=True):
     unlabeled_row_count: int
     vector_row_count: int
     feedback_row_count: int
+    embedder_provider: str | None
 
 
-def review_words(source: FileLog, summary: Summary, previous_summary: Summary | None) -> WordReview | None:
-    """Decode `summary`, and its difference from `previous_summary`. Return None if no embedder is known."""
+def review_words(
+    source: FileLog, summary: Summary, previous_summary: Summary | None, is_pending: bool
+) -> WordReview | None:
+    """Decode `summary`, and its difference from `previous_summary`. Return None if no embedder is known.
+
+    `is_pending` means that an earlier run has made `summary`, perhaps under another word list.
+    """
     if source.embedder is None:
         return None
     texts, inputs, row_counts = _sample_texts(source, summary)
@@ -62,7 +69,9 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
             means.append(subtract_uploads(means[0], Means(previous_summary.centroids, previous_summary.sizes)))
         dictionary = [word for word, _ in reversed((+folded_counts).most_common(_MAX_DICTIONARY_SIZE))]
         # Otherwise every vector comes from this pass, so none holds a removed word or one that the texts lack.
-        has_other_vectors = summary.ledger_sequence > 1 or row_counts["vector"] + row_counts["feedback"] > 0
+        has_other_vectors = (
+            is_pending or summary.ledger_sequence > 1 or row_counts["vector"] + row_counts["feedback"] > 0
+        )
         if not has_other_vectors:
             dictionary = [word for word in dictionary if word not in all_removed_words]
         decoded_words = _decode_words(source.embedder, dictionary, all_removed_words, means, inputs)
@@ -86,6 +95,7 @@ def review_words(source: FileLog, summary: Summary, previous_summary: Summary | 
         unlabeled_row_count=row_counts["unlabeled"],
         vector_row_count=row_counts["vector"],
         feedback_row_count=row_counts["feedback"],
+        embedder_provider=source.embedder.provider,
     )
 
 

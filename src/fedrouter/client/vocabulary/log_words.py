@@ -1,7 +1,9 @@
 """Reads the texts, labels and parties of a log for its word list."""
 
+import itertools
 import logging
-from collections.abc import Iterator, Sequence
+import re
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -18,6 +20,8 @@ from fedrouter.errors import InvalidInputError
 from fedrouter.numerics.arrays import Array
 
 logger = logging.getLogger(__name__)
+
+_CELL_SEPARATOR_PATTERN = re.compile(r"[,;|\t]")
 
 
 class BatchWords(NamedTuple):
@@ -50,7 +54,9 @@ def convert_words(converter: RowConverter, batch: RawBatch) -> BatchWords:
 
 def create_word_list(counts: WordCounts, config: LogConfig, earlier_common_words: bytes | None) -> WordList:
     """Add the parties of `config` to the `counts` of the log."""
-    counts.add_parties(parties := list(_read_parties(config)))
+    if not (parties := read_parties(config)) and config.party_list:
+        logger.warning("party_list=%r has no name, so it removes no word", str(config.party_list))
+    counts.add_parties(parties := [*parties, *itertools.chain(*config.exclude.get_labels().values())])
     counts.add_parties((name for name in parties if len(split_words(name)) == 1), is_forced=True)
     for warning in (word_list := counts.create_word_list(earlier_common_words)).list_warnings():
         logger.warning("%s", warning)
@@ -65,7 +71,9 @@ def read_party_list(config: LogConfig) -> str:
         raise InvalidInputError(f"cannot read party_list={str(config.party_list)!r}: {cause}") from None
 
 
-def _read_parties(config: LogConfig) -> Iterator[str]:
-    yield from read_party_list(config).lstrip("\ufeff").splitlines()
-    for labels in config.exclude.get_labels().values():
-        yield from labels
+def read_parties(config: LogConfig) -> list[str]:
+    """Return each cell of `party_list` that has a word. Any column of an export may be that of the names."""
+    if "\0" in (text := read_party_list(config)):
+        raise InvalidInputError(f"party_list={str(config.party_list)!r} is no text with encoding={config.encoding!r}")
+    lines = text.lstrip("\ufeff").splitlines()
+    return [cell for line in lines for cell in _CELL_SEPARATOR_PATTERN.split(line) if split_words(cell)]

@@ -186,6 +186,7 @@ class WordCounts:
         return WordList(
             self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1),
             np.sort(lexicon.word_hashes[common]).tobytes() if shows_vocabulary else None,
+            np.sort(lexicon.word_hashes[conditions[RemovalReason.PARTY] & (use_counts > 0)]).tobytes(),
         )  # fmt: skip
 
 

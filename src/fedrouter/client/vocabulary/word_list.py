@@ -13,7 +13,7 @@ import xxhash
 
 from fedrouter.client.string_arrays import convert_strings, join_strings, select_strings
 from fedrouter.embedders.excerpts import restore_name_hashes
-from fedrouter.embedders.word_filter import WordFilter, fold_word, split_words
+from fedrouter.embedders.word_filter import DEFAULT_ALLOWLIST_PATH, WordFilter, fold_word, split_words
 from fedrouter.embedders.words import FIRST_FORM_COLUMN, FilteredTexts, Occurrences, WordTable
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.caching import cached_property
@@ -52,10 +52,8 @@ class LabeledTexts(NamedTuple):
         return LabeledTexts(select_strings(self.texts, rows), self.client_hashes[rows], self.matter_hashes[rows])
 
     def encode_texts(self, word_filter: WordFilter) -> tuple[bytes, Array]:
-        """Return `word_filter.encode_texts`, which leaves a text with lower case and with spaces as it is."""
-        may_change = pc.invert(pc.match_substring_regex(self.texts, "[a-z]"))
-        if word_filter.unspaced_words:
-            may_change = pc.or_(may_change, pc.invert(pc.string_is_ascii(self.texts)))
+        """Return `word_filter.encode_texts`, which changes only a text in a script without spaces."""
+        may_change = pc.and_(pc.invert(pc.string_is_ascii(self.texts)), bool(word_filter.unspaced_words))
         return join_strings(
             convert_strings(self.texts, may_change, lambda texts: [*map(word_filter.prepare_text, texts)])
         )
@@ -88,8 +86,9 @@ class Lexicon:
         )
         self.folded_words = np.array([self.indices.get(fold_word(word), index) for index, word in enumerate(words)])
         self.is_capitalized = self.folded_words != np.arange(len(words))
-        # Function words, requests and legal terms.
+        # Function words, requests and legal terms. Another language's list may capitalize every noun, and so a name.
         self.is_term = np.isin(self.folded_words, self.folded_words[self.is_capitalized])
+        self.is_term &= np.fromiter(map(_read_terms().__contains__, map(fold_word, words)), np.bool_)
         self.word_hashes = np.fromiter((xxhash.xxh32_intdigest(word.encode()) for word in words), "<u4")
         self.is_general = self.is_term | np.fromiter(map(_read_glossary().__contains__, words), np.bool_)
 
@@ -119,6 +118,11 @@ class Lexicon:
 create_lexicon = lru_cache(2)(Lexicon)
 
 
+def _read_terms() -> set[str]:
+    """Return the words that the default allowlist lets pass in every case."""
+    return {fold_word(word) for word in DEFAULT_ALLOWLIST_PATH.read_text("utf-8").split() if not word.islower()}
+
+
 def _read_glossary() -> set[str]:
     lines = Path(__file__).with_name("glossary.txt").read_text("utf-8").splitlines()
     words = [word for line in lines for word in split_words(line.partition("#")[0])]
@@ -139,6 +143,7 @@ class WordList(NamedTuple):
     uses: Mapping[str, WordUse]
     sparse_share: float  # Of the texts, those that lose most words to the allowlist.
     common_words: bytes | None  # For `LedgerHeader.common_words`, or None if the log is too small to show them.
+    party_words: bytes  # For `LedgerHeader.party_words`.
 
     def list_warnings(self) -> list[str]:
         warning = (
@@ -147,9 +152,13 @@ class WordList(NamedTuple):
         )
         return [warning] * (self.sparse_share > _MAX_SPARSE_SHARE)
 
-    def list_party_words(self) -> frozenset[str]:
-        words = (word for word, use in self.uses.items() if use.removal_reason is RemovalReason.PARTY)
-        return frozenset(map(fold_word, words))
+    def search_texts(self, batch: LabeledTexts, word_hashes: Array) -> Array:
+        """Return whether the allowlist lets a word with one of `word_hashes` pass in each text."""
+        lexicon = create_lexicon(self.word_filter)
+        starts, forms, *_ = lexicon.find_forms(*batch.encode_texts(self.word_filter))
+        form_hashes = lexicon.word_hashes[lexicon.form_words[: lexicon.allowed_count]]
+        is_match = np.isin(forms[: starts[-1]], np.flatnonzero(np.isin(form_hashes, word_hashes)))
+        return np.diff(np.append(0, is_match.cumsum())[starts]) > 0
 
     def filter_texts(self, batch: LabeledTexts) -> list[str]:
         """Return the texts to embed. One that loses most words to the allowlist is empty, so it fills no floor."""

@@ -1,0 +1,75 @@
+"""No vector that was stored under an earlier word list brings a removed word into an upload."""
+
+import contextlib
+import random
+import sqlite3
+
+import numpy as np
+import pytest
+
+import fedrouter
+from fedrouter.client.logs import open_log
+from fedrouter.embedders.cache import FILE_NAME
+from tests.support.logs import create_legal_questions, serve_embeddings, write_config, write_json_lines
+from tests.unit.vocabulary.test_word_list import convert_to_feedback, create_rows
+
+CACHE_DOWNGRADE = (
+    "UPDATE embeddings SET kept_words = NULL; ALTER TABLE embeddings RENAME kept_words TO parties; "
+    "PRAGMA user_version = 2"
+)
+
+
+def create_legal_rows(row_count, seed, word=""):
+    generator = random.Random(seed)
+    return [
+        {"query": text, "model": "a", "quality": generator.random(), "cost": generator.random(), "matter": index % 40}
+        for index, text in enumerate(create_legal_questions(row_count, generator, word))
+    ]
+
+
+@pytest.mark.parametrize("listing", ["party_list", "label"])
+def test_upload_does_not_depend_on_a_party_that_was_listed_while_its_rows_waited(tmp_path, listing):
+    def summarize_history(word):
+        def summarize_rows(rows):
+            write_json_lines(directory / "log" / f"{len(summaries)}.jsonl", rows)
+            summaries.append(fedrouter.summarize_log(directory / "log", embedder="default", **options))
+
+        ((directory := tmp_path / word) / "log").mkdir(parents=True)
+        (directory / "feedback").mkdir()
+        (directory / "parties.txt").write_text("Gallagher")
+        config, summaries = write_config(directory, 'party_list = "parties.txt"\nfeedback_paths = ["feedback"]'), []
+        options = {"firm_id": "f", "models": ["a"], "state_directory": directory / "state", "log_config": config}
+        summarize_rows(create_legal_rows(800, 0))
+        rows = [row | {"matter": None} for row in create_legal_rows(10, 1, word)]
+        write_json_lines(directory / "feedback" / "waiting.jsonl", convert_to_feedback(rows))
+        summarize_rows(create_legal_rows(1, 2))
+        assert summaries[1].sizes.sum() == summaries[0].sizes.sum()
+        if listing == "party_list":
+            (directory / "parties.txt").write_text("Walnut\nHarbor")
+        rows = create_legal_rows(800, 3)
+        summarize_rows([rows[0] | {"client": "Walnut Harbor" * (listing == "label")}, *rows[1:]])
+        return summaries[-1]
+
+    first, second = summarize_history("walnut"), summarize_history("harbor")
+    assert first.sizes.sum() > 1200
+    np.testing.assert_array_equal(first.centroids, second.centroids)
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_cached_vector_is_replaced_only_if_it_holds_a_removed_word(tmp_path, format_version):
+    def read_log(config_text):
+        server.inputs.clear()
+        log = open_log(path, write_config(tmp_path, server.config + config_text), cache_directory=tmp_path)
+        list(log.read_batches(["a"], log.detect_embedding_space()))
+        return len(server.inputs), sum("walrus" in text for text in server.inputs)
+
+    rows = [*create_rows(400, file_no="1"), *create_rows(30, 1, "walrus", file_no="7")]
+    rows = [row | {"file_no": index} if index < 400 else row for index, row in enumerate(rows)]
+    path = write_json_lines(tmp_path / "log.jsonl", rows)
+    with serve_embeddings(filter_words=True) as server:
+        assert read_log("") == (430, 30)
+        if format_version == 2:
+            with contextlib.closing(sqlite3.connect(tmp_path / FILE_NAME)) as connection:
+                connection.executescript(CACHE_DOWNGRADE)
+        assert read_log('columns.matter = "file_no"') == (30, 0)
+        assert read_log('columns.matter = "file_no"') == read_log("") == (0, 0)
