@@ -152,6 +152,16 @@ def test_noisy_copies_do_not_outweigh_the_other_queries_of_a_cell(shared_mean_no
     np.testing.assert_allclose(corrected.cost_sums, summary.cost_sums / 100, 1e-5)
 
 
+def test_near_copies_do_not_count_toward_the_floor_of_a_correction():
+    rows = create_anonymous_rows(200, 0, topics=[0], models=["small"])
+    copies = embed_again(rows[:3], 0.995).replace_columns(quality=[0.77, 0.64, 0.99])
+    large_rows = (rows[:3] + copies + rows[3:5]).replace_columns(model="large")
+    first = summarize_rows(rows + large_rows, ledger := Ledger(), max_centroid_count=1)
+    large_rows.quality[:6] = 0.11, 0.43, 0.62, 0.27, 0.37, 0.05
+    second = summarize_rows(rows + large_rows, ledger, max_centroid_count=1)
+    assert (first.counts[0, 2], second.counts[0, 2]) == (8, 0)
+
+
 @pytest.mark.parametrize("is_feedback_first", [False, True])
 def test_request_that_is_both_feedback_and_a_logged_row_has_one_vote(is_feedback_first):
     rows = create_rows(1500, models=["small"])

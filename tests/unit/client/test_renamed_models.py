@@ -141,6 +141,20 @@ def test_successor_with_about_the_same_costs_is_released(is_flat_price):
     assert summary.quality_sums.sum(axis=0).tolist() == [0, quality.sum(), 0]
 
 
+@pytest.mark.parametrize("is_later", [False, True])
+@pytest.mark.parametrize("keeps_first_model", [False, True])
+@pytest.mark.parametrize("cost_spread", [0, 0.004])
+def test_model_with_the_same_price_and_fewer_failures_loses_no_row(cost_spread, keeps_first_model, is_later):
+    rows, rng = create_rows(1000, topics=[0], models=["small"]), np.random.default_rng(1)
+    rows = rows.replace_columns(quality=rng.permutation(1000) >= 40, timestamp=1000)
+    summarize_rows(rows, ledger := Ledger(), POOL, row_identity="query_id")
+    columns = {"quality": rng.permutation(1000) >= 5, "cost": rows.cost * (1 + cost_spread * rng.uniform(-1, 1, 1000))}
+    other_rows = rows.replace_columns(model="large", timestamp=1000 + is_later, **columns)
+    summary = summarize_new_rows(rows[: 1000 * keeps_first_model] + other_rows, ledger, POOL, row_identity="query_id")
+    assert (summary.counts[:, 1].sum(), summary.quality_sums[:, 1].sum()) == (1000, 995)
+    assert bool(ledger.header.holds) != (is_later and keeps_first_model and cost_spread > 0)
+
+
 def test_renamed_and_regraded_log_that_is_sorted_by_cost_is_not_cut_again():
     rng, cost = np.random.default_rng(1), 0.01 * 1.0005 ** np.arange(1000)
     rows = create_rows(1000, topics=[0], models=["small"]).replace_columns(quality=rng.random(1000) < 0.6, cost=cost)

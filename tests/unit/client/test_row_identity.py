@@ -10,6 +10,7 @@ from hypothesis import strategies as st
 
 from fedrouter import summarize_log
 from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
@@ -215,6 +216,38 @@ def test_text_whose_name_was_replaced_is_the_same_query():
     expected_summary = summarize_rows(TextRows(ROWS, range(300)), ledger := Ledger())
     assert_same_content(summarize_rows(TextRows(ROWS, range(300, 600)), ledger), expected_summary)
     assert ledger.queries.count == 300
+
+
+@pytest.mark.parametrize("time_shift_ms", [0, 1000])
+@pytest.mark.parametrize("keeps_original", [False, True])
+def test_edited_texts_with_similar_vectors_are_not_released_again(keeps_original, time_shift_ms):
+    summarize_rows(TextRows(ROWS, range(300)), ledger := Ledger())
+    embeddings = ROWS.embedding + np.random.default_rng(1).normal(0, 0.001, ROWS.embedding.shape)
+    columns = {"timestamp": ROWS.timestamp + time_shift_ms, "quality": OTHER_VALUES.quality, "cost": OTHER_VALUES.cost}
+    copies = ROWS.replace_columns(embedding=embeddings, **columns)
+    if keeps_original:
+        signatures = compute_signatures(embeddings.astype(np.float32), ledger.origin.values)
+        # Beside its original, a text with exactly that vector is another matter's.
+        copies = copies[(signatures != ledger.signatures.values).any(axis=1)]
+    rows = ROWS[: 300 if keeps_original else 0] + copies
+    with suppress(InvalidLogError):
+        summarize_rows(TextRows(rows, range(600)[300 * (not keeps_original) :][: len(rows)]), ledger)
+    assert find_withheld_queries(ledger).tolist() == [False] * 300 + [True] * len(copies)
+
+
+def test_declared_key_with_other_texts_and_values_is_refused_although_the_vectors_are_equal():
+    rows = ROWS + ROWS[:9].replace_columns(quality=0, timestamp=ROWS.timestamp[:9])
+    with pytest.raises(InvalidLogError, match="9 values of timestamp each belong to several different queries"):
+        summarize_rows(TextRows(rows, range(309)), row_identity="timestamp")
+
+
+def test_waiting_rows_that_are_redacted_to_one_vector_fill_no_group():
+    rows = create_rows(130, topics=[0], dimension=64)
+    options = {"row_identity": "query_id", "max_centroid_count": 1}
+    summarize_rows(rows[:100], ledger := Ledger(), **options)
+    summarize_rows(rows[:115], ledger, **options)
+    rows.embedding[100:115] = OTHER_VALUES.embedding[0]
+    assert summarize_rows(rows, ledger, **options).sizes.tolist() == [100]
 
 
 class History:

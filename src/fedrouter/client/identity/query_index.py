@@ -26,6 +26,14 @@ _MAX_FILTERED_WINDOW_COUNT = 8
 _TASK_ROW_COUNT = 1 << 17
 
 
+def find_earlier_rows(signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64]) -> NDArray[np.intp]:
+    """Return, for each row, the first row of the query that an empty index would give it."""
+    queries, keys = np.full(len(signatures), NO_INDEX, np.int32), key_table.compute_keys(signatures, id_hashes)
+    table = key_table.allocate_table(keys.size, None)
+    key_table.identify_rows(table, np.empty_like(signatures), 0, signatures, keys, queries, True)
+    return np.flatnonzero(np.diff(np.maximum.accumulate(queries), prepend=NO_INDEX))[queries]
+
+
 class QueryIndex:
     """The hash table, rebuilt from the ledger in each pass that reads rows."""
 
@@ -39,41 +47,37 @@ class QueryIndex:
         self._is_missing = is_missing
         self._missing_queries: MissingQueries | None = None
 
-    def identify_rows(
-        self,
-        signatures: NDArray[np.uint64],
-        id_hashes: NDArray[np.uint64] | None,
-        query_indices: NDArray[np.int32] | None = None,
-        link_rows: Callable[[Array], None] | None = None,
-    ) -> NDArray[np.int32]:
-        """Return each row's query index. A new query gets the next index, and its signature is appended.
+    def identify_rows(self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64] | None) -> NDArray[np.int32]:
+        """Return each row's most similar query. A new query gets the next index, and its signature is appended."""
+        search, queries = self.prepare_search(signatures, id_hashes), np.full(len(signatures), NO_INDEX, np.int32)
+        if self._is_missing.any():
+            search(queries, False)
+            self.match_missing_queries(signatures, queries)
+        search(queries, True)
+        return queries
 
-        Only the NO_INDEX entries of `query_indices` are searched. `link_rows` may change the search's matches.
-        """
+    def prepare_search(
+        self, signatures: NDArray[np.uint64], id_hashes: NDArray[np.uint64] | None
+    ) -> Callable[[NDArray[np.int32], bool], None]:
+        """Return a function of `query_indices` and `is_inserting`, as in `key_table.identify_rows`, for these rows."""
         known = self._ledger.signatures
         if (count := known.count + self._ledger.totals.unloaded_counts["queries"]) + len(signatures) > MAX_QUERY_COUNT:
             raise InputTooLargeError(f"the ledger has query_count={count}, expected <= {MAX_QUERY_COUNT}")
         keys_per_row = SIGNATURE_WORD_COUNT + (id_hashes is not None and bool(id_hashes.any()))
         id_hashes = np.zeros(len(signatures), np.uint64) if id_hashes is None else id_hashes
-        table = self._prepare_table(signatures, id_hashes, keys_per_row)
-        known.reserve(len(signatures))
-        query_indices = np.full(len(signatures), NO_INDEX, np.int32) if query_indices is None else query_indices.copy()
-        arguments = (
-            table,
-            known.buffer,
-            known.count,
-            signatures,
+        table, keys = (
+            self._prepare_table(signatures, id_hashes, keys_per_row),
             key_table.compute_keys(signatures, id_hashes),
-            query_indices,
         )
-        if link_rows or self._is_missing.any():
-            key_table.identify_rows(*arguments, False)
-            if link_rows:
-                link_rows(query_indices)
-            self._match_missing_queries(signatures, query_indices)
-        known.count, added_count, _ = key_table.identify_rows(*arguments, True)
-        self._entry_count += added_count
-        return query_indices
+        known.reserve(len(signatures))
+
+        def search_rows(query_indices: NDArray[np.int32], is_inserting: bool) -> None:
+            known.count, added_count, _ = key_table.identify_rows(
+                table, known.buffer, known.count, signatures, keys, query_indices, is_inserting
+            )
+            self._entry_count += added_count
+
+        return search_rows
 
     def mark_present(self, query_indices: Array) -> None:
         self._is_missing[query_indices[(query_indices >= 0) & (query_indices < len(self._is_missing))]] = False
@@ -116,7 +120,8 @@ class QueryIndex:
         results = map_row_ranges(map_signatures, len(signatures), _TASK_ROW_COUNT, executor)
         return results + map_row_ranges(map_query_ids, len(query_ids), _TASK_ROW_COUNT, executor)
 
-    def _match_missing_queries(self, signatures: NDArray[np.uint64], query_indices: NDArray[np.int32]) -> None:
+    def match_missing_queries(self, signatures: NDArray[np.uint64], query_indices: NDArray[np.int32]) -> None:
+        """Fill the NO_INDEX entries of `query_indices` that the wider search finds."""
         known, unmatched = self._ledger.signatures.values, np.flatnonzero(query_indices == NO_INDEX)
         self.mark_present(query_indices)
         if len(unmatched) and self._is_missing.any():

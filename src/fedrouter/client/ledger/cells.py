@@ -78,6 +78,21 @@ def _compute_means(ledger: Ledger, names: Sequence[str]) -> list[NDArray[np.floa
     return [(np.bincount(indices, rows[name], count) / divisors).astype(np.float32) for name in names]
 
 
+def compute_cluster_copy_distances(ledger: Ledger) -> Array:
+    """Return, per cluster, the largest signature distance of two copies."""
+    centers, origin = ledger.cluster_centers.values, ledger.origin.values
+    return np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
+
+
+def compare_queries(ledger: Ledger, queries: Array, buckets: Array, max_distances: Array, min_size: int) -> Array:
+    """Call `find_cell_roles`, with the wider limit for anonymous queries."""
+    signatures, is_anonymous = ledger.signatures.values, ledger.queries.values["is_anonymous"][queries] > 0
+    if is_anonymous.any():
+        distances = compute_anonymous_distances(signatures[queries[is_anonymous]], ledger.origin.values)
+        max_distances[is_anonymous] = np.maximum(max_distances[is_anonymous], distances)
+    return find_cell_roles(signatures, queries, buckets, max_distances, min_size)
+
+
 class CellCutter:
     """Freezes the releasable evaluations that are in no cell.
 
@@ -102,8 +117,7 @@ class CellCutter:
         if absent_count <= _MAX_ABSENT_SHARE * (len(values.row_counts) + ledger.totals.unloaded_counts["evaluations"]):
             cells, self._is_unrouted_poolable[ledger.totals.header.unrouted_models] = ledger.cells.values, False
             self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False
-        centers, origin = ledger.cluster_centers.values, ledger.origin.values
-        self._copy_distances = np.array([compute_max_copy_distance(mean, 1.0, origin) for mean in centers], np.int64)
+        self._copy_distances = compute_cluster_copy_distances(ledger)
 
     def freeze_cells(self, members: Array, labels: Array, has_tokens: Array, is_cluster_released: Array) -> Array:
         """Only `members` with equal `labels` share a cell. `has_tokens` marks those whose cell states tokens.
@@ -163,12 +177,8 @@ class CellCutter:
         buckets += 2 * evaluations["model"][members] + (evaluations["is_routed"][members] > 0)
         copy_distances = np.zeros_like(self._copy_distances)
         np.maximum.at(copy_distances, cluster_labels, self._copy_distances)
-        max_distances, signatures = copy_distances[buckets // buckets_per_label], ledger.signatures.values
+        roles = compare_queries(ledger, queries, buckets, copy_distances[buckets // buckets_per_label], self._min_size)
         is_anonymous = ledger.queries.values["is_anonymous"][queries] > 0
-        if is_anonymous.any():
-            distances = compute_anonymous_distances(signatures[queries[is_anonymous]], ledger.origin.values)
-            max_distances[is_anonymous] = np.maximum(max_distances[is_anonymous], distances)
-        roles = find_cell_roles(signatures, queries, buckets, max_distances, self._min_size)
         self._is_doubtful[members] = is_doubtful = is_anonymous & (roles == CELL_COPY)
         order = np.flatnonzero(np.isin(buckets, buckets[roles == CELL_START]) & ~is_doubtful)
         if not len(order):

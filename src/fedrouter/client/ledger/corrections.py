@@ -6,8 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
+from fedrouter.client.identity.near_copies import CELL_START
 from fedrouter.client.ledger.cell_costs import round_ratios
-from fedrouter.client.ledger.cells import CurrentValues
+from fedrouter.client.ledger.cells import CurrentValues, compare_queries, compute_cluster_copy_distances
 from fedrouter.client.ledger.dominance import find_dominant_members
 from fedrouter.client.ledger.price_spans import find_price_intervals, select_by_model
 from fedrouter.client.ledger.state import UNKNOWN_ROW_COUNT, Ledger
@@ -129,8 +130,7 @@ def _correct_cells(ledger: Ledger, name: str, current_values: Array, is_edited: 
     if not is_edited.any():
         return is_corrected
     ledger.require_all_records("a row is edited")
-    # The spare last entry is for NO_INDEX.
-    is_candidate = np.bincount(evaluations["cell"][is_edited], minlength=len(cells) + 1) >= min_size
+    is_candidate = _find_correctable_cells(ledger, is_edited, min_size)
     members = np.flatnonzero(is_candidate[evaluations["cell"]] & (evaluations["row_count"] > 0))
     members = members[np.argsort(evaluations["cell"][members], kind="stable")]
     candidates = np.flatnonzero(is_candidate)
@@ -154,6 +154,20 @@ def _correct_cells(ledger: Ledger, name: str, current_values: Array, is_edited: 
     evaluations[name][members[is_replaced]] = new_values[is_replaced]
     is_corrected[members] = is_replaced & is_edited[members]
     return is_corrected
+
+
+def _find_correctable_cells(ledger: Ledger, is_edited: Array, min_size: int) -> NDArray[np.bool_]:
+    """Return the cells with `min_size` edited queries that are no near copies, and a spare last entry for NO_INDEX."""
+    edited, sizes = ledger.evaluations.values[["query", "cell"]][is_edited], np.append(ledger.cells.values["size"], 0)
+    edited_counts = np.bincount(edited["cell"], minlength=len(sizes))
+    # The members of a whole cell were compared when it was frozen.
+    is_correctable = (edited_counts >= min_size) & (edited_counts == sizes)
+    edited = edited[((edited_counts >= min_size) & ~is_correctable)[edited["cell"]]]
+    queries, (cells, buckets) = edited["query"].copy(), np.unique(edited["cell"], return_inverse=True)
+    max_distances = compute_cluster_copy_distances(ledger)[ledger.get_query_clusters(queries)]
+    roles = compare_queries(ledger, queries, buckets.astype(np.int32), max_distances, min_size)
+    is_correctable[cells[buckets[roles == CELL_START]]] = True
+    return np.asarray(is_correctable)
 
 
 def _find_median_ratios(old_values: Array, new_values: Array, sizes: Array) -> tuple[Array, NDArray[np.bool_]]:

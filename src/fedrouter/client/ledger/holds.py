@@ -22,6 +22,9 @@ from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.numerics.arrays import Array
 
+# These holds are about single rows, and not about those that have left the log.
+_SIMILARITY_CAUSES = "near_copies", "similar_rows"
+
 
 class LedgerSizes(NamedTuple):
     """The sizes before a pass. No later record has been released."""
@@ -58,7 +61,7 @@ def hold_queries(ledger: Ledger, query_indices: Array, cause: HoldCause) -> None
 def hold_evaluations(ledger: Ledger, indices: Array, cause: HoldCause) -> None:
     if not len(indices):
         return
-    if cause != "near_copies":
+    if cause not in _SIMILARITY_CAUSES:
         ledger.require_all_records("rows are held")
     evaluations, holds = ledger.evaluations.values, ledger.header.holds
     evaluations["hold_id"][indices] = hold_id = len(holds) + 1
@@ -88,7 +91,7 @@ def resolve_hold(ledger: Ledger, hold_id: int, resolution: HoldResolution) -> Ho
     if hold.resolution == "new":
         raise ConflictError(f"hold_id={hold_id} has resolution='new', so its rows may be uploaded; use `client erase`")
     hold.resolution = resolution
-    if hold.cause != "near_copies":
+    if hold.cause not in _SIMILARITY_CAUSES:
         evaluations["label_kinds"][count_current_rows(ledger) == 0] |= DELETED_BIT
     indices = np.flatnonzero(evaluations["hold_id"] == hold_id)
     if resolution == "new":

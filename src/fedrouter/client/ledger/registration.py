@@ -94,9 +94,12 @@ def find_first_rows(records: Array, old_evaluation_count: int) -> NDArray[np.int
     return np.flatnonzero(np.diff(last_indices))
 
 
-def select_candidates(ledger: Ledger, query_indices: Array, is_new: Array, has_no_cluster: Array) -> Candidates:
+def select_candidates(
+    ledger: Ledger, query_indices: Array, is_new: Array, has_own_vector: Array, has_no_cluster: Array
+) -> Candidates:
     """`has_no_cluster` marks the known queries that were withheld from the start. This clears those it selects."""
-    rows = np.arange(len(is_new)) if is_new.all() else np.sort(np.unique(query_indices, return_index=True)[1])
+    rows = np.flatnonzero(has_own_vector)
+    rows = rows if is_new.all() else rows[np.sort(np.unique(query_indices[rows], return_index=True)[1])]
     rows = rows[ledger.queries.values["withhold_reasons"][query_indices[rows]] == 0]
     needs_cluster, known_rows = is_new.copy(), rows[query_indices[rows] < len(has_no_cluster)]
     needs_cluster[known_rows] = has_no_cluster[query_indices[known_rows]]

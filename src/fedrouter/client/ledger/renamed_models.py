@@ -1,7 +1,8 @@
 """Follows rows that are now credited to another model, as after a change of an alias or of the pool.
 
 Cut into cells anew, they would be in two different sums. So a cell moves to the other model whole, with its frozen
-values. Rows that replace those of another model with other values are held. See journal/row-identity.md.
+values. Rows that replace those of another model with other values are held, and so are those of a cell that does not
+move whole. See journal/row-identity.md.
 """
 
 import numpy as np
@@ -35,8 +36,11 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
         times_seconds[new_indices] = np.minimum(times_seconds[new_indices], times_seconds[old_indices])
         evaluations["period"][new_indices] = evaluations["period"][old_indices]
         evaluations["label_kinds"][old_indices] |= DELETED_BIT
-    hold_evaluations(ledger, doubtful[doubtful >= old_evaluation_count], "replaced_model")
     new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
+    is_moved = _find_whole_cells(ledger, new_indices, old_indices) | (evaluations["cell"][new_indices] != NO_INDEX)
+    doubtful = np.union1d(doubtful[doubtful >= old_evaluation_count], new_indices[~is_moved])
+    hold_evaluations(ledger, doubtful[evaluations["hold_id"][doubtful] == 0], "replaced_model")
+    new_indices, old_indices = new_indices[is_moved], old_indices[is_moved]
     if not len(new_indices):
         return
     ledger.require_all_records("rows have moved to another model")
@@ -51,6 +55,7 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
     cells, sizes = ledger.cells.values[old_cells], np.bincount(member_cells, evaluations["row_count"][new_indices] > 0)
     # A regraded member may be another model's answer, to which the frozen score does not apply.
     is_regraded = ~compare_logged_values(evaluations[new_indices], evaluations[old_indices])[0]
+    is_regraded &= evaluations["row_count"][new_indices] > 0
     cells["is_erased"] |= (sizes != cells["size"]) | (np.bincount(member_cells, is_regraded) > 0)
     cells["model"], cells["size"], cells["corrected_fields"] = models, sizes, ALL_FIELDS
     cells["first_sequence"] = cells["end_sequence"] = 0
@@ -61,6 +66,14 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
         targets[own_cells[has_returned]] = evaluations["cell"][new_indices[has_returned]]
         ledger.cells.values["offsets"][own_cells[has_returned]] = 0
         merge_records(ledger.cells, np.unique(targets, return_inverse=True)[1], evaluations["cell"])
+
+
+def _find_whole_cells(ledger: Ledger, new_indices: Array, old_indices: Array) -> Array:
+    """Return the pairs whose old cell has all its votes among the pairs of one new model, with the same scores."""
+    new, old = ledger.evaluations.values[new_indices], ledger.evaluations.values[old_indices]
+    moves = np.unique(old["cell"].astype(np.int64) << 16 | new["model"], return_inverse=True)[1]
+    vote_counts = np.bincount(moves, (old["row_count"] > 0) & compare_logged_values(new, old)[0])
+    return np.asarray(vote_counts[moves] == ledger.cells.values["size"][old["cell"]])
 
 
 def list_moved_evaluations(ledger: Ledger) -> Array:
@@ -106,15 +119,21 @@ def _find_renamed_evaluations(ledger: Ledger, old_evaluation_count: int, is_sour
     new_indices, old_indices = pairs[:, row_counts[pairs[0]] > 0]
     new, old, is_absent = evaluations[new_indices], evaluations[old_indices], row_counts[old_indices] == 0
     has_same_score, has_same_cost = compare_logged_values(new, old)
-    is_renamed = np.zeros(len(new), np.bool_)
+    is_renamed, is_later = np.zeros(len(new), np.bool_), is_later_evaluation(new, old)
     is_doubtful = is_absent & (new["label_kinds"] & (LOG_BIT | NEW_KEY_BIT) == LOG_BIT)
-    is_later = is_later_evaluation(new, old)
     model_pairs = 2 * (old["model"].astype(np.intp) * len(ledger.header.models) + new["model"]) + is_absent
-    for model_pair in np.unique(model_pairs):
-        rows = np.flatnonzero(model_pairs == model_pair)
+    # A row with a new declared key is new, whatever its values.
+    has_old_key = new["label_kinds"] & NEW_KEY_BIT == 0
+    for model_pair in np.unique(model_pairs[has_old_key]):
+        rows = np.flatnonzero((model_pairs == model_pair) & has_old_key)
         # A row that replaces another may have the cost of its new model.
-        is_renamed[rows] = (has_same_score & (has_same_cost | is_absent))[rows].mean() >= _MIN_AGREEMENT_SHARE
-        if is_absent[rows[0]] and not _has_related_values(new[rows], old[rows]):
+        agreement_share = (has_same_score & (has_same_cost | is_absent))[rows].mean()
+        if agreement_share >= _MIN_AGREEMENT_SHARE:
+            # Two models that seldom fail agree as often, so a later row must repeat more than most scores.
+            is_renamed[rows] = ~is_later[rows] | (agreement_share == 1)
+            has_equal_cost = compare_logged_values(new[rows], old[rows], _RATIO_TOLERANCE)[1]
+            is_doubtful[rows] |= has_equal_cost.mean() > 0.5 and bool((new["label_kinds"][rows] & LOG_BIT).all())
+        elif is_absent[rows[0]] and not _has_related_values(new[rows], old[rows]):
             is_doubtful[rows] &= ~is_later[rows] | (has_same_score & has_same_cost)[rows]
     doubtful_indices = np.setdiff1d(new_indices[is_doubtful], new_indices[is_renamed])
     new_indices, positions = np.unique(new_indices[is_renamed], return_index=True)

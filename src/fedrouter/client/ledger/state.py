@@ -127,7 +127,9 @@ class WithholdReason(IntFlag):
 
 
 ReleaseKind = Literal["upload", "summary", "erasure", "reset", "resolution"]
-HoldCause = Literal["repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "before_upgrade"]
+HoldCause = Literal[
+    "repeated_values", "reused_key", "departed_rows", "replaced_model", "near_copies", "similar_rows", "before_upgrade"
+]
 HoldResolution = Literal["new", "rewritten"]
 
 

@@ -3,7 +3,7 @@
 import numpy as np
 
 from fedrouter.client.identity.encoding import compute_origin, compute_signatures
-from fedrouter.client.identity.row_identifier import count_shared_keys
+from fedrouter.client.identity.row_identifier import count_shared_keys, describe_contents
 from fedrouter.client.log_source import LogBatch
 from fedrouter.client.settings import RowIdentity
 from fedrouter.numerics.arrays import Array
@@ -22,12 +22,16 @@ class RowKeyCheck:
         self._origin = compute_origin([rows.embeddings]) if self._origin is None else self._origin
         id_keys = missing_keys if rows.query_id_hashes is None else rows.query_id_hashes
         time_keys = missing_keys if rows.timestamps_ms is None else rows.timestamps_ms + 1
-        self._parts.append((id_keys, time_keys, compute_signatures(rows.embeddings, self._origin)[:, 0]))
+        self._parts.append(
+            (id_keys, time_keys, describe_contents(rows, compute_signatures(rows.embeddings, self._origin)))
+        )
 
     def suggest_row_identity(self) -> RowIdentity | None:
         """Return a column that every row has, and of which no value belongs to two queries."""
         if not self._parts:
             return None
-        id_keys, time_keys, words = map(np.concatenate, zip(*self._parts, strict=True))
+        id_keys, time_keys, contents = map(np.concatenate, zip(*self._parts, strict=True))
         columns: dict[RowIdentity, Array] = {"query_id": id_keys, "timestamp": time_keys}
-        return next((name for name, keys in columns.items() if keys.all() and not count_shared_keys(keys, words)), None)
+        return next(
+            (name for name, keys in columns.items() if keys.all() and not count_shared_keys(keys, contents)), None
+        )

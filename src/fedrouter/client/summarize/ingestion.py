@@ -17,6 +17,7 @@ from fedrouter.client.identity.row_identifier import RowIdentifier
 from fedrouter.client.ledger import retirement
 from fedrouter.client.ledger.cells import record_logged_values
 from fedrouter.client.ledger.groups import GroupCutter
+from fedrouter.client.ledger.holds import hold_queries
 from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.price_spans import record_spans
 from fedrouter.client.ledger.registration import (
@@ -175,6 +176,7 @@ class _Ingestion:
         self._groups = GroupCutter(ledger, settings.min_centroid_size, min_time_seconds)
         self._repeated_queries: list[Array] = []
         self._erased_queries: list[Array] = []
+        self._doubtful_queries = [np.empty(0, np.int32)]
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
         erased_set = ErasedSet(ledger.header.erasures)
@@ -228,7 +230,7 @@ class _Ingestion:
 
     def _register_window(self, window: Window, signatures: Array) -> Candidates:
         ledger = self._ledger
-        query_indices, has_new_key = self._identifier.identify_rows(window, signatures)
+        query_indices, has_new_key, has_own_vector, is_doubtful = self._identifier.identify_rows(window, signatures)
         is_new = register_rows(ledger, window, query_indices, has_new_key, self._now_ms, self._period)
         self._append_identifiers(window, query_indices, is_new)
         known_rows = np.flatnonzero(query_indices < self._known_query_count)
@@ -241,7 +243,10 @@ class _Ingestion:
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
             ledger.withhold_queries(barred_queries, WithholdReason.LEDGER_RESET)
         ledger.withhold_queries(self._copies.find_copies(query_indices[is_new]), WithholdReason.DUPLICATE)
-        return select_candidates(ledger, query_indices, is_new, self._has_no_cluster)
+        doubtful = query_indices[is_doubtful]
+        self._doubtful_queries.append(doubtful := doubtful[ledger.queries.values["withhold_reasons"][doubtful] == 0])
+        ledger.withhold_queries(doubtful, WithholdReason.SUSPECTED_DUPLICATE)
+        return select_candidates(ledger, query_indices, is_new, has_own_vector, self._has_no_cluster)
 
     def finish_pass(self) -> bool:
         """Return whether the unchanged segments must be read too."""
@@ -251,6 +256,8 @@ class _Ingestion:
         # Its table is the largest array that the rest of the pass does not need.
         del self._identifier, self._copies
         self._update_query_times()
+        if len(doubtful_queries := np.concatenate(self._doubtful_queries)):
+            hold_queries(ledger, doubtful_queries, "similar_rows")
         if self._erased_queries:
             retirement.withdraw_queries(ledger, np.concatenate(self._erased_queries), WithholdReason.ERASED)
         self._clusters.save_clusters()

@@ -1,0 +1,165 @@
+"""Decides about the rows that no key or digest identifies, but whose vector is similar to that of a query.
+
+Such a row is that query only if nothing recorded tells the two apart. Otherwise it is a new query, which is held if
+the firm has not stated that it is new. See journal/row-conservation.md.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.ledger.cells import count_current_rows
+from fedrouter.client.ledger.corrections import compare_logged_values
+from fedrouter.client.ledger.state import DATED_BIT, NO_INDEX, GrowableArray, Ledger, WithholdReason, is_feedback_only
+from fedrouter.client.summarize.windows import Window
+from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.hashing import extend_keys
+
+# What is recorded of a query or a row: a text's digest, a declared key, a row of the firm's log, a row in this pass.
+HAS_TEXT, HAS_KEY, IS_LOGGED, IS_PRESENT = 1, 2, 4, 8
+
+
+class Matches(NamedTuple):
+    """Rows of a window, each with a similar query. `known_count + r` stands for the new query of the earlier row r."""
+
+    rows: Array
+    queries: Array
+    known_count: int
+
+
+class SimilarRows:
+    """One pass. `declared_keys` is the ledger's table of the declared column, if there is one."""
+
+    def __init__(self, ledger: Ledger, has_kept_row: NDArray[np.bool_], declared_keys: GrowableArray | None) -> None:
+        self._ledger, self._facts, evaluations = ledger, GrowableArray(np.uint8), ledger.evaluations.values
+        self._facts.replace(IS_PRESENT * has_kept_row)
+        self._facts.values[ledger.text_digests.values["query"]] |= HAS_TEXT
+        self._facts.values[evaluations["query"][~is_feedback_only(evaluations)]] |= IS_LOGGED
+        if declared_keys:
+            queries = declared_keys.values["query"]
+            self._facts.values[queries[self._facts.values[queries] & IS_LOGGED > 0]] |= HAS_KEY
+
+    def record_rows(self, queries: Array, row_facts: Array) -> None:
+        """A logged query of an earlier release may have had several texts, so this pass does not give it one."""
+        self._facts.extend(self._ledger.signatures.count - self._facts.count)[:] = 0
+        facts = self._facts.values
+        row_facts = np.where(facts[queries] & IS_LOGGED, 0, row_facts) | IS_PRESENT
+        for fact in (HAS_TEXT, HAS_KEY, IS_LOGGED, IS_PRESENT):
+            facts[queries[row_facts & fact > 0]] |= fact
+
+    def find_unidentified_texts(self, queries: Array) -> NDArray[np.bool_]:
+        """Return which matches of new texts are NO_INDEX, or a query with another text."""
+        is_unidentified = queries == NO_INDEX
+        is_unidentified[~is_unidentified] = self._facts.values[queries[~is_unidentified]] & HAS_TEXT > 0
+        return np.asarray(is_unidentified)
+
+    def classify_matches(
+        self,
+        window: Window,
+        signatures: Array,
+        row_facts: Array,
+        matches: Matches,
+        identified: Array,
+        is_indexed: Array,
+    ) -> tuple[NDArray[np.bool_], NDArray[np.bool_]]:
+        """Return which `matches` are one query, and which of the others are doubtful.
+
+        `identified` has the query of each other row of the window, in the form of `matches`, and else NO_INDEX.
+        `is_indexed` marks the matches of the query index, as opposed to those of the search among missing queries.
+        """
+        ledger, (rows, queries, known_count) = self._ledger, matches
+        is_known = queries < known_count
+
+        def select_matched(known_values: Array, row_values: Array) -> Array:
+            values = row_values[np.maximum(queries - known_count, 0)]
+            values[is_known] = known_values[queries[is_known]]
+            return np.asarray(values)
+
+        own_facts, facts = row_facts[rows], select_matched(self._facts.values, row_facts | IS_PRESENT)
+        facts[np.isin(queries, identified)] |= IS_PRESENT
+        differences = signatures[rows] ^ select_matched(ledger.signatures.values, signatures)
+        distances, has_same_id = np.bitwise_count(differences).sum(axis=1), self._compare_ids(window, matches)
+        has_other_text, is_logged = own_facts & facts & HAS_TEXT > 0, own_facts & facts & IS_LOGGED > 0
+        # A new key with exactly the same vector and no other text repeats a query.
+        has_other_key = (own_facts & facts & HAS_KEY > 0) & ((distances > 0) | has_other_text)
+        is_stated_new = has_other_key | (has_other_text & (ledger.header.row_identity == "embedding"))
+        # The query index finds a vector in a dense cloud only as a query that shares a word with it.
+        is_near = (distances <= MAX_DUPLICATE_DISTANCE) | ((differences == 0).any(axis=1) & ~has_same_id & is_indexed)
+        is_same = is_near & ~has_other_text & ~is_stated_new
+        # The vector of a node's feedback has one text.
+        texts = np.flatnonzero(is_same & (own_facts & HAS_TEXT > 0) & (facts & IS_LOGGED == 0))
+        is_same[np.delete(texts, np.unique(queries[texts], return_index=True)[1])] = False
+        # A node gives each request its own ID.
+        is_same |= has_same_id & ~is_logged
+        identified = identified.copy()
+        identified[rows[is_same]] = queries[is_same]
+        if len(others := np.flatnonzero(~is_same & ~is_stated_new & (is_logged | ~has_other_text))):
+            other_matches = Matches(rows[others], queries[others], known_count)
+            is_same[others] = self._find_returns(
+                window, signatures, other_matches, identified, has_other_text[others], has_same_id[others]
+            )
+        is_held = select_matched(ledger.queries.values["withhold_reasons"], np.zeros(len(signatures), np.uint16))
+        # Texts that differ only in names share a vector. Beside its sibling, such a text is no edit of that.
+        is_sibling = (
+            (distances == 0) & (facts & IS_PRESENT > 0) & (is_held & WithholdReason.SUSPECTED_DUPLICATE.value == 0)
+        )
+        is_doubtful = ~is_same & ~is_stated_new & ~is_sibling & is_logged
+        return is_same, is_doubtful & (ledger.header.row_identity != "embedding")
+
+    def _compare_ids(self, window: Window, matches: Matches) -> NDArray[np.bool_]:
+        """Return which rows have a query ID that their match has too."""
+        (rows, queries, known_count), records = matches, self._ledger.query_ids.values
+        if (id_hashes := window.query_id_hashes) is None:
+            return np.zeros(len(rows), np.bool_)
+        is_matched = np.zeros(known_count + len(id_hashes), np.bool_)
+        is_matched[queries] = True
+        records, new_rows = records[is_matched[records["query"]]], np.flatnonzero(is_matched[known_count:])
+        pairs = extend_keys(records["hash"], records["query"]), extend_keys(id_hashes[new_rows], known_count + new_rows)
+        return np.asarray(
+            np.isin(extend_keys(id_hashes[rows], queries), np.concatenate(pairs)) & (id_hashes[rows] != 0)
+        )
+
+    def _find_returns(
+        self,
+        window: Window,
+        signatures: Array,
+        matches: Matches,
+        identified: Array,
+        has_other_text: Array,
+        has_same_id: Array,
+    ) -> NDArray[np.bool_]:
+        """Return the rows that take the place of their match's absent row, with its model, values and timestamp.
+
+        A vector with its match's ID may also add a model. Either way, no row is averaged with another.
+        """
+        ledger, (rows, queries, known_count) = self._ledger, matches
+        evaluations, models = ledger.evaluations.values, window.model_indices[rows]
+        indices = np.full(len(rows), NO_INDEX)
+        indices[queries < known_count] = ledger.queries.values["last_evaluation"][queries[queries < known_count]]
+        links = np.flatnonzero(indices != NO_INDEX)
+        while len(links := links[evaluations["model"][indices[links]] != models[links]]):
+            indices[links] = evaluations["previous"][indices[links]]
+            links = links[indices[links] != NO_INDEX]
+        found, is_return = np.flatnonzero(indices != NO_INDEX), has_same_id & ~has_other_text
+        old = evaluations[indices[found]]
+        new, times_ms = old.copy(), window.timestamps_ms[rows[found]]
+        new["logged_quality"], new["logged_cost"] = window.quality[rows[found]], window.cost[rows[found]]
+        has_other_time = (old["label_kinds"] & DATED_BIT > 0) & (times_ms >= 0) & (times_ms != old["time_ms"])
+        is_return[found] = np.logical_and(*compare_logged_values(new, old)) & ~has_other_time
+        # Another text must have exactly those values. Those of a vector may have been exported again with it.
+        is_exact = (new["logged_quality"] == old["logged_quality"]) & (new["logged_cost"] == old["logged_cost"])
+        is_return[found] &= is_exact | ~has_other_text[found]
+        row_counts, has_repeats = count_current_rows(ledger)[indices[found]], np.zeros(len(rows), np.bool_)
+        is_return[found] &= row_counts == 0
+        # The ledger has only the mean of a query's repeats.
+        has_repeats[found] = (old["row_count"] > np.maximum(row_counts, 1)) & ~has_other_text[found]
+        pairs = extend_keys(queries.astype(np.uint64), models)
+        is_return &= ~np.isin(pairs, extend_keys(identified.astype(np.uint64), window.model_indices))
+        returns = np.flatnonzero(is_return)
+        _, positions, indices = np.unique(pairs[returns], return_index=True, return_inverse=True)
+        firsts = returns[positions][indices]
+        has_first_vector = (signatures[rows[returns]] == signatures[rows[firsts]]).all(axis=1)
+        is_return[returns] = (returns == firsts) | (has_first_vector & ~has_other_text[returns])
+        return is_return | has_repeats
