@@ -150,7 +150,7 @@ def test_unclosed_quote_does_not_merge_rows(tmp_path, server, line_break, last_q
 
 def test_quotes_within_one_line_and_quoted_line_breaks_are_read(tmp_path, server):
     queries = ['"As is" means what?', 'A 0" pipe', '"Some\n""lines"""']
-    (path := tmp_path / "log.tsv").write_text("\t".join(ROW) + "".join(f"\n{text}\ta\t1\t1\tB" for text in queries))
+    (path := tmp_path / "log.tsv").write_text("\t".join(ROW) + "\n" + "".join(f"{q}\ta\t1\t1\tB\n" for q in queries))
     assert read_texts(server, path, "") == {}
     assert server.inputs == ["As is means what?", 'A 0" pipe', 'Some\n"lines"']
 
@@ -334,7 +334,7 @@ def count_released_queries(server, directory, last_cell):
 
 
 def test_erased_label_of_a_last_row_without_a_line_break_reaches_the_ledger(tmp_path, server):
-    assert count_released_queries(server, tmp_path, "Beta") == 100
+    assert count_released_queries(server, tmp_path, "Beta\n") == 100
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
     assert count_released_queries(server, tmp_path, "Acme") <= 80
     assert LedgerStore(tmp_path / "state").load_ledger().queries.values["withhold_reasons"].nonzero()[0].tolist() == [

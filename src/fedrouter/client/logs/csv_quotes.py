@@ -36,11 +36,17 @@ def _scan_bytes(content: NDArray[np.uint8], delimiter: int, state: int, is_multi
 
 
 class QuoteScanner:
-    """Reads `file`, whose next row has the number `row_number`, just ahead of the parser."""
+    """Reads `file`, whose next row has the number `row_number`, just ahead of the parser.
 
-    def __init__(self, path: Path, file: io.TextIOWrapper, delimiter: str, row_number: int) -> None:
+    A row has at least `min_field_count` cells.
+    """
+
+    def __init__(
+        self, path: Path, file: io.TextIOWrapper, delimiter: str, min_field_count: int, row_number: int
+    ) -> None:
         self._path, self._file, self._delimiter, self._row_number = path, file, ord(delimiter), row_number
-        self._state, self._is_multiline = _ROW_START, False
+        self._state, self._is_multiline, self._min_field_count = _ROW_START, False, min_field_count
+        self._text_after_quote = ""
 
     @property
     def is_inside_quotes(self) -> bool:
@@ -55,11 +61,18 @@ class QuoteScanner:
                 np.frombuffer(text.encode(), np.uint8), self._delimiter, self._state, self._is_multiline
             )
             self._row_number += row_count
+            tail = text[text.rfind('"') + 1 :] if '"' in text else self._text_after_quote + text
+            self._text_after_quote = tail if self.is_inside_quotes else ""
         if self._row_number > last_number:
             return False
-        if self._state == _STRAY_QUOTE or (self.is_inside_quotes and self._is_multiline):
+        if self._state == _STRAY_QUOTE or (self.is_inside_quotes and self._is_multiline and self._has_taken_rows()):
             raise InvalidLogError(
                 f"{self._path}:{self._row_number}: a cell starts with a quote that is not closed at the cell's end, "
                 "so it takes in the next lines; export the file with CSV quoting"
             )
         return True
+
+    def _has_taken_rows(self) -> bool:
+        """Return whether the lines of the open last cell look like rows, and not like a text that is being written."""
+        lines = [line for line in self._text_after_quote.split("\n")[1:-1] if line]
+        return bool(lines) and all(line.count(chr(self._delimiter)) + 1 >= self._min_field_count for line in lines)

@@ -27,6 +27,8 @@ MAX_TITLE_LINE_COUNT = 20
 _COMPRESSIONS = {".gz": "gzip", ".zst": "zstd", ".bz2": "bz2"}
 _DELIMITERS = ",;\t|"
 _MAX_HEADER_LENGTH = 1 << 16
+# The module's default is 128 KiB, and PyArrow accepts a row that lies in two blocks.
+csv.field_size_limit(max(csv.field_size_limit(), 2 * BLOCK_SIZE))
 
 
 def open_stream(segment: FileSegment, encoding: str, source: pa.NativeFile | None = None) -> pa.NativeFile:
@@ -112,7 +114,7 @@ def read_csv(segment: FileSegment, request: FieldRequest, encoding: str) -> Iter
     skipped_count = 0 if segment.start else header_index
     for _ in range(skipped_count):
         file.readline()
-    scanner = QuoteScanner(path, file, delimiter, segment.first_row + skipped_count + 1)
+    scanner = QuoteScanner(path, file, delimiter, min_field_count, segment.first_row + skipped_count + 1)
     regular_count, irregular_count, header = segment.first_row, 0, (skipped_count, delimiter, names)
     for block in _read_blocks(parsed, encoding, header, request.select_columns(names), segment.first_row):
         last_number = int(max([*block[1][-1:], *block[2]], default=0))
@@ -188,7 +190,7 @@ def _read_blocks(
 
 
 def _split_row(text: str, delimiter: str) -> list[str]:
-    """Return no cell for a row that the csv module refuses, such as one with a cell of over 128 KiB."""
+    """Return no cell for a row that the csv module refuses."""
     try:
         return next(csv.reader([text], delimiter=delimiter), [])
     except csv.Error:

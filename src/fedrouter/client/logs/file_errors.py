@@ -24,7 +24,7 @@ def translate_errors(path: Path) -> Iterator[None]:
     """Replace a library's exception, whose message and attributes may hold a cell, with one that holds none."""
     try:
         yield
-    except (pa.ArrowException, OSError, ValueError, LookupError, EOFError) as error:
+    except (pa.ArrowException, OSError, ValueError, LookupError, EOFError, OverflowError) as error:
         cause = f"it is truncated, damaged or not a {get_format_suffix(path)} file ({type(error).__name__})"
         if isinstance(error, OSError) and error.errno:
             cause = os.strerror(error.errno)
@@ -32,6 +32,8 @@ def translate_errors(path: Path) -> Iterator[None]:
             cause = "it is not UTF-8 text; save it as UTF-8, or set encoding in the log config"
         elif "Invalid UTF8 payload" in str(error):
             cause = "a column that is read as text has bytes that are not UTF-8; store it as a string or a UUID"
+        elif isinstance(error, OverflowError):
+            cause = "a nested column has a date outside the years 1 to 9999, such as 'infinity'; store it as null"
         elif "straddl" in str(error):
             cause = "a row is longer than 4 MiB, or a quote is not closed"
     else:

@@ -182,6 +182,7 @@ class ScoreJoin:
             )
             # The value of a categorical score is an index, and that of a text score is always 0.
             is_used = match_labels(batch.get_cells("type"), ["", "numeric", "boolean"]) & ~np.isnan(scores["quality"])
+            is_used &= batch.row_numbers != batch.unterminated_row
             names, indices = encode_categories(batch.get_cells("name"))
             name_counts.update(names[index] for index in indices[is_used].tolist())
             if settings.name:

@@ -36,7 +36,11 @@ def read_json(segment: FileSegment, request: FieldRequest, encoding: str) -> Ite
     with open_text(segment, encoding) as file:
         line_count, is_first_block = segment.first_row, not segment.start
         # Reading by line would release the GIL every 8 KiB, and then wait for the threads that decode.
-        while block := file.read(BLOCK_SIZE) + file.readline(MAX_LINE_LENGTH):
+        while block := file.read(BLOCK_SIZE):
+            # A writer without O_APPEND leaves NUL bytes where a rotation has truncated its file.
+            if not (block := block.lstrip("\0")):
+                continue
+            block += file.readline(MAX_LINE_LENGTH)
             if is_first_block and block.lstrip().startswith("["):
                 yield from _read_array(path, request, block + file.read(MAX_ARRAY_LENGTH))
                 return

@@ -76,7 +76,7 @@ DESCRIPTIONS = {
         "the row has no client or matter, so it could belong to an excluded one; "
         'set unlabeled_rows to "exclude" or "keep" in [exclude] of the log config'
     ),
-    Problem.INCOMPLETE_LINE: "the last line is incomplete; its writer may still be appending",
+    Problem.INCOMPLETE_LINE: "the last row is incomplete or lacks its line break; its writer may still be appending",
     Problem.NOT_A_COMPLETION: "the row is not a completion call",
     Problem.FAILED_CALL: "the call failed",
     Problem.CACHE_HIT: "a cache answered the call",

@@ -24,6 +24,7 @@ from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.release_filter import ReleaseFilter
 from fedrouter.client.logs.report import Problem, mark_rows
 from fedrouter.client.logs.row_sample import RowSample
+from fedrouter.client.logs.scalars import convert_to_text
 from fedrouter.client.logs.texts import (
     RowTexts,
     embed_distinct_texts,
@@ -219,6 +220,7 @@ class RowConverter:
     def convert_batch(self, batch: RawBatch) -> ConvertedBatch:
         batch, labels = add_token_counts(batch), self.read_labels(batch)
         problems = self.filter_rows(batch, labels)
+        self.release_filter.mark_cut_rows(labels, batch.row_numbers == batch.unterminated_row, problems)
         model_indices, name_counts = self.convert_models(batch, problems)
         quality = self.convert_quality(batch, problems)
         cost = self._convert_costs(batch, model_indices, problems)
@@ -295,7 +297,8 @@ class RowConverter:
             problems[self.langfuse_index.find_superseded_rows(batch)] = Problem.SUPERSEDED
         PRESETS[self.config.preset].apply_filters(batch, problems)
         if "encrypted_digests" in batch.cells:
-            mark_rows(problems, np.asarray(batch.cells["encrypted_digests"].is_valid()), Problem.MISSING_FEEDBACK_KEY)
+            is_encrypted = convert_to_text(batch.cells["encrypted_digests"]).is_valid()
+            mark_rows(problems, np.asarray(is_encrypted), Problem.MISSING_FEEDBACK_KEY)
         return problems
 
     def convert_models(
