@@ -16,6 +16,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.check import check_log
+from fedrouter.client.logs.row_keys import RowKeyCheck
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.errors import ConflictError, InvalidLogError, NotFoundError
@@ -363,3 +364,10 @@ def test_no_history_without_copies_loses_a_row(options, steps):
     ).all()
     # A log with increasing timestamps needs no answer.
     assert held_count == 0 or not options[2]
+
+
+def test_check_suggests_the_timestamps_of_texts_whose_ids_restart():
+    rows, check = ROWS + ROWS.replace_columns(quality=0, timestamp=300 + ROWS.timestamp), RowKeyCheck()
+    (batch,) = rows.read_batches(MODELS, None)
+    check.add_rows(replace(batch, text_digests=np.array([compute_text_digest(str(i)) for i in range(600)], np.uint64)))
+    assert check.suggest_row_identity() == "timestamp"

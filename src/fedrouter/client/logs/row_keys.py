@@ -21,7 +21,7 @@ class RowKeyCheck:
             return
         self._origin = compute_origin([rows.embeddings]) if self._origin is None else self._origin
         id_keys = missing_keys if rows.query_id_hashes is None else rows.query_id_hashes
-        time_keys = missing_keys if rows.timestamps_ms is None else rows.timestamps_ms + 1
+        time_keys = missing_keys if rows.timestamps_ms is None else (rows.timestamps_ms + 1).astype(np.uint64)
         self._parts.append(
             (id_keys, time_keys, describe_contents(rows, compute_signatures(rows.embeddings, self._origin)))
         )
