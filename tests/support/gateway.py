@@ -15,9 +15,13 @@ from fedrouter.client.uploader import upload_log
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient
+from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.integrations.shared_memory import get_map_path
+from fedrouter.simulation.world import create_world
 from tests.support.cluster import run_cluster, wait_until
+from tests.support.logs import serve_embeddings
+from tests.support.mock_upstream import run_mock_upstream
 from tests.support.usage import delete_stored_turns
 
 _SHARED_MAP_NAMES = "circuits", "conversations"
@@ -66,6 +70,28 @@ def run_federation(directory, models, embedder, firm_count=4):
         AdminClient(load_credentials(cluster.admin_credentials)) as admin,
     ):
         yield Federation(directory, admin, firm_count)
+
+
+@contextlib.contextmanager
+def run_services(directory):
+    """A federation with a table, a mock embedder that refuses more than 8 KiB, and a mock upstream."""
+    with serve_embeddings() as embeddings, run_mock_upstream() as upstream:
+        embedder = embeddings.settings
+        space = create_embedder(EmbedderSettings(**embedder)).embedding_space
+        world = create_world(firm_count=40, dimension=12)
+        # Each of these four models has evidence from every firm, and the pool's other models have none.
+        models = world.models[0], world.models[4], world.models[9], world.models[13]
+        logs = []
+        for index in range(4):
+            queries = world.sample_queries(index, 2000)
+            batch = world.evaluate_models(index, queries, [world.models.index(model) for model in models] * 500, 1)
+            logs.append(world.get_log(index, 0).append_batch(batch))
+        with run_federation(directory, world.models, space) as federation:
+            federation.admin.set_model_context(models[1], 50_000)
+            yield SimpleNamespace(
+                embeddings=embeddings, embedder=embedder, upstream=upstream, federation=federation, models=models,
+                table_version=federation.run_round(logs),
+            )  # fmt: skip
 
 
 def format_toml(settings):

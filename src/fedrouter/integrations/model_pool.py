@@ -18,9 +18,16 @@ from fedrouter.policy.table.routing_table import RoutingTable
 _RESERVED_OUTPUT_TOKENS = 8192
 # Some clients send a huge limit to mean none. Reserving that would make every other request wait.
 _MAX_RESERVED_OUTPUT_TOKENS = 131_072
+# This bounds the input of a model without `context_tokens`.
+ASSUMED_CONTEXT_TOKENS = 1_048_576
 _CACHE_SIZE = 1024
 _get_output_shape = operator.attrgetter("max_output_tokens", "answer_count", "service_tiers")
 _OutputShape = tuple[int, int, tuple[str, ...]]
+
+
+def get_reserved_output_tokens(max_output_tokens: int) -> int:
+    """`max_output_tokens` is 0 for a request without a limit."""
+    return min(max_output_tokens or _RESERVED_OUTPUT_TOKENS, _MAX_RESERVED_OUTPUT_TOKENS)
 
 
 class ModelPool:
@@ -83,16 +90,29 @@ class ModelPool:
                     )
         return providers
 
+    def get_context_tokens(self, model: str) -> int:
+        return self.models[model].context_tokens or ASSUMED_CONTEXT_TOKENS
+
+    @functools.cached_property
+    def mean_costs(self) -> dict[str, float]:
+        """The table's expected cost of a typical request."""
+        return {name: estimate.cost for name, estimate in self.table.estimate_models(None).items()}
+
     def compute_max_cost(self, model: str, profile: RequestProfile) -> float:
         """Return what the call can cost at the model's prices, or 0 without any."""
         max_cost = 0.0
+        input_tokens = self.get_context_tokens(model)
+        if not profile.has_unknown_size():
+            input_tokens = min(input_tokens, profile.max_input_tokens)
         for output_tokens, tiers in self._get_limits(model, _get_output_shape(profile)):
-            usage = TokenUsage(profile.input_tokens, 0, output_tokens, service_tiers=tiers)
+            usage = TokenUsage(input_tokens, 0, output_tokens, service_tiers=tiers)
             max_cost = max(max_cost, compute_call_cost(usage, self.tariffs[model].prices).amount)
         return max_cost
 
     def get_dearest_models(self, models: tuple[str, ...], profile: RequestProfile) -> Collection[str]:
         """Return the one with the highest input price, and the one whose answer can cost most."""
+        if profile.has_unknown_size():  # Its bound depends on each model's context.
+            return models
         return self._get_dearest_models(
             models, (profile.max_output_tokens, profile.answer_count, profile.service_tiers)
         )
@@ -114,8 +134,8 @@ class ModelPool:
         if model not in self.tariffs:
             return []
         (max_output_tokens, answer_count, tiers), endpoints = shape, self.endpoints_by_model[model]
-        limits = max_output_tokens or _RESERVED_OUTPUT_TOKENS, *(entry.max_output_tokens for entry in endpoints)
-        output_tokens = min(answer_count * max(limits), _MAX_RESERVED_OUTPUT_TOKENS)
+        limits = max_output_tokens, *(entry.max_output_tokens for entry in endpoints if entry.max_output_tokens)
+        output_tokens = answer_count * max(map(get_reserved_output_tokens, limits))
         return [(output_tokens, entry) for entry in {(), tiers, *(entry.service_tiers for entry in endpoints)}]
 
     def _find_dearest_models(self, models: tuple[str, ...], shape: _OutputShape) -> Collection[str]:

@@ -61,12 +61,12 @@ class RoutedRequest(ModelChoice):
 
     Each attempt is a decision of its own, from the table in force at its time. `fields` has no routing parameters.
     With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
-    `conversation_tag` goes into the next request's PreviousTurn.
+    `conversation_tag` goes into the next request's PreviousTurn. `records` has those of the attempts that have ended.
     """
 
     __slots__ = (
         "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "caller", "conversation_tag",
-        "is_retry",
+        "is_retry", "records",
     )  # fmt: skip
 
     def __init__(
@@ -77,6 +77,7 @@ class RoutedRequest(ModelChoice):
         super().__init__(owner, create_profile(api, fields), options, header_lines)
         self._api, self.is_retry, self.conversation_tag = api, False, 0
         self.find_field_use = functools.partial(find_field_use, api, fields, self.profile.features)
+        self.records: list[UsageRecord] = []
         # Of the attempt that is being started.
         self._reservation: Reservation | None = None
         self._attempt: tuple[DecisionReport, list[Scope], UsageRecord, Tariff | None, ModelEndpoint] | None = None
@@ -97,8 +98,11 @@ class RoutedRequest(ModelChoice):
             has_identifiers = self.profile.is_tool_result or self.profile.has_provider_state()
             turn = await self._owner.conversations.find_turn(self.profile.earlier_keys, has_identifiers)
             self.previous_turn, self._needs_lookup = turn, False
-            if turn is not None and self.profile.has_provider_state() and self._options.input_tokens is None:
-                self.profile = self._add_stored_tokens(self.profile, turn)
+            if turn is not None and self.profile.has_provider_state():
+                profile = replace(self.profile, input_tokens=self.profile.estimated_tokens)
+                profile = self._add_stored_tokens(profile, turn)
+                routed_profile = profile if self._options.input_tokens is None else self.profile
+                self.profile = replace(routed_profile, estimated_tokens=profile.input_tokens)
                 if not self._errors:
                     self.refusal_scope = get_refusal_scope(self.profile, self._header_lines)
         return self.previous_turn
@@ -142,8 +146,8 @@ class RoutedRequest(ModelChoice):
             self._rejected_preferences, may_be_stale = (), False
             try:
                 if owner.usage.has_budget:
-                    amount = self._compute_highest_reservation()
-                    self._reservation = await owner.usage.reserve_budget(self.caller, amount, likely_amount)
+                    amount, is_unknown = self._compute_highest_reservation()
+                    self._reservation = await owner.usage.reserve_budget(self.caller, amount, likely_amount, is_unknown)
                 await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
                 if likely_amount < math.inf:
@@ -196,8 +200,10 @@ class RoutedRequest(ModelChoice):
         )  # fmt: skip
         failed_models[model], tariff = False, self._pool.tariffs.get(model)
         estimate = self._create_record(report, None, tariff)
-        reservation, self._reservation = self._reservation, None
-        owner.usage.start_call(estimate, reservation, self._compute_reservation(model) if reservation else 0.0)
+        reservation, self._reservation, amount = self._reservation, None, 0.0
+        if reservation is not None:
+            amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
+        owner.usage.start_call(estimate, reservation, amount)
         self._attempt = report, probed_scopes, estimate, tariff, endpoint
 
     def _cancel_attempt(self) -> None:
@@ -218,7 +224,8 @@ class RoutedRequest(ModelChoice):
         if answer is not None and (answer.usage.cost is not None or not answer.usage.has_estimated_counts()):
             reported = self._create_record(attempt.decision, answer, attempt.tariff)
         is_billed = may_be_billed or bool(reported and reported.cost)
-        self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent)
+        if record := self._owner.usage.end_call(attempt.estimate.decision_id, is_billed, reported, is_sent):
+            self.records.append(record)
 
     def end_token_count(self, attempt: Attempt, is_sent: bool) -> None:
         """In place of `end_attempt`, for a call that only counts tokens."""
@@ -259,12 +266,12 @@ class RoutedRequest(ModelChoice):
         """Call this before the caller can act on the answer, and at its end with the whole `answer`."""
         profile, key = self.profile, self.profile.key
         durable_keys: set[int] = set()
-        token_counts = {key: profile.input_tokens}
+        token_counts = {key: profile.estimated_tokens}
         if identifiers or profile.has_stored_turns:
             durable_keys.update(compute_identifier_keys(identifiers))
             if profile.has_stored_turns and key in profile.earlier_keys:  # It is that of `conversation`.
                 durable_keys.add(key)
-            stored_tokens = max(profile.input_tokens - profile.repeated_tokens, 0)
+            stored_tokens = max(profile.estimated_tokens - profile.repeated_tokens, 0)
             if self._api is RESPONSES_API and answer is not None:
                 stored_tokens = self._count_stored_tokens(stored_tokens, answer)
             token_counts |= dict.fromkeys((*compute_identifier_keys(identifiers, key), *durable_keys), stored_tokens)
@@ -274,6 +281,7 @@ class RoutedRequest(ModelChoice):
 
     def record_usage(self, attempt: Attempt, answer: Answer) -> UsageRecord:
         self._owner.usage.append_record(record := self._create_record(attempt.decision, answer, attempt.tariff))
+        self.records.append(record)
         return record
 
     async def _record_embedding(self, provider: str) -> None:
@@ -297,7 +305,7 @@ class RoutedRequest(ModelChoice):
             limits = apply_defaults(self._options.cost_weight, max_loss)
             beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
             models = tuple(name for name in models if name not in beyond_names)
-        models = tuple(name for name in models if name in owner.tariffs or name in owner.usage.highest_costs)
+        models = tuple(name for name in models if self._has_known_cost(name))
         fitting_models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
         if 0 < len(fitting_models) < len(self._capable_models):
             self._options = replace(self._options, allowed_models=fitting_models)
@@ -310,14 +318,22 @@ class RoutedRequest(ModelChoice):
         self._options = replace(self._options, allowed_models=(model := min(costs, key=costs.__getitem__),))
         return costs[model]
 
-    def _compute_highest_reservation(self) -> float:
-        """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
+    def _has_known_cost(self, model: str) -> bool:
+        return model in self._pool.tariffs or model in self._owner.usage.highest_costs
+
+    def _compute_highest_reservation(self) -> tuple[float, bool]:
+        """Also return whether some model has neither prices nor an answer in this process.
+
+        The budget admits a request before its model is known, so that no decision waits, or is made in vain.
+        """
         pool, profile, models, amount = self._pool, self.profile, self._capable_models, 0.0
         for model in pool.get_dearest_models(models, profile):
             amount = max(amount, pool.compute_max_cost(model, profile))
-        if profile.max_output_tokens:
-            models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
-        return max(amount, 0.0, *map(self._owner.usage.highest_costs.get, models, itertools.repeat(0.0)))
+        unpriced_models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
+        unknown_costs = [pool.mean_costs[name] for name in unpriced_models if not self._has_known_cost(name)]
+        models = unpriced_models if profile.max_output_tokens else models
+        highest_costs = map(self._owner.usage.highest_costs.get, models, itertools.repeat(0.0))
+        return max(amount, 0.0, *highest_costs, *unknown_costs), bool(unknown_costs)
 
     def _compute_reservation(self, model: str) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""
@@ -345,24 +361,33 @@ class RoutedRequest(ModelChoice):
             prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, 0)
         return prompt_tokens + answer_tokens
 
+    def _estimate_call(self, model: str, decided_cost: float) -> tuple[int, float]:
+        """Return the input tokens and the expected cost, whatever sizes the caller has stated for routing."""
+        options, pool, input_tokens = self._options, self._pool, self.profile.estimated_tokens
+        if model in pool.models:  # A later attempt can have a table without it.
+            input_tokens = min(input_tokens, pool.get_context_tokens(model))
+            if input_tokens != self.profile.input_tokens or options.cached_tokens:
+                estimates = pool.table.estimate_models(self.query.embedding, input_tokens, None, options.task)
+                return input_tokens, estimates[model].cost
+        return input_tokens, decided_cost
+
     def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
         """Without `answer`, it is the call's estimate."""
         client, matter, profile = self._options.client or "", self._options.matter or "", self.profile
         has_search = "web_search_options" in profile.features
+        input_tokens, expected_cost = self._estimate_call(decision.model, decision.expected_cost)
         if answer is None:
-            usage = estimate_usage(
-                tariff, decision.input_tokens, profile.answer_count * decision.expected_cost, has_search
-            )
+            usage = estimate_usage(tariff, input_tokens, profile.answer_count * expected_cost, has_search)
         else:
             has_other_model = answer.usage.model is not None or answer.usage.iterations
             other_tariffs = self._owner.get_tariffs_by_provider_name() if has_other_model else {}
             if has_search:
                 answer.usage.expect_web_search()
-            usage = compute_usage(answer, tariff, decision.input_tokens, decision.expected_cost, other_tariffs)
+            usage = compute_usage(answer, tariff, input_tokens, expected_cost, other_tariffs)
         now = int(self._owner.usage.get_time())
         record = UsageRecord(
             decision.decision_id.partition(".")[0], now, decision.model, client, matter, *usage,
-            "answer", *self.caller, decision.provider or "", decision.expected_cost, decision.expected_quality,
+            "answer", *self.caller, decision.provider or "", expected_cost, decision.expected_quality,
         )  # fmt: skip
         if profile.answer_count > 1:
             # Under another ID, feedback cannot take the cost of all answers for that of one.

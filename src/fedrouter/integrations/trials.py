@@ -82,7 +82,7 @@ class HoldoutRequest(RoutedRequest):
         if not self.conversation_tag:
             return record
         is_holdout, index = divmod(self.conversation_tag - 1, TRIAL_GROUP_COUNT)
-        size = self.profile.input_tokens + self.profile.answer_count * TYPICAL_ANSWER_INPUT_TOKENS
+        size = self.profile.estimated_tokens + self.profile.answer_count * TYPICAL_ANSWER_INPUT_TOKENS
         return replace(record, is_holdout=bool(is_holdout), trial_group=index + 1, trial_size=size)
 
 
@@ -105,8 +105,14 @@ class ShadowRequest(RoutedRequest):
         if self._routed is None:
             self._routed = self._simulate_routing(self._decision_time) or decision
             self.conversation_tag = _compute_shadow_tag(self._routed.model)
-            self._keeps_cache = self.previous_turn is None or self.previous_turn.tag == self.conversation_tag
+            self._keeps_cache = self._would_keep_cache(self._routed.model)
         super()._accept_decision(decision)
+
+    def _would_keep_cache(self, model: str) -> bool:
+        turn, cache_seconds = self.previous_turn, self._pool.models[model].cache_seconds
+        if turn is None:
+            return cache_seconds > 0
+        return turn.tag == self.conversation_tag and turn.age_seconds < cache_seconds
 
     def _simulate_routing(self, now: float) -> Decision | None:
         """Apply the same rules, as if the conversation's last turn had been routed too. This records nothing."""
@@ -131,7 +137,9 @@ class ShadowRequest(RoutedRequest):
     def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
         record, routed = super()._create_record(decision, answer, tariff), self._routed
         assert routed is not None
-        cost = record.cost if routed.model == record.model else self.profile.answer_count * routed.expected_cost
+        cost = record.cost
+        if routed.model != record.model:
+            cost = self.profile.answer_count * self._estimate_call(routed.model, routed.expected_cost)[1]
         if routed.model != record.model and (routed_tariff := self._owner.tariffs.get(routed.model)) is not None:
             tokens = (answer or Answer(self._api)).usage.count_tokens(record.input_tokens, record.output_tokens)
             cost = compute_call_cost(

@@ -1,12 +1,6 @@
-from types import SimpleNamespace
-
 import pytest
 
-from fedrouter.embedders import EmbedderSettings, create_embedder
-from fedrouter.simulation.world import create_world
-from tests.support.gateway import clear_shared_memory, format_toml, run_federation, run_gateway
-from tests.support.logs import serve_embeddings
-from tests.support.mock_upstream import run_mock_upstream
+from tests.support.gateway import clear_shared_memory, format_toml, run_gateway, run_services
 
 # With these, every decision is for the cheapest eligible model.
 SETTINGS = {"cost_weight": 1e6, "node": {"exploration_rate": 0}}
@@ -14,24 +8,8 @@ SETTINGS = {"cost_weight": 1e6, "node": {"exploration_rate": 0}}
 
 @pytest.fixture(scope="session")
 def services(tmp_path_factory):
-    """A federation with a table, a mock embedder that refuses more than 8 KiB, and a mock upstream."""
-    with serve_embeddings() as embeddings, run_mock_upstream() as upstream:
-        embedder = embeddings.settings
-        space = create_embedder(EmbedderSettings(**embedder)).embedding_space
-        world = create_world(firm_count=40, dimension=12)
-        # Each of these four models has evidence from every firm, and the pool's other models have none.
-        models = world.models[0], world.models[4], world.models[9], world.models[13]
-        logs = []
-        for index in range(4):
-            queries = world.sample_queries(index, 2000)
-            batch = world.evaluate_models(index, queries, [world.models.index(model) for model in models] * 500, 1)
-            logs.append(world.get_log(index, 0).append_batch(batch))
-        with run_federation(tmp_path_factory.mktemp("federation"), world.models, space) as federation:
-            federation.admin.set_model_context(models[1], 50_000)
-            yield SimpleNamespace(
-                embeddings=embeddings, embedder=embedder, upstream=upstream, federation=federation, models=models,
-                table_version=federation.run_round(logs),
-            )  # fmt: skip
+    with run_services(tmp_path_factory.mktemp("federation")) as services:
+        yield services
 
 
 @pytest.fixture

@@ -23,7 +23,7 @@ from tests.support.cluster import run_command
 from tests.support.embedder import get_test_model_directory, get_test_spec
 from tests.support.gateway import format_toml, read_feedback_rows, run_federation, run_server_command
 from tests.support.logs import create_text_frame, write_json_lines
-from tests.support.mock_upstream import reply_with_error, reply_with_json, run_mock_upstream
+from tests.support.mock_upstream import create_chat_answer, reply_with_error, reply_with_json, run_mock_upstream
 
 MODELS = "model-01", "model-05", "model-14"
 CLIENTS = "Acme", "Beta", "Walled Off"
@@ -94,6 +94,16 @@ def test_ungraded_log_leads_to_a_table_within_the_limit(calibrate, servers, tmp_
         "--data-directory", tmp_path / "data",
     )  # fmt: skip
     assert len(read_feedback_rows(tmp_path / "data")) == kept_count
+
+
+def test_limit_covers_the_output_limit_in_an_endpoints_parameters(calibrate):
+    with run_mock_upstream() as upstream:
+        reply = create_chat_answer("m")[0] | {"usage": {"prompt_tokens": 0, "completion_tokens": 20_000}}
+        upstream.handlers[MODELS[0]] = reply_with_json(reply)
+        settings = {"base_url": upstream.url, "input_price": 0, "output_price": 50}
+        upstreams = {MODELS[0]: settings | {"parameters": {"max_tokens": 20_000}}, "judge": settings}
+        report = calibrate("--max-spend=2.5", f"--models={MODELS[0]}", upstreams=upstreams, expected_status=1)
+    assert upstream.requested_models.count(MODELS[0]) == report["spend"] == 2
 
 
 def test_client_with_allowed_providers_is_left_out_and_other_calls_are_listed(calibrate, tmp_path):

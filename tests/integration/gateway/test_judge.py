@@ -178,6 +178,21 @@ def test_judge_makes_no_call_that_the_budget_cannot_cover(
     assert upstream.requested_models.count("judge") == expected_counts["graded"]
 
 
+def test_judge_without_prices_stops_under_a_keys_budget(services, upstream, start_gateway):
+    upstreams = {name: {"base_url": upstream.url} for name in (*services.models, "judge")}
+    upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
+    with start_gateway(upstreams, judge={"model": "judge", "sample_rate": 1, "has_exclusions": False}) as gateway:
+        options = f"--data-directory={gateway.data_directory}", "--user=ann", "--monthly-budget=100", "--json"
+        headers = {
+            "authorization": f"Bearer {json.loads(run_command('gateway', 'key', 'add', *options).stdout)['key']}"
+        }
+        wait_until(lambda: gateway.http.get("/v1/models", headers=headers).is_success)
+        for outcome in "graded", "failed":
+            create_completion(gateway, extra_headers=headers)
+            wait_until(lambda outcome=outcome: count_outcomes(gateway, outcome))
+    assert upstream.requested_models.count("judge") == 1
+
+
 def test_answer_whose_cost_is_a_guess_is_graded_without_a_cost(services, upstream, tmp_path):
     (model, *_) = (
         spec.name for spec in services.federation.admin.get_status().models if spec.name not in services.models

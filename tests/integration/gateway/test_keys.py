@@ -200,8 +200,12 @@ def test_rate_limits_refuse_with_a_retry_delay(gateway, upstream):
     responses = [send_request(gateway, key) for key in keys * 2]
     assert [response.status_code for response in responses] == [200, 200, 200, 429] and len(upstream.requests) == 3
     assert 0 < int(responses[3].headers["retry-after"]) <= 20 and "of team:tax is 3" in responses[3].text
-    key, messages = add_key(gateway, "--user=flo", "--tokens-per-minute=100"), [{"role": "user", "content": "a " * 400}]
-    assert [send_request(gateway, key, messages=messages).status_code for _ in range(2)] == [200, 429]
+    key, usage = (
+        add_key(gateway, "--user=flo", "--tokens-per-minute=100"),
+        {"prompt_tokens": 200, "completion_tokens": 2},
+    )
+    upstream.handlers[upstream.requested_models[0]] = reply_with_json(create_chat_answer("m")[0] | {"usage": usage})
+    assert [send_request(gateway, key).status_code for _ in range(2)] == [200, 429]
 
 
 def test_budgets_of_a_key_and_a_team_refuse_only_their_own_requests(gateway, upstream):

@@ -84,6 +84,14 @@ def test_shadow_follows_its_own_conversations(services, start_gateway, upstreams
         assert create_completion(gateway, messages=messages).fedrouter["routed_model"] == second
 
 
+def test_shadow_gives_no_cache_discount_to_a_model_without_a_cache(services, start_gateway, upstreams):
+    upstreams[services.models[0]]["cache_seconds"] = 0
+    with start_gateway(upstreams, shadow=True, baseline_model=services.models[-1]) as gateway:
+        for reply in create_completion(gateway, "First"), continue_conversation(gateway, "First"):
+            record = find_usage_record(gateway.data_directory, reply.fedrouter["decision_id"].partition(".")[0])
+            assert (record.routed_model, record.routed_cost) == (services.models[0], pytest.approx(0.005))
+
+
 def test_holdout_measures_cost_and_quality(services, start_gateway, upstreams, upstream):
     def run_conversation(index):
         decisions = [

@@ -127,6 +127,12 @@ def test_wait_for_a_call_that_never_ends_times_out(open_recorder, monkeypatch):
     asyncio.run(start_call(recorder, 0.1))
 
 
+def test_key_holds_no_more_of_the_firms_budget_than_its_own(open_recorder):
+    recorder = open_recorder(100, key_a=5)
+    asyncio.run(start_call(recorder, 1e6, Caller(key="a")))
+    asyncio.run(asyncio.wait_for(start_call(recorder, 90), 30))
+
+
 def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monkeypatch):
     write_records(firm_store, tmp_path, [create_record("first", 0.125, key="a")])
     recorder = open_recorder(100.125, key_a=1000, key_b=100)

@@ -79,7 +79,7 @@ def test_workers_together_admit_the_limit_however_the_load_is_spread(firm_store,
                     await exchange_reports(limiter)
             now += 0.02
             try:
-                rng.choices(limiters, worker_weights)[0].admit_request([limit], 0)
+                rng.choices(limiters, worker_weights)[0].admit_request([limit])
                 admitted_count += 1
             except HttpError as error:
                 assert error.http_status == 429

@@ -85,6 +85,7 @@ def test_usage_is_priced_as_its_provider_defines_it(api, usage, expected_cost, e
         (CHAT_USAGE | AUDIO, {}, 50 + 850 + 24 + 136, {"audio_input_price": 5e5, "audio_output_price": 1e6}, 103),
         (CHAT_USAGE | {"completion_tokens_details": {"image_tokens": 5}}, {}, 360, {"image_output_price": 1e6}, 125),
         (CHAT_USAGE | {"server_tool_use": {"web_search_requests": 100}}, {}, 141.4, {"web_search_price": 0.01}, 141),
+        (CHAT_USAGE | {"prompt_tokens_details": {"web_search_requests": 100}}, {}, 141.4, {"web_search_price": 0}, 140),
     ],
 )  # fmt: skip
 def test_undeclared_surcharge_is_assumed_and_flagged(usage, fields, assumed_cost, surcharges, declared_cost):

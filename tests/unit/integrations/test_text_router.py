@@ -16,7 +16,7 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter import summarize_log
-from fedrouter.errors import NoEligibleModelError, RetryLaterError
+from fedrouter.errors import InvalidInputError, NoEligibleModelError, RetryLaterError
 from fedrouter.formats.federation import ModelSpec, PriceChange
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN
 from fedrouter.formats.usage import Caller
@@ -42,7 +42,7 @@ from tests.support.cluster import wait_until
 from tests.support.embedder import get_test_spec
 from tests.support.routing import TablePublisher, create_embeddings, read_feedback_rows, stall_function
 from tests.support.samples import change_table
-from tests.support.usage import stop_store, sum_costs
+from tests.support.usage import create_record, stop_store, sum_costs, write_records
 from tests.unit.router.conftest import open_router, publisher  # noqa: F401
 
 # ruff: noqa: F811
@@ -145,7 +145,48 @@ def test_budget_reserves_an_endpoints_fixed_limit_and_tier(open_text_router):
     routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES, "max_tokens": 1}, RouteOptions())
     with mock.patch.object(text_router.usage, "start_call", wraps=text_router.usage.start_call) as start_call:
         asyncio.run(routing.start_attempt(MESSAGES))
-    assert start_call.call_args.args[2] == pytest.approx(2 * (750 + 250) / 1000)
+    assert start_call.call_args.args[2] == pytest.approx(2 * (3016 + 250) / 1000)  # A token has at least one byte.
+
+
+def reserve_call(text_router, **fields):
+    """Return the USD that the budget holds for the call."""
+    routing = RoutedRequest(text_router, CHAT_API, {"messages": MESSAGES, **fields}, RouteOptions())
+    with mock.patch.object(text_router.usage, "start_call", wraps=text_router.usage.start_call) as start_call:
+        asyncio.run(routing.start_attempt(MESSAGES))
+    return start_call.call_args.args[1].amount
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_tokens"),
+    [
+        ({"max_completion_tokens": 5000, "max_tokens": 1}, 3016 + 5000),
+        ({"max_tokens": 100_000, "n": 3}, 3016 + 300_000),
+        ({"max_tokens": 1, "messages": [{"role": "user", "content": [{"type": "file"}]}]}, 2 * 1_048_576 + 1.5),
+    ],
+)
+def test_budget_reserves_an_upper_bound(open_text_router, fields, expected_tokens):
+    """A long context has a surcharge."""
+    (text_router := open_text_router(1)).usage.set_firm_budget(100)
+    assert reserve_call(text_router, **fields) == pytest.approx(expected_tokens / 1e6)
+    with pytest.raises(InvalidInputError, match="n=1000000000"):
+        reserve_call(text_router, n=10**9)
+
+
+def test_new_worker_reserves_the_dearest_call_for_a_model_without_prices(open_text_router):
+    node = (text_router := open_text_router(None)).node
+    write_records(node.store, node.data_directory, [create_record("d-0", 7.0, model="a")])
+    text_router.usage.set_firm_budget(100)
+    assert reserve_call(text_router) == 7
+
+
+@pytest.mark.parametrize("stated_sizes", [{"input_tokens": 0}, {"input_tokens": 2**31 - 1}, {"cached_tokens": 750}])
+@pytest.mark.parametrize("price", [None, 50])
+def test_stated_size_changes_no_estimate_of_a_call(open_text_router, price, stated_sizes):
+    text_router = open_text_router(price)
+    estimates = [
+        start_turn(text_router, MESSAGES, allowed_models=("a",), **sizes)[1].estimate for sizes in ({}, stated_sizes)
+    ]
+    assert estimates[1].input_tokens == 750 and estimates[1].cost == pytest.approx(estimates[0].cost)
 
 
 def test_answer_keeps_its_prices_when_its_model_is_retired(publisher, open_text_router):

@@ -151,14 +151,19 @@ class CompletionService:
             request, body = decode_request(api, fields.header_lines, body), b""
             request = restrict_request(request, fields, grant, self.config)
             if head.path.endswith(_TOKEN_COUNT_SUFFIX):
-                self._rate_limiter.admit_request(grant.rate_limits, 0)
+                self._rate_limiter.admit_request(grant.rate_limits)
                 return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
             routing = self._start_routing(request, grant)
             routing.is_retry = fields.is_retry
-            if grant.rate_limits:
-                self._rate_limiter.admit_request(grant.rate_limits, routing.profile.input_tokens)
             stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
-            return await self._answer_request(_Exchange(request, grant, routing, stream, []), ticket)
+            exchange = _Exchange(request, grant, routing, stream, [])
+            if not grant.rate_limits:
+                return await self._answer_request(exchange, ticket)
+            amounts = await self._rate_limiter.reserve_tokens(grant.rate_limits, routing.profile)
+            try:
+                return await self._answer_request(exchange, ticket)
+            finally:
+                self._rate_limiter.settle_request(grant.rate_limits, amounts, routing.profile, routing.records)
         finally:
             self._admission.end_request(ticket)
 
@@ -226,9 +231,13 @@ class CompletionService:
                 if _get_hedge_answer(call) is None:  # Otherwise its stall has already counted.
                     exchange.routing.record_failure(attempt, error.kind, error.retry_after_seconds)
                 exchange.failures.append((error.with_traceback(None), attempt.decision))
-            except BaseException:
-                self._end_call(call, Outcome.CANCELLED)
+            except BaseException as error:
                 self._cancel_hedge(call)
+                try:
+                    if isinstance(error, asyncio.CancelledError):
+                        await self._read_missing_count(call)
+                finally:
+                    self._end_call(call, Outcome.CANCELLED)
                 raise
             else:
                 self._router.stalls.record_answer(attempt.call, self._router.clock.get_time())
@@ -319,7 +328,10 @@ class CompletionService:
             if upstream.ending is EventKind.ERROR:
                 error_kind = classify_error(find_error_status(data := get_event_data(events[-1])), data)
         except asyncio.CancelledError:
-            self._finish_answer(call, Outcome.CANCELLED)
+            try:
+                await self._read_missing_count(call)
+            finally:
+                self._finish_answer(call, Outcome.CANCELLED)
             raise
         except Exception as error:  # The reply has begun, so every error must become an event.
             cause = str(error if isinstance(error, TransferError) else convert_exception(error))
@@ -338,13 +350,18 @@ class CompletionService:
         await self._router.flush_records()
         stream.write(content, is_last=True)
 
+    async def _read_missing_count(self, call: _Call) -> None:
+        """After a cancellation, only the reply's end shows what an input of unknown size takes from the limits."""
+        exchange, upstream = call.exchange, call.upstream
+        is_limited = exchange.grant.rate_limits or self._router.usage.has_budget
+        if is_limited and exchange.routing.profile.has_unknown_size() and upstream.has_connected():
+            await upstream.read_input_count()
+
     def _finish_answer(self, call: _Call, outcome: Outcome) -> None:
         """Call this before the reply ends, so that feedback finds the usage."""
         routing, answer = call.exchange.routing, call.upstream.answer
         routing.record_turn(call.attempt, answer.identifiers, answer)
         usage = routing.record_usage(call.attempt, answer)
-        if rate_limits := call.exchange.grant.rate_limits:
-            self._rate_limiter.count_output_tokens(rate_limits, usage.output_tokens)
         self._close_call(call, outcome)
         if outcome is Outcome.SUCCESS:
             routing.record_success(call.attempt)

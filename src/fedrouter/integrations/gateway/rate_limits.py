@@ -3,11 +3,12 @@
 Each worker has a leaky bucket for each limit, and adds what the others report. See journal/gateway-keys.md.
 """
 
+import asyncio
 import math
 import secrets
 import time
 from collections import Counter, deque
-from collections.abc import Callable, Iterable, Mapping
+from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -15,11 +16,21 @@ import msgspec
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.keys import Limits
 from fedrouter.firm_store.rates import delete_old_rate_reports, exchange_rate_reports, load_rate_reports
+from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.server.messages import HttpError
+from fedrouter.integrations.model_pool import ASSUMED_CONTEXT_TOKENS, get_reserved_output_tokens
+from fedrouter.integrations.rules.request_profile import RequestProfile
 
 Unit = Literal["requests", "tokens"]
 # A report repeats this many batches, for a worker that has missed some reports.
 _BATCH_COUNT = 5
+# In a batch, this precedes a limit's name for the tokens that open requests have reserved.
+_RESERVED_PREFIX = "reserved "
+# Another worker's reservations count for this long after its report.
+_REPORT_SECONDS = 3.0
+_POLL_INTERVAL_SECONDS, _RESERVATION_TIMEOUT_SECONDS = 0.05, 60.0
+# Each later request of an unknown size multiplies the largest count so far by this.
+_INPUT_DECAY_FACTOR = 0.9
 # Each batch has its sequence number, and the amounts by the limit's name.
 _decode_report = msgspec.msgpack.Decoder(list[tuple[int, msgspec.Raw]]).decode
 _decode_amounts = msgspec.msgpack.Decoder(dict[str, int]).decode
@@ -39,7 +50,10 @@ def list_rate_limits(scope: str, limits: Limits) -> list[RateLimit]:
 
 
 class RateLimiter:
-    """A bucket holds one minute's amount. Other workers can overfill it, which delays later requests."""
+    """A bucket holds one minute's amount. Other workers can overfill it, which delays later requests.
+
+    Only tokens that a call has used enter a bucket. Until then, its request holds a reservation.
+    """
 
     def __init__(self, store: FirmStore, get_time: Callable[[], float] = time.monotonic) -> None:
         self._store, self._get_time, self._worker_id = store, get_time, secrets.token_hex(8)
@@ -49,6 +63,11 @@ class RateLimiter:
         self._amounts, self._sequence = Counter[str](), 0
         self._batches: deque[tuple[int, Counter[str]]] = deque(maxlen=_BATCH_COUNT)
         self._has_unsent_batch = False
+        self._reserved_tokens, self._other_reserved_tokens = Counter[str](), Counter[str]()
+        self._reservations_by_worker: dict[str, tuple[float, dict[str, int]]] = {}
+        self._exchange_time = -math.inf
+        # By limit, the largest recent input of a request whose size only the provider knows.
+        self._largest_inputs: dict[str, float] = {}
         self._sequences_by_worker: dict[str, int] | None = None
 
     def set_limits(self, limits: Iterable[RateLimit]) -> None:
@@ -58,31 +77,52 @@ class RateLimiter:
             name: value for name, value in self._empty_times.items() if self._limits.get(name) == old_limits.get(name)
         }
 
-    def admit_request(self, limits: Iterable[RateLimit], input_tokens: int) -> None:
+    def admit_request(self, limits: Sequence[RateLimit]) -> None:
         """Count a request, or raise status 429 if one of its buckets is full."""
-        now = self._get_time()
-        for name, _, amount_per_minute in limits:
-            delay_seconds = self._empty_times.get(name, now) - now + 60 / amount_per_minute - 60
-            if delay_seconds > 1e-6:
-                lines = b"retry-after: %d\r\nretry-after-ms: %d\r\n" % (
-                    math.ceil(delay_seconds),
-                    math.ceil(1000 * delay_seconds),
-                )
-                raise HttpError(429, "rate_limit_exceeded", f"{name} is {amount_per_minute}, and is used up", lines)
-        for limit in limits:
-            self._add_own_amount(limit, 1 if limit.unit == "requests" else input_tokens, now)
+        self._check_buckets(limits)
+        self._count_requests(limits, 1)
 
-    def count_output_tokens(self, limits: Iterable[RateLimit], token_count: int) -> None:
-        for limit in limits:
-            if limit.unit == "tokens":
-                self._add_own_amount(limit, token_count, self._get_time())
+    async def reserve_tokens(self, limits: Sequence[RateLimit], profile: RequestProfile) -> dict[str, int]:
+        """`admit_request`, once the open requests leave room for this one. Pass the result to `settle_request`."""
+        deadline = self._get_time() + _RESERVATION_TIMEOUT_SECONDS
+        while True:
+            self._check_buckets(limits)
+            token_limits = [limit for limit in limits if limit.unit == "tokens"]
+            amounts = {limit.name: self._compute_reservation(limit, profile) for limit in token_limits}
+            if not (full_limits := [limit for limit in token_limits if not self._has_room(limit, amounts[limit.name])]):
+                break
+            if self._get_time() >= deadline:
+                raise _create_error(full_limits[0], "is reserved by open requests", 1.0)
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        self._count_requests(limits, 1)
+        self._reserved_tokens.update(amounts)
+        return amounts
+
+    def settle_request(
+        self, limits: Sequence[RateLimit], amounts: Mapping[str, int], profile: RequestProfile,
+        records: Sequence[UsageRecord],
+    ) -> None:  # fmt: skip
+        """Replace the reserved `amounts` by the tokens of the request's calls. Without a call, nothing counts."""
+        if all(record.outcome == "unsent" for record in records):
+            self._count_requests(limits, -1)
+        token_count = sum(record.input_tokens + record.output_tokens for record in records)
+        input_tokens = max((record.input_tokens for record in records), default=0)
+        for limit in (limit for limit in limits if limit.name in amounts):
+            self._reserved_tokens[limit.name] -= amounts[limit.name]
+            if not self._reserved_tokens[limit.name]:
+                del self._reserved_tokens[limit.name]
+            self._add_own_amount(limit, token_count, self._get_time())
+            if input_tokens and profile.has_unknown_size():
+                earlier_count = _INPUT_DECAY_FACTOR * self._largest_inputs.get(limit.name, 0)
+                self._largest_inputs[limit.name] = max(earlier_count, input_tokens)
 
     async def exchange_reports(self) -> None:
         """Call this periodically. It raises FedRouterError while the store is down."""
         if not self._limits:
             self._sequences_by_worker = None
             return
-        if self._amounts:
+        if self._amounts or self._reserved_tokens:
+            self._amounts.update({_RESERVED_PREFIX + name: count for name, count in self._reserved_tokens.items()})
             self._sequence, self._has_unsent_batch = self._sequence + 1, True
             self._batches.append((self._sequence, self._amounts))
             self._amounts = Counter()
@@ -98,13 +138,51 @@ class RateLimiter:
             for sequence, amounts in _decode_report(report):
                 self._sequences_by_worker[worker_id] = sequence
                 if old_sequences is not None and sequence > old_sequences.get(worker_id, 0):
-                    self._add_other_amounts(_decode_amounts(amounts), now)
+                    self._add_other_amounts(worker_id, _decode_amounts(amounts), now)
+        self._sum_other_reservations(now)
         if old_sequences is None and reports:
             await self._store.run_async(delete_old_rate_reports)
 
-    def _add_other_amounts(self, amounts: Mapping[str, int], now: float) -> None:
+    def _check_buckets(self, limits: Iterable[RateLimit]) -> None:
+        now = self._get_time()
+        for limit in limits:
+            delay_seconds = self._empty_times.get(limit.name, now) - now + 60 / limit.amount_per_minute - 60
+            if delay_seconds > 1e-6:
+                raise _create_error(limit, "is used up", delay_seconds)
+
+    def _count_requests(self, limits: Iterable[RateLimit], request_count: int) -> None:
+        for limit in limits:
+            if limit.unit == "requests":
+                self._add_own_amount(limit, request_count, self._get_time())
+
+    def _compute_reservation(self, limit: RateLimit, profile: RequestProfile) -> int:
+        """At most half of the limit, so that one large request keeps out only other large ones."""
+        input_tokens: float = profile.estimated_tokens
+        if profile.has_unknown_size():
+            input_tokens = max(input_tokens, self._largest_inputs.get(limit.name, ASSUMED_CONTEXT_TOKENS))
+        token_count = input_tokens + profile.answer_count * get_reserved_output_tokens(profile.max_output_tokens)
+        return math.ceil(min(token_count, limit.amount_per_minute / 2))
+
+    def _has_room(self, limit: RateLimit, token_count: int) -> bool:
+        now, reserved_tokens = self._get_time(), self._reserved_tokens[limit.name]
+        if now < self._exchange_time + _REPORT_SECONDS:
+            reserved_tokens += self._other_reserved_tokens[limit.name]
+        used_tokens = max(self._empty_times.get(limit.name, now) - now, 0) * limit.amount_per_minute / 60
+        return not reserved_tokens or used_tokens + reserved_tokens + token_count < limit.amount_per_minute
+
+    def _add_other_amounts(self, worker_id: str, amounts: Mapping[str, int], now: float) -> None:
         for name in amounts.keys() & self._limits.keys():
             self._fill_bucket(self._limits[name], amounts[name], now)
+        names = (name for name in amounts if name.startswith(_RESERVED_PREFIX))
+        self._reservations_by_worker[worker_id] = now, {n.removeprefix(_RESERVED_PREFIX): amounts[n] for n in names}
+
+    def _sum_other_reservations(self, now: float) -> None:
+        self._other_reserved_tokens, self._exchange_time = Counter(), now
+        for worker_id, (report_time, amounts) in list(self._reservations_by_worker.items()):
+            if now < report_time + _REPORT_SECONDS:
+                self._other_reserved_tokens.update(amounts)
+            else:
+                del self._reservations_by_worker[worker_id]
 
     def _add_own_amount(self, limit: RateLimit, amount: int, now: float) -> None:
         self._amounts[limit.name] += amount
@@ -113,3 +191,8 @@ class RateLimiter:
     def _fill_bucket(self, limit: RateLimit, amount: int, now: float) -> None:
         start_time = max(self._empty_times.get(limit.name, now), now)
         self._empty_times[limit.name] = start_time + 60 * amount / limit.amount_per_minute
+
+
+def _create_error(limit: RateLimit, cause: str, delay_seconds: float) -> HttpError:
+    lines = b"retry-after: %d\r\nretry-after-ms: %d\r\n" % (math.ceil(delay_seconds), math.ceil(1000 * delay_seconds))
+    return HttpError(429, "rate_limit_exceeded", f"{limit.name} is {limit.amount_per_minute}, and {cause}", lines)

@@ -1,5 +1,6 @@
 """One call to an endpoint of a model."""
 
+import contextlib
 import math
 import time
 from collections.abc import Callable
@@ -135,6 +136,16 @@ class UpstreamCall:
         if not chunk and not events:
             raise TransferError(f"the stream has no {'last event' if self._has_content else 'event with content'}")
         self._add_events(events)
+
+    async def read_input_count(self) -> None:
+        """Resume a cancelled read, and discard the reply until it has stated its input tokens, or has ended."""
+        self._on_keep_alive = lambda: None
+        with contextlib.suppress(UpstreamError, TransferError):
+            if not hasattr(self, "_buffer"):  # No stream has begun.
+                await self.read_start()
+            while self._request.is_stream and self.ending is None and not self.answer.usage.input_tokens:
+                self.events.clear()
+                await self.read_events()
 
     def has_connected(self) -> bool:
         return self._reply.has_connected()

@@ -27,7 +27,6 @@ from fedrouter.firm_store.usage import Batch, add_batch
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import format_hash
 from fedrouter.formats.messages import FederationStatus
-from fedrouter.formats.pricing import TokenUsage, compute_call_cost
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.tasks import hash_task
 from fedrouter.formats.usage import create_free_record
@@ -57,7 +56,6 @@ _MAX_FAILURE_COUNT = 5
 _RATE_LIMIT_DELAYS_SECONDS = (1.0, 5.0, 20.0)
 _MAX_RETRY_AFTER_SECONDS = 120.0
 # A token covers at least one byte. This many more are assumed for a chat template or a schema.
-_PROMPT_OVERHEAD_TOKENS = 256
 
 
 class CalibrationReport(msgspec.Struct, frozen=True):
@@ -302,8 +300,7 @@ class Calibration:
     async def _call_model(self, caller: ModelCaller, messages: Sequence[Mapping[str, Any]]) -> tuple[str, Usage]:
         """The call's highest possible cost counts as spent, until the provider reports less."""
         tariff, prompt_size = self._tariffs[caller.upstream.name], len(msgspec.json.encode(messages))
-        max_tokens = TokenUsage(prompt_size + _PROMPT_OVERHEAD_TOKENS, 0, caller.max_output_tokens)
-        max_cost = compute_call_cost(max_tokens, tariff.prices).amount
+        max_cost = caller.compute_max_cost(messages, tariff.prices)
         settle_cost, delays = functools.partial(self._state.settle_amount, max_cost), iter(_RATE_LIMIT_DELAYS_SECONDS)
         await self._state.reserve_amount(max_cost)
         while True:

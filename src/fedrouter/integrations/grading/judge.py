@@ -176,9 +176,9 @@ class Judge:
     async def _call_judge(
         self, exchange: FinishedExchange, caller: ModelCaller, messages: list[dict[str, Any]], record_id: str
     ) -> Answer:
-        model, has_budget = caller.upstream.model, self._router.settings.monthly_budget is not None
+        model, recorder, payer = caller.upstream.model, self._router.usage, exchange.usage.get_caller()
         tariff = self._router.tariffs.get(model)
-        if tariff is None and has_budget and self._has_reply and self._last_stated_cost is None:
+        if tariff is None and recorder.has_budget_for(payer) and self._has_reply and self._last_stated_cost is None:
             raise InvalidInputError(
                 f"monthly_budget needs the judge's prices: set input_price and output_price in [upstreams.{model}]"
             )
@@ -192,10 +192,9 @@ class Judge:
             return replace(record, time=int(self._router.usage.get_time()), **fields)
 
         estimate = create_record(Answer(CHAT_API))
-        amount = estimate.cost + (tariff.prices.compute_base_cost(0, 0, grades.MAX_GRADE_TOKENS) if tariff else 0.0)
-        self._router.usage.start_call(
-            estimate, await self._router.usage.reserve_budget(estimate.get_caller(), amount), amount
-        )
+        amount = caller.compute_max_cost(messages, tariff.prices) if tariff else estimate.cost
+        reservation = await recorder.reserve_budget(payer, amount, is_unknown=not (tariff or self._last_stated_cost))
+        recorder.start_call(estimate, reservation, reservation.amount if reservation else 0.0)
         try:
             await self._router.usage.wait_until_logged()
             reply = await caller.fetch_answer(messages, functools.partial(self._may_call, exchange, caller.upstream))

@@ -125,6 +125,8 @@ class ReportedUsage(msgspec.Struct, eq=False, gc=False):
         if details and isinstance(details, dict):
             cached_tokens = _parse_count(details.get("cached_tokens")) or 0
             self.audio_input_tokens = _parse_count(details.get("audio_tokens")) or 0
+            if search_count := _parse_count(details.get("web_search_requests")):  # LiteLLM's field for Gemini.
+                self._tool_counts["web_search"] = search_count
         else:
             details = _NO_DETAILS
         if not (_CACHE_FIELDS.isdisjoint(fields) and _CACHE_WRITE_DETAILS.isdisjoint(details)):

@@ -8,6 +8,7 @@ from typing import Any
 import msgspec
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
+from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.rules.answers import SERVER_TOOL_CALL_TYPES
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.reported_usage import TIER_FIELDS, select_special_tiers
@@ -15,6 +16,10 @@ from fedrouter.integrations.rules.shared_map import compute_key
 
 # An attachment is encoded inline, but its token count is unrelated to its size in bytes.
 TOKENS_PER_ATTACHMENT = 1000
+# A provider's markup around a message or a part has at most this many tokens.
+_MAX_MARKUP_TOKENS = 8
+# That of OpenAI's API.
+_MAX_ANSWER_COUNT = 128
 
 _FEATURES_BY_ATTACHMENT_TYPE = {
     **dict.fromkeys(("image_url", "input_image", "image", "computer_screenshot", "image_generation_call"), "image"),
@@ -23,6 +28,8 @@ _FEATURES_BY_ATTACHMENT_TYPE = {
     "video_url": "video",
 }
 ATTACHMENT_FEATURES = frozenset(_FEATURES_BY_ATTACHMENT_TYPE.values())
+# `prompt` names a template that the provider stores.
+_UNKNOWN_SIZE_FEATURES = ATTACHMENT_FEATURES | {"prompt"}
 SYSTEM_FIELDS = ("system", "instructions")
 _OUTPUT_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "max_output_tokens")
 _FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
@@ -36,9 +43,8 @@ INSPECTED_FIELDS = frozenset(
 _PROFILED_FIELDS = frozenset((*INSPECTED_FIELDS, *_TOOL_FIELDS, *TIER_FIELDS))
 
 # These hold no prompt text. Ciphertext and signatures are far longer than the tokens that they stand for.
-_IGNORED_KEYS = frozenset(
-    ("role", "type", "cache_control", "encrypted_content", "encrypted_index", "signature", "thought_signature")
-)
+_CIPHERTEXT_KEYS = frozenset(("encrypted_content", "encrypted_index", "signature", "thought_signature"))
+_IGNORED_KEYS = frozenset(("role", "type", "cache_control", *_CIPHERTEXT_KEYS))
 _IGNORED_TYPES = ("redacted_thinking", "reasoning.encrypted")
 # Only these identify a conversation. Clients add, drop and reorder the others between turns.
 _TEXT_KEYS = ("content", "text", "output", "source", "data")
@@ -63,6 +69,9 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     `input_tokens` that the Responses API does not store: instructions, tools and the format. With `may_truncate`,
     the provider drops the stored turns that do not fit the context, which are at most `droppable_tokens`.
     `is_deferred` means that the request asks for the provider's spare capacity, so it may wait long.
+
+    A caller can replace `input_tokens`, so only routing uses it. `estimated_tokens` is the size by the request's own
+    content, and `max_input_tokens` what a provider can count for it at most, unless it `has_unknown_size`.
     """
 
     input_tokens: int
@@ -79,6 +88,8 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     is_deferred: bool
     service_tiers: tuple[str, ...] = ()
     droppable_tokens: int = 0
+    estimated_tokens: int = 0
+    max_input_tokens: int = 0
 
     def get_required_tokens(self) -> int:
         return max(self.input_tokens - self.droppable_tokens, 0)
@@ -86,14 +97,18 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     def has_provider_state(self) -> bool:
         return self.has_stored_turns or self.has_stored_items
 
+    def has_unknown_size(self) -> bool:
+        """Return whether only the provider can count the input."""
+        return self.has_provider_state() or not self.features.isdisjoint(_UNKNOWN_SIZE_FEATURES)
+
 
 class _ContentReader:
-    """Collects the size and the features of messages."""
+    """Collects the size and the features of messages. `other_size` bounds the tokens that `size` leaves out."""
 
-    __slots__ = ("features", "size")
+    __slots__ = ("features", "other_size", "size")
 
     def __init__(self, api: Api) -> None:
-        self.features, self.size = {api.name}, 0  # In bytes.
+        self.features, self.size, self.other_size = {api.name}, 0, 0  # In bytes.
 
     def read_value(self, value: object, is_tool_input: bool = False) -> None:
         """In the arguments of a tool call, the keys `role` and `type` are the tool's own."""
@@ -105,7 +120,9 @@ class _ContentReader:
                 kind = None if is_tool_input else value.get("role") or value.get("type")
                 if not isinstance(kind, str):
                     kind = ""
+                    self.other_size += len(str([*value]).encode()) if is_tool_input else 0
                 elif kind in _IGNORED_TYPES:
+                    self.other_size += len(str(value))
                     continue
                 elif kind not in _FEATURES_BY_ATTACHMENT_TYPE:
                     self.features.add(kind)
@@ -116,6 +133,8 @@ class _ContentReader:
                         continue
                 for key in value:
                     if key in _IGNORED_KEYS:
+                        if key in _CIPHERTEXT_KEYS:
+                            self.other_size += len(str(value[key]))
                         continue
                     if isinstance(entry := value[key], str) and entry.isascii():
                         size += len(entry)
@@ -125,7 +144,7 @@ class _ContentReader:
                         values.append(entry)
             elif isinstance(value, list):
                 values += value
-        self.size += size
+        self.size, self.other_size = self.size + size, self.other_size + _MAX_MARKUP_TOKENS * len(values)
 
 
 def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
@@ -142,9 +161,11 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             reader.read_value(value)
             key = _hash_prompts(list(map(fields.get, SYSTEM_FIELDS)), _INITIAL_KEY)
         elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
-            max_output_tokens = int(min(value, 2**31))
+            max_output_tokens = max(max_output_tokens, int(min(value, 2**31)))
         elif name == "n" and isinstance(value, int | float) and value > 1:
-            answer_count = int(min(value, 2**31))
+            if value > _MAX_ANSWER_COUNT:
+                raise InvalidInputError(f"n={value}, expected at most {_MAX_ANSWER_COUNT}")
+            answer_count = int(value)
         elif name in _PROVIDER_STATE_FIELDS:
             stored_ids[name] = str(value.get("id") if isinstance(value, dict) else value)
         elif name in _TOOL_FIELDS or name in _FORMAT_FIELDS:
@@ -181,12 +202,13 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         identifiers = [*stored_ids.values(), *result_ids, *item_ids[::-1]]
         earlier_keys[:0] = compute_identifier_keys(identifiers, earlier_key)
         earlier_keys += compute_identifier_keys(identifiers)
+    input_tokens = reader.size // BYTES_PER_TOKEN or 1
     return RequestProfile(
-        reader.size // BYTES_PER_TOKEN or 1, max_output_tokens, frozenset(reader.features), key,
+        input_tokens, max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)) if earlier_keys else (), bool(result_ids), bool(stored_ids), bool(item_ids),
         answer_count, repeated_size // BYTES_PER_TOKEN,
         fields.get("truncation") == "auto" or "context_management" in reader.features,
-        fields.get("service_tier") == "flex", tiers,
+        fields.get("service_tier") == "flex", tiers, 0, input_tokens, reader.size + reader.other_size,
     )  # fmt: skip
 
 

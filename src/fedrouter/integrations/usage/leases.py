@@ -57,6 +57,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
 
     `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
+    With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
     """
 
     accounts: dict[AccountKey, _Account]
@@ -64,6 +65,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     verdict: Verdict = Verdict.WAITING
     scope: str = ""
     is_held: bool = False
+    is_unknown: bool = False
     likely_amount: float = math.inf
     max_amount: float = 0.0
     max_output_tokens: int = 0
@@ -116,7 +118,7 @@ class Leases:
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        verdict = Verdict.GRANTED
+        verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.amount)
         for (_, scope), account in reservation.accounts.items():
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
                 verdict, reservation.scope = Verdict.SPENT, scope
@@ -133,6 +135,8 @@ class Leases:
         return verdict
 
     def resize_reservation(self, reservation: Reservation, amount: float) -> None:
+        if amount > reservation.amount:
+            amount = _compute_held_amount(reservation, amount)
         for account in reservation.accounts.values():
             account.reserved += amount - reservation.amount
         reservation.amount = amount
@@ -183,6 +187,7 @@ class Leases:
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
+            reservation.amount = _compute_held_amount(reservation, reservation.amount)
             verdicts = {
                 key: _decide_admission(account, states[key], reservation)
                 for key, account in reservation.accounts.items()
@@ -240,6 +245,17 @@ class Leases:
                 account.open_count, account.is_changed = account.open_count + sign, True
                 account.reserved = account.reserved + sign * reservation.amount if account.open_count else 0.0
                 account.demand = max(account.demand, 2 * reservation.amount)
+
+
+def _compute_held_amount(reservation: Reservation, amount: float) -> float:
+    """A key holds no more of its team's or firm's budget than its own. Only its dearest call can cost more."""
+    limit = math.inf
+    for account in reservation.accounts.values():
+        if account.limit < limit:
+            limit = account.limit
+        if reservation.is_unknown and account.highest_cost > amount:
+            amount = account.highest_cost
+    return min(amount, limit)
 
 
 def _compute_room(account: _Account, state: ScopeState) -> float:

@@ -90,6 +90,10 @@ class UsageRecorder:
             with writer.mutex:
                 writer.leases.set_limits({**self._other_limits, **self._firm_limits})
 
+    def has_budget_for(self, caller: Caller) -> bool:
+        """A firm's budget that is no ceiling counts too."""
+        return self._firm_budget is not None or not self._other_limits.keys().isdisjoint(caller.list_scopes())
+
     def start_syncing(self) -> Writer:
         """Every method calls this, because a forked worker has none of its parent's threads."""
         if self._process_id != _process_id:
@@ -114,7 +118,7 @@ class UsageRecorder:
             )
 
     async def reserve_budget(
-        self, caller: Caller, amount: float, likely_amount: float = math.inf
+        self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False
     ) -> Reservation | None:
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
@@ -125,7 +129,7 @@ class UsageRecorder:
         writer, start_time = self.start_syncing(), time.monotonic()
         with writer.mutex:
             reservation = writer.leases.create_reservation(get_month(self.get_time()), caller.list_scopes(), amount)
-            reservation.likely_amount = likely_amount
+            reservation.likely_amount, reservation.is_unknown = likely_amount, is_unknown
             verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
         attempt_index = 0
         try:
@@ -167,11 +171,13 @@ class UsageRecorder:
 
     def end_call(
         self, decision_id: str, may_be_billed: bool, reported: UsageRecord | None = None, is_sent: bool = False
-    ) -> None:
+    ) -> UsageRecord | None:
         """End a call without an answer, unless it has already ended. `reported` replaces its estimate."""
         if (entry := self.start_syncing().open_entries.get(decision_id)) is not None and entry.record is not None:
             record = replace(reported or entry.record, time=int(self.get_time()))
-            self.append_record(record.mark_unanswered() if may_be_billed else record.mark_unbilled(is_sent))
+            self.append_record(record := record.mark_unanswered() if may_be_billed else record.mark_unbilled(is_sent))
+            return record
+        return None
 
     def append_record(self, record: UsageRecord) -> None:
         """The record is durable after `flush_records`."""
