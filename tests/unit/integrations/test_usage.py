@@ -35,6 +35,7 @@ from fedrouter.integrations.usage import call_log
 from fedrouter.integrations.usage.answers import AnswerFinder
 from fedrouter.integrations.usage.call_log import LOG_SUFFIX, LogEntry
 from fedrouter.integrations.usage.costs import Tariff, compute_usage
+from fedrouter.integrations.usage.joining import move_lone_usage
 from fedrouter.integrations.usage.migration import migrate_conversations
 from fedrouter.integrations.usage.reading import list_totals, ship_logs
 from fedrouter.integrations.usage.recorder import UsageRecorder
@@ -81,6 +82,7 @@ def directory(request, firm_store, tmp_path):
             write_records(firm_store if request.param == "new" else local_store, tmp_path, RECORDS)
     if firm_store.is_shared:
         write_marker(tmp_path / SHARED_MARKER_NAME, firm_store.get_store_id())
+        list(move_lone_usage(firm_store, tmp_path))
     return tmp_path
 
 

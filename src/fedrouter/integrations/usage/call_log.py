@@ -10,6 +10,7 @@ import collections
 import contextlib
 import fcntl
 import itertools
+import math
 import os
 import threading
 from collections.abc import Iterator, Sequence
@@ -118,6 +119,7 @@ class CallLog:
             "usage", self._write_group, report_stall=self._report_stall, refusal_tick_count=TIMEOUT_TICK_COUNT
         )
         self._position, self.durable_sequence = -1, 0
+        self.lost_sequence = math.inf  # The first entry since the last snapshot that neither file has taken.
         self.needs_snapshot = False  # The disk may lack the last one. The caller resets this.
 
     def append_entry(self, item: _Item) -> None:
@@ -179,6 +181,8 @@ class CallLog:
         try:
             if snapshot:
                 self._disk_file.replace_entries(snapshot + entries)
+                if self.lost_sequence <= snapshot[-1].sequence:
+                    self.lost_sequence = math.inf
             else:
                 self._disk_file.append_entries(entries)
         except OSError:
@@ -201,11 +205,15 @@ class CallLog:
         """Memory-backed storage cannot stall, so any thread may write there."""
         snapshot, entries = _split_group(items)
         self.needs_snapshot = True
-        with self._volatile_mutex, contextlib.suppress(OSError):
-            if (file := self._volatile_file) and snapshot and file.last_sequence <= snapshot[-1].sequence:
-                file.replace_entries(snapshot + entries)
-            elif file and (snapshot or entries):
-                file.append_entries(snapshot + entries)
+        with self._volatile_mutex:
+            with contextlib.suppress(OSError):
+                if file := self._volatile_file:
+                    if snapshot and file.last_sequence <= snapshot[-1].sequence:
+                        file.replace_entries(snapshot + entries)
+                    elif snapshot or entries:
+                        file.append_entries(snapshot + entries)
+                    return
+            self.lost_sequence = min([self.lost_sequence, *(entry.sequence for entry in entries[:1])])
 
 
 def _split_group(items: list[list[_Item]]) -> tuple[list[LogEntry], list[LogEntry]]:

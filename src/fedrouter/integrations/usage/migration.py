@@ -1,7 +1,6 @@
-"""Moves a data directory's usage into the firm store.
+"""Moves the usage in the files of releases 0.3.0 to 0.3.4 into the firm store.
 
-It is either in the files of releases 0.3.0 to 0.3.4, or in the directory's own SQLite store of a firm that now has a
-shared one. The totals move first, in one transaction, so that a budget applies while the records follow.
+The totals move first, so that a budget applies while the records follow. A generator yields after each transaction.
 """
 
 import contextlib
@@ -16,14 +15,18 @@ from msgspec.structs import replace
 
 from fedrouter.errors import RetryLaterError
 from fedrouter.firm_store import conversations, usage, usage_import
-from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
-from fedrouter.firm_store.usage_totals import SUM_NAMES, UsageTotal
+from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.usage_totals import SUM_NAMES, UsageTotal, merge_totals
 from fedrouter.formats.files import create_private_directory, lock_directory
 from fedrouter.formats.pricing import Prices
+from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.usage import Turn, UsageRecord
 from fedrouter.integrations.rules.shared_map import compute_key
-from fedrouter.integrations.usage.call_log import DIRECTORY_NAME, list_directories, open_logs
-from fedrouter.integrations.usage.shipping import ship_log
+from fedrouter.integrations.usage.bounds import bound_record
+from fedrouter.integrations.usage.call_log import DIRECTORY_NAME, list_directories
+from fedrouter.integrations.usage.joining import import_totals
+from fedrouter.integrations.usage.shipping import add_batch
+from fedrouter.router.state.release_lock import check_release
 
 _DATABASE_NAME, _CONVERSATIONS_NAME = "usage.sqlite3", "conversations.v1"
 _OVERHEAD_SUFFIX = " overhead"
@@ -39,49 +42,42 @@ class _CallEnd(msgspec.Struct, tag="end"):
     decision_id: str
 
 
-def migrate_spend(store: FirmStore, data_directory: Path) -> bool:
-    """Return whether anything is left for `migrate_records`."""
-    has_database = (data_directory / DIRECTORY_NAME / _DATABASE_NAME).exists()
-    spool_paths = _list_spools(data_directory)
-    if has_database or spool_paths:
-        with _connect_database(data_directory) as connection:
-            records = _read_spools(spool_paths)
-            if connection is not None:
-                store.run(usage_import.import_totals, _read_database(connection))
-                statement = "SELECT 1 FROM requests WHERE decision_id = ?"
-                records = [
-                    entry for entry in records if not connection.execute(statement, (entry.decision_id,)).fetchone()
-                ]
-        for start in range(0, len(records), _PAGE_ROW_COUNT):
-            store.run(
-                usage.add_batch, usage.Batch(usage_import.WRITER_ID, records[start : start + _PAGE_ROW_COUNT], ())
-            )
-    with _open_local_store(store, data_directory) as local_store:
-        if local_store is not None:
-            _ship_local_logs(local_store, data_directory)
-            store.run(usage_import.import_totals, local_store.run(usage_import.export_totals))
-    return has_database or bool(spool_paths) or local_store is not None
+def has_earlier_files(data_directory: Path) -> bool:
+    return (data_directory / DIRECTORY_NAME / _DATABASE_NAME).exists() or bool(_list_spools(data_directory))
 
 
-def migrate_records(store: FirmStore, data_directory: Path) -> None:
-    """Move everything, and delete the source."""
-    if not migrate_spend(store, data_directory):
+def migrate_spend(store: FirmStore, data_directory: Path, node: str = "") -> Iterator[None]:
+    with _connect_database(data_directory) as connection:
+        records = _read_spools(_list_spools(data_directory))
+        if connection is not None:
+            source, totals = _read_database(connection)
+
+            def read_page(cursor: str) -> tuple[list[UsageTotal], str | None]:
+                end = (start := int(cursor or 0)) + _PAGE_ROW_COUNT
+                return merge_totals(totals[start:end]), str(end) if end < len(totals) else None
+
+            yield from import_totals(store, source, node, read_page)
+            statement = "SELECT 1 FROM requests WHERE decision_id = ?"
+            records = [entry for entry in records if not connection.execute(statement, (entry.decision_id,)).fetchone()]
+    for start in range(0, len(records), _PAGE_ROW_COUNT):
+        add_batch(store, usage.Batch(usage_import.WRITER_ID, records[start : start + _PAGE_ROW_COUNT], ()))
+        yield
+
+
+def migrate_records(store: FirmStore, data_directory: Path) -> Iterator[None]:
+    """Move everything, and delete the source. A running process of that release would lose its later records."""
+    if not has_earlier_files(data_directory):
         return
+    check_release(data_directory)
+    yield from migrate_spend(store, data_directory)
     with lock_directory(directory := create_private_directory(data_directory / DIRECTORY_NAME)):
         with _connect_database(data_directory) as connection:
             for records in _read_pages(connection):
                 store.run(usage.insert_records, records)
+                yield
         # Only the database shows which spooled records it holds, so it goes last.
         for path in (*_list_spools(data_directory), *directory.glob("spend-snapshot.*"), directory / _DATABASE_NAME):
             path.unlink(missing_ok=True)
-        with _open_local_store(store, data_directory) as local_store:
-            last_id = ""
-            while local_store and (records := local_store.run(usage.list_records, last_id, _PAGE_ROW_COUNT)):
-                store.run(usage.insert_records, records)
-                last_id = records[-1].decision_id
-            if local_store:
-                _add_turns(store, local_store.run(usage_import.export_turns))
-                local_store.run(usage_import.delete_usage)
 
 
 def read_earlier_records(data_directory: Path) -> Iterator[UsageRecord]:
@@ -108,28 +104,9 @@ def migrate_conversations(store: FirmStore, data_directory: Path, models: Collec
             for key, (_, value, time_ms) in zip(keys.tolist(), words.tolist(), strict=True)
             if value >> 32 in models_by_hash
         ]
-        _add_turns(store, turns)
+        for start in range(0, len(turns), _PAGE_ROW_COUNT):
+            store.run(conversations.add_turns, turns[start : start + _PAGE_ROW_COUNT])
         path.unlink()
-
-
-def _add_turns(store: FirmStore, turns: list[Turn]) -> None:
-    for start in range(0, len(turns), _PAGE_ROW_COUNT):
-        store.run(conversations.add_turns, turns[start : start + _PAGE_ROW_COUNT])
-
-
-@contextlib.contextmanager
-def _open_local_store(store: FirmStore, data_directory: Path) -> Iterator[FirmStore | None]:
-    with FirmStore(None, data_directory, is_migration=True) as local_store:
-        has_file = store.is_shared and (data_directory / STORE_FILE_NAME).exists()
-        yield local_store if has_file and local_store.run(usage_import.has_usage) else None
-
-
-def _ship_local_logs(local_store: FirmStore, data_directory: Path) -> None:
-    """Only that store shows which of its writers' records it holds."""
-    with open_logs(data_directory) as logs:
-        for files in logs:
-            if files.is_dead and local_store.run(usage_import.has_writer, files.writer_id):
-                ship_log(local_store, files)
 
 
 @contextlib.contextmanager
@@ -152,7 +129,7 @@ def _read_pages(connection: sqlite3.Connection | None) -> Iterator[list[UsageRec
         yield [_convert_record(record) for record in msgspec.convert(page, list[UsageRecord], strict=False)]
 
 
-def _read_database(connection: sqlite3.Connection) -> usage_import.Export:
+def _read_database(connection: sqlite3.Connection) -> tuple[usage_import.Source, list[UsageTotal]]:
     totals = []
     for month, model, client, matter, *sums in connection.execute("SELECT * FROM totals ORDER BY 1, 2, 3, 4"):
         total = UsageTotal(month, model.removesuffix(_OVERHEAD_SUFFIX), client, matter)
@@ -161,7 +138,8 @@ def _read_database(connection: sqlite3.Connection) -> usage_import.Export:
     documents = dict(connection.execute("SELECT name, content FROM documents"))
     prices = msgspec.json.decode(documents.get("prices", "{}"), type=dict[str, Prices])
     last_ids = [row[0] for row in connection.execute("SELECT decision_id FROM requests ORDER BY rowid DESC LIMIT 1")]
-    return usage_import.Export(totals, last_ids, prices, documents.get("budget"))
+    digest = compute_digest(msgspec.json.encode([totals, last_ids]))
+    return usage_import.Source(digest, last_ids, prices, documents.get("budget")), totals
 
 
 def _list_spools(data_directory: Path) -> list[Path]:
@@ -190,4 +168,4 @@ def _read_spools(paths: list[Path]) -> list[UsageRecord]:
 def _convert_record(record: UsageRecord) -> UsageRecord:
     """The totals do not tell a judge's call from another without an answer, and an erasure needs both to agree."""
     model = record.model.removesuffix(_OVERHEAD_SUFFIX)
-    return record if model == record.model else replace(record, model=model, outcome="unanswered")
+    return bound_record(record if model == record.model else replace(record, model=model, outcome="unanswered"))

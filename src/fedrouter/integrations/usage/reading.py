@@ -1,36 +1,47 @@
 """Reads usage from the firm store together with a data directory's logs, and moves those into the store."""
 
 import itertools
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from pathlib import Path
 
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.usage import UsageRecord
+from fedrouter.integrations.usage.bounds import bound_record
 from fedrouter.integrations.usage.call_log import open_logs
+from fedrouter.integrations.usage.joining import list_joining_gaps, move_lone_usage, open_lone_store
 from fedrouter.integrations.usage.migration import migrate_records, read_earlier_records
 from fedrouter.integrations.usage.shipping import ship_log
 
 
+def move_earlier_usage(store: FirmStore, data_directory: Path) -> Iterator[None]:
+    """Move what the directory has from an earlier release, or from before it joined `store`, a step at a time."""
+    return itertools.chain(migrate_records(store, data_directory), move_lone_usage(store, data_directory))
+
+
 def ship_logs(store: FirmStore, data_directory: Path) -> None:
     """Afterwards the store has every finished call of `data_directory`."""
-    migrate_records(store, data_directory)
+    for _ in move_earlier_usage(store, data_directory):
+        pass
     with open_logs(data_directory) as logs:
         for files in logs:
             ship_log(store, files)
 
 
 def list_totals(store: FirmStore, data_directory: Path | None, periods: Collection[str] | None) -> list[UsageTotal]:
-    """Apart from a migration, this writes nothing, so it works on a full disk."""
-    return store.run(usage.list_totals, periods, _read_local_records(store, data_directory))
+    """Apart from converting the files of release 0.3, this writes nothing, so it works on a full disk."""
+    for _ in migrate_records(store, data_directory) if data_directory else ():
+        pass
+    return store.run(usage.list_totals, periods, read_logged_records(data_directory))
 
 
 def list_gaps(store: FirmStore, data_directory: Path | None, month: str, is_unbounded: bool = False) -> list[usage.Gap]:
     """A writer whose log is in `data_directory` is none."""
     with open_logs(data_directory) as logs:
         local_ids = {files.writer_id for files in logs}
-    return [gap for gap in store.run(usage.list_gaps, month, is_unbounded) if gap.writer_id not in local_ids]
+    gaps = [gap for gap in store.run(usage.list_gaps, month, is_unbounded) if gap.writer_id not in local_ids]
+    return gaps + list_joining_gaps(store, data_directory)
 
 
 def find_records(
@@ -39,9 +50,11 @@ def find_records(
     """Leave out the calls that reached no provider. This reads the logs only if the store lacks a record."""
     records = store.run(usage.find_records, decision_ids)
     if missing_ids := set(decision_ids).difference(record.decision_id for record in records):
-        records += [
-            record for record in _read_local_records(store, data_directory) if record.decision_id in missing_ids
-        ]
+        with open_lone_store(store, data_directory) as lone_store:
+            records += lone_store.run(usage.find_records, missing_ids) if lone_store else []
+        earlier_records = read_earlier_records(data_directory) if data_directory else ()
+        local_records = itertools.chain(earlier_records, read_logged_records(data_directory))
+        records += [record for record in local_records if record.decision_id in missing_ids]
         if missing_ids := missing_ids.difference(record.decision_id for record in records):
             records += store.run(usage.find_records, missing_ids)  # They may have left a log meanwhile.
     records_by_id = {record.decision_id: record for record in reversed(records)}
@@ -60,14 +73,8 @@ def has_answer_record(store: FirmStore, data_directory: Path | None, decision_id
     )
 
 
-def _read_local_records(store: FirmStore, data_directory: Path | None) -> list[UsageRecord]:
-    if data_directory is not None:
-        migrate_records(store, data_directory)
-    return read_logged_records(data_directory)
-
-
 def read_logged_records(data_directory: Path | None) -> list[UsageRecord]:
     """A dead writer's open calls are among them."""
     with open_logs(data_directory) as logs:
         entries = [entry for files in logs for entry in files.read_entries() if files.is_dead or not entry.is_open]
-    return [entry.record for entry in entries if entry.record is not None]
+    return [bound_record(entry.record) for entry in entries if entry.record is not None]

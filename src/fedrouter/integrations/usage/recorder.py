@@ -2,7 +2,7 @@
 
 import asyncio
 import atexit
-import contextlib
+import functools
 import logging
 import math
 import os
@@ -22,16 +22,19 @@ from fedrouter.formats.usage import FIRM_SCOPE, Caller, Turn, UsageRecord, get_m
 from fedrouter.integrations.usage.budget import BudgetState, update_budget_state
 from fedrouter.integrations.usage.call_log import open_logs
 from fedrouter.integrations.usage.clock import UsageClock
+from fedrouter.integrations.usage.joining import has_lone_usage, move_lone_totals
 from fedrouter.integrations.usage.leases import Reservation, Verdict
-from fedrouter.integrations.usage.migration import migrate_records, migrate_spend
+from fedrouter.integrations.usage.migration import has_earlier_files, migrate_spend
+from fedrouter.integrations.usage.reading import move_earlier_usage
 from fedrouter.integrations.usage.shipping import ship_log
 from fedrouter.integrations.usage.writer import Writer
 from fedrouter.policy.decision import MAX_COST_WEIGHT
 from fedrouter.router.erasure.log import open_erasure_log
 from fedrouter.router.state.retention_clock import get_retention_time
+from fedrouter.supervision import StepSupervisor
 
 SYNC_INTERVAL_SECONDS = 1.0
-_EXPIRY_INTERVAL_SECONDS = 60.0
+_EXPIRY_INTERVAL_SECONDS, _MIGRATION_RETRY_SECONDS = 60.0, 5.0
 # The plan also changes while no request arrives.
 _MAX_BUDGET_AGE_SECONDS = 600
 _FIRST_SYNC_TIMEOUT_SECONDS = 2.0
@@ -182,7 +185,7 @@ class UsageRecorder:
     def append_record(self, record: UsageRecord) -> None:
         """The record is durable after `flush_records`."""
         with (writer := self.start_syncing()).mutex:
-            writer.append_record(record)
+            record = writer.append_record(record)
             self._recorded_cost += record.cost
             if record.outcome == "answer" and record.cost > self.highest_costs.get(record.model, 0.0):
                 self.highest_costs[record.model] = record.cost
@@ -268,9 +271,10 @@ class UsageRecorder:
             )
 
     def _sync_periodically(self, writer: Writer, first_sync_event: threading.Event) -> None:
-        stored_prices, expiry_time, has_failed = None, 0.0, False
+        stored_prices, expiry_time, supervisor = None, 0.0, StepSupervisor(_logger, "usage cannot be recorded")
         while True:
-            try:
+            is_synced = False
+            with supervisor.guard_step("sync"):
                 self._check_spent_point()
                 self._clock.read_other_clocks()
                 self._recover_logs(writer)
@@ -282,15 +286,12 @@ class UsageRecorder:
                 if time.monotonic() >= expiry_time:
                     has_more = self._store.run(usage.delete_expired_rows, get_retention_time(self._data_directory))
                     expiry_time = time.monotonic() + (not has_more) * _EXPIRY_INTERVAL_SECONDS
-                has_failed = False
-            except (FedRouterError, OSError) as error:
-                if not has_failed:
-                    _logger.error("usage cannot be recorded", extra={"error": str(error)})
-                has_failed = True
-                writer.start_commit(should_renew=True)
-            with contextlib.suppress(FedRouterError, OSError):
+                is_synced = True
+            with supervisor.guard_step("compact_log"):
+                if not is_synced:
+                    writer.start_commit(should_renew=True)
                 writer.compact_log(self._erasure_log.get_erased_set())
-            with contextlib.suppress(FedRouterError, OSError):
+            with supervisor.guard_step("periodic_callback"):
                 self.periodic_callback(writer.is_offline)
             first_sync_event.set()
             if self._stop_event.is_set():
@@ -298,21 +299,32 @@ class UsageRecorder:
             self._stop_event.wait(SYNC_INTERVAL_SECONDS)
 
     def _recover_logs(self, writer: Writer) -> None:
-        needs_migration = not writer.may_lease and migrate_spend(self._store, self._data_directory)
-        with open_logs(self._data_directory) as logs:
+        store, directory = self._store, self._data_directory
+        if not writer.may_lease:
+            for move_totals in (migrate_spend, move_lone_totals):
+                for _ in move_totals(store, directory, self._node_name):
+                    writer.start_commit()  # For its heartbeat.
+                    if self._stop_event.is_set():
+                        return
+        with open_logs(directory) as logs:
             for files in logs:
                 if files.is_dead:
-                    ship_log(self._store, files)
-        if needs_migration:
-            threading.Thread(target=self._migrate_records, name="fedrouter-migration", daemon=True).start()
+                    ship_log(store, files)
+        if not writer.may_lease and (has_earlier_files(directory) or has_lone_usage(store, directory)):
+            move_records = functools.partial(self._move_records, self._stop_event)
+            threading.Thread(target=move_records, name="fedrouter-migration", daemon=True).start()
         writer.may_lease = True
 
-    def _migrate_records(self) -> None:
-        """After a failure, the next start or reader repeats this."""
-        try:
-            migrate_records(self._store, self._data_directory)
-        except (FedRouterError, OSError) as error:
-            _logger.error("usage records cannot be migrated", extra={"error": str(error)})
+    def _move_records(self, stop_event: threading.Event) -> None:
+        """The next start continues after a stop."""
+        supervisor = StepSupervisor(_logger, "usage records cannot be migrated")
+        while not stop_event.is_set():
+            with supervisor.guard_step("move_records"):
+                for _ in move_earlier_usage(self._store, self._data_directory):
+                    if stop_event.is_set():
+                        break
+                return
+            stop_event.wait(_MIGRATION_RETRY_SECONDS)
 
     def _check_spent_point(self) -> None:
         """Without the store, the weight only follows whether this process has spent what remained."""

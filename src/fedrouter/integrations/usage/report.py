@@ -11,7 +11,7 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.errors import InvalidInputError, NotFoundError
-from fedrouter.firm_store import usage
+from fedrouter.firm_store import usage, usage_import
 from fedrouter.firm_store.usage import Gap
 from fedrouter.firm_store.usage_totals import UsageTotal
 from fedrouter.formats.files import PathLike
@@ -124,6 +124,8 @@ def create_report(
 
 
 def describe_gap(gap: Gap) -> str:
+    if gap.writer_id == usage_import.WRITER_ID:
+        return f"Gap: {gap.node or 'a node'} has not yet moved all of its earlier usage into the store."
     lease = f" Its lease of {format_dollars(gap.lease)} stays reserved." if gap.lease else ""
     return (
         f"Gap: a worker on {gap.node or 'an unnamed node'} (writer_id={gap.writer_id}) has not sent its records since "

@@ -1,19 +1,43 @@
 """Copies a writer's local log to the firm store."""
 
 import itertools
+import logging
 from collections.abc import Collection
 
+from msgspec.structs import replace
+
 from fedrouter.firm_store import usage
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import FirmStore, RejectedValueError
+from fedrouter.integrations.usage.bounds import COUNT_NAMES, bound_record, bound_turn
 from fedrouter.integrations.usage.call_log import LogEntry, WriterFiles
 
 # Per transaction.
 MAX_BATCH_SIZE = 2000
 
+_logger = logging.getLogger(__name__)
+
 
 def create_batch(writer_id: str, entries: Collection[LogEntry]) -> usage.Batch:
     records = [entry.record for entry in entries if entry.record is not None]
     return usage.Batch(writer_id, records, [turn for entry in entries for turn in entry.turns])
+
+
+def add_batch(store: FirmStore, batch: usage.Batch) -> None:
+    """A record that the store rejects must not hold up the others, so it is stored without what may be the cause."""
+    try:
+        store.run(usage.add_batch, batch)
+    except RejectedValueError as error:
+        if len(batch.records) + len(batch.turns) > 1:
+            for start in (0, 1):
+                add_batch(store, batch._replace(records=batch.records[start::2], turns=batch.turns[1 - start :: 2]))
+            return
+        _logger.warning("a usage entry is stored without some of its values", extra={"error": str(error)})
+        records = [replace(record, **dict.fromkeys(COUNT_NAMES, 0), is_estimate=True) for record in batch.records]
+        try:
+            store.run(usage.add_batch, usage.Batch(batch.writer_id, records, ()))
+        except RejectedValueError:
+            records = [replace(record, client="", matter="", user="") for record in records]
+            store.run(usage.add_batch, usage.Batch(batch.writer_id, records, ()))
 
 
 def ship_log(store: FirmStore, files: WriterFiles) -> None:
@@ -28,7 +52,9 @@ def ship_log(store: FirmStore, files: WriterFiles) -> None:
 
     entries = filter(is_missing, () if is_closed else files.read_entries())
     while batch := list(itertools.islice(entries, MAX_BATCH_SIZE)):
-        store.run(usage.add_batch, create_batch(files.writer_id, batch))
+        writer_id, records, turns = create_batch(files.writer_id, batch)
+        # Release 0.4 logged any value.
+        add_batch(store, usage.Batch(writer_id, list(map(bound_record, records)), list(map(bound_turn, turns))))
     if files.is_dead:
         files.marker_path.unlink(missing_ok=True)
         if files.last_sequence >= sequence:

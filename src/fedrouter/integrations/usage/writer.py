@@ -16,18 +16,20 @@ from msgspec.structs import replace
 
 from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.firm_store import leases, usage
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import FirmStore, RejectedValueError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.usage import Turn, UsageRecord, get_month
 from fedrouter.integrations.shared_step import SharedStep
+from fedrouter.integrations.usage.bounds import bound_record, bound_turn
 from fedrouter.integrations.usage.call_log import CallLog, LogEntry, get_marker_path, has_open_writer, open_logs
 from fedrouter.integrations.usage.leases import Leases, Renewal
-from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, create_batch, ship_log
+from fedrouter.integrations.usage.shipping import MAX_BATCH_SIZE, add_batch, create_batch, ship_log
 from fedrouter.router.storage.record_log import REFUSAL_TICK_COUNT, TIMEOUT_TICK_COUNT, RecordLog
+from fedrouter.supervision import describe_error
 
 _HEARTBEAT_SECONDS = 1.5
 _MAX_LOG_DELAY_SECONDS = 0.02
-# Beyond this, the oldest entries leave the memory, and are read from the log once the store is back.
+# Beyond this, the older half of the entries leaves the memory, and is read from the log once the store is back.
 _MAX_PENDING_COUNT = 200_000
 
 _logger = logging.getLogger(__name__)
@@ -54,7 +56,8 @@ class Writer:
         # These depend on a prompt, so they stay off this machine's disk.
         self._pending_turns = collections.deque[Turn](maxlen=_MAX_PENDING_COUNT)
         self._sequence = self._shipped_sequence = 0
-        self._has_dropped_entries = self._is_renewal_due = self._has_renewal_failed = False
+        self._dropped_sequence = 0  # The last entry that only the log has, or 0.
+        self._is_renewal_due = self._has_renewal_failed = False
         self._heartbeat_time = -math.inf
         self._snapshot_state: object = None
         # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
@@ -67,24 +70,23 @@ class Writer:
         self.abandon_files = self._log.abandon_files
         self.flushes = SharedStep[None](self._flush_entries, rank=1)
 
-    def append_record(self, record: UsageRecord, is_open: bool = False) -> None:
+    def append_record(self, record: UsageRecord, is_open: bool = False) -> UsageRecord:
+        """Return the record as it is stored."""
         self._sequence += 1
-        self._log.append_entry(entry := LogEntry(self._sequence, record, is_open))
+        self._log.append_entry(entry := LogEntry(self._sequence, record := bound_record(record), is_open))
         if is_open:
             self.open_entries[record.decision_id] = entry
-            return
-        self.open_entries.pop(record.decision_id, None)
-        self._pending_entries.append(entry)
-        if len(self._pending_entries) > _MAX_PENDING_COUNT:
-            self._pending_entries.popleft()
-            self._has_dropped_entries = True
+        else:
+            self.open_entries.pop(record.decision_id, None)
+            self._add_pending_entry(entry)
+        return record
 
     def append_turns(self, logged_turns: Sequence[Turn], other_turns: Sequence[Turn]) -> None:
-        self._pending_turns += other_turns
+        self._pending_turns += map(bound_turn, other_turns)
         if logged_turns:
             self._sequence += 1
-            self._log.append_entry(entry := LogEntry(self._sequence, turns=logged_turns))
-            self._pending_entries.append(entry)
+            self._log.append_entry(entry := LogEntry(self._sequence, turns=[*map(bound_turn, logged_turns)]))
+            self._add_pending_entry(entry)
 
     def can_renew(self) -> bool:
         return not (self.is_offline or self._has_renewal_failed)
@@ -115,7 +117,7 @@ class Writer:
         with self.mutex:
             state = self._sequence, self._shipped_sequence, erased_set
             is_current = state == self._snapshot_state and not self._log.needs_snapshot
-            if self.is_offline or self._has_dropped_entries or is_current:
+            if self.is_offline or self._dropped_sequence or is_current:
                 return
             self._log.needs_snapshot = False
             entries = [*self._pending_entries, *self.open_entries.values()]
@@ -137,12 +139,23 @@ class Writer:
         self.may_lease, self._heartbeat_time, is_closed = False, -math.inf, False
         self.start_commit()
         self._commits.close()
-        if not self.is_offline and not self._pending_entries:
+        if not (self.is_offline or self._pending_entries or self._dropped_sequence):
             with contextlib.suppress(FedRouterError, OSError):
                 get_marker_path(self._data_directory, self.writer_id).unlink(missing_ok=True)
                 self._store.run(usage.close_writer, self.writer_id)
                 is_closed = True
         self._log.close(should_delete=is_closed)
+
+    def _add_pending_entry(self, entry: LogEntry) -> None:
+        self._pending_entries.append(entry)
+        if len(self._pending_entries) > _MAX_PENDING_COUNT:
+            # With room for as many new ones, a pass over the log ends before the next entries leave.
+            for _ in range(_MAX_PENDING_COUNT // 2 + 1):
+                self._dropped_sequence = self._pending_entries.popleft().sequence
+
+    def _remove_pending_entries(self, end_sequence: int) -> None:
+        while self._pending_entries and self._pending_entries[0].sequence <= end_sequence:
+            self._pending_entries.popleft()
 
     async def _flush_entries(self, _: object) -> None:
         if self._store.is_shared and not self.is_offline:
@@ -157,11 +170,11 @@ class Writer:
         """A second attempt keeps one broken connection from passing for an outage."""
         was_offline, error = self.is_offline, _run_step(self._ship_entries)
         if error is not None and not was_offline and (error := _run_step(self._ship_entries)) is not None:
-            _logger.error("usage waits for the firm store", extra={"error": str(error)})
+            _logger.error("usage waits for the firm store", extra={"error": describe_error(error)})
         self.is_offline = error is not None
         if not self.is_offline and self.may_lease and (self._is_renewal_due or self.leases.is_urgent):
             if (error := _run_step(self._renew_leases)) is not None and not self._has_renewal_failed:
-                _logger.error("budget leases cannot be renewed", extra={"error": str(error)})
+                _logger.error("budget leases cannot be renewed", extra={"error": describe_error(error)})
             self._has_renewal_failed = error is not None
 
     def _register_writer(self) -> None:
@@ -176,11 +189,13 @@ class Writer:
     def _ship_entries(self) -> None:
         if not self._is_registered:
             self._register_writer()
-        while self._has_dropped_entries:
-            self._ship_own_log()
         is_complete = False
         while not is_complete:
+            if self._dropped_sequence:
+                self._ship_own_log()
             with self.mutex:
+                if self._dropped_sequence:
+                    continue
                 entries = list(itertools.islice(self._pending_entries, MAX_BATCH_SIZE))
                 turns = [self._pending_turns.popleft() for _ in range(min(len(self._pending_turns), MAX_BATCH_SIZE))]
                 is_complete = len(entries) == len(self._pending_entries) and not self._pending_turns
@@ -192,29 +207,40 @@ class Writer:
             batch, start_time = create_batch(self.writer_id, entries), time.monotonic()
             batch = batch._replace(turns=sorted([*batch.turns, *turns], key=lambda turn: turn.time))
             try:
-                self._store.run(
-                    usage.add_live_batch, batch, self._node_name, min(sequence, self._log.durable_sequence), is_complete
-                )
+                self._store_batch(batch, min(sequence, self._log.durable_sequence), is_complete)
             except BaseException:
                 with self.mutex:
                     self._pending_turns.extendleft(reversed(turns))
                 raise
             with self.mutex:
-                while entries and self._pending_entries and self._pending_entries[0].sequence <= entries[-1].sequence:
-                    self._pending_entries.popleft()
+                self._remove_pending_entries(entries[-1].sequence if entries else 0)
                 self._shipped_sequence, self._heartbeat_time = sequence, start_time
-                is_complete |= self._has_dropped_entries
+
+    def _store_batch(self, batch: usage.Batch, sequence: int, is_complete: bool) -> None:
+        try:
+            self._store.run(usage.add_live_batch, batch, self._node_name, sequence, is_complete)
+        except RejectedValueError:
+            add_batch(self._store, batch)
+            self._store.run(
+                usage.add_live_batch, create_batch(self.writer_id, ()), self._node_name, sequence, is_complete
+            )
 
     def _ship_own_log(self) -> None:
-        self._has_dropped_entries = False
-        try:
-            with open_logs(self._data_directory) as logs:
-                for files in logs:
-                    if files.writer_id == self.writer_id:
-                        ship_log(self._store, files)
-        except BaseException:
-            self._has_dropped_entries = True
-            raise
+        with self.mutex:
+            dropped_sequence, end_sequence = self._dropped_sequence, self._sequence
+        self._log.flush_entries()
+        with open_logs(self._data_directory) as logs:
+            for files in logs:
+                if files.writer_id == self.writer_id:
+                    ship_log(self._store, files)
+        if self._log.lost_sequence <= dropped_sequence:
+            # No log closes this writer, so the report lists it as a gap.
+            self._store.run(usage.add_live_batch, create_batch(f"{self.writer_id}-lost", ()), self._node_name, 0, False)
+        with self.mutex:
+            if self._log.lost_sequence > end_sequence and not self._log.needs_snapshot:
+                self._remove_pending_entries(dropped_sequence := end_sequence)
+            if self._dropped_sequence <= dropped_sequence:
+                self._dropped_sequence = 0
 
     def _renew_leases(self) -> None:
         renewal: Renewal | None = None
