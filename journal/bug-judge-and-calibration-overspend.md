@@ -2,7 +2,7 @@
 
 **Found by** an independent tester.
 
-**How it showed.** A judge without prices kept grading at a recorded 0 USD under a team's budget. Calibration billed several times `--max-spend` if an upstream had `parameters = {max_tokens = 32000}`.
+**How it showed.** A judge without prices kept grading at a recorded 0 USD under a team's budget. Calibration billed 0.80 USD under `--max-spend 0.5` if an upstream had `parameters = {max_tokens = 32000}`.
 
 **Cause.** The judge looked only for the firm's `monthly_budget`. Both reserved their own output limit, which an endpoint's parameters replace, and neither its service tier.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester.
 
-**How it showed.** With one of two gateways 5 s behind, the controller's `recent_request_count` rose to a multiple of the 200 requests that were made. In simulation, that sends traffic to cheap models for weeks.
+**How it showed.** With one of two gateways 5 s behind, the controller's `recent_request_count` rose to 1,200 after 200 requests. In simulation, that sends traffic to cheap models for weeks.
 
 **Cause.** All workers shared one state, and each change of its month counted that month's whole total as new requests. Two workers in different months changed it twice a second.
 

@@ -2,7 +2,7 @@
 
 **Found by** an independent tester. A review suspected the last three causes.
 
-**How it showed.** 40 concurrent requests with a file of 100,000 tokens spent 10 USD of a key's 2.
+**How it showed.** 40 concurrent requests with a file of 100,000 tokens spent 10.56 USD of a key's 2.
 
 **Cause.** A reservation used routing's estimate: four bytes for a token, and 1,000 tokens for any attachment. Also, the last of `max_tokens` and `max_completion_tokens` won, all `n` answers together were capped at 131,072 tokens, and a new worker reserved 0 for a model without prices.
 

@@ -2,7 +2,7 @@
 
 **Found by** independent testers.
 
-**How it showed.** With `fedrouter.input_tokens = 0` and streams that it closed early, a key sent 40 long prompts on a budget of four. With 2^31 - 1 and a timeout, a key of 5 USD recorded 10,737 USD, and the whole firm got 402. So did an abandoned `n = 10**9`. A negative size emptied a token limit's bucket, and 10^12 filled a team's for years.
+**How it showed.** With `fedrouter.input_tokens = 0` and streams that it closed early, a key of 1 USD sent 11 USD of prompts. With 2^31 - 1 and a timeout, a key of 5 USD recorded 10,737 USD, and the whole firm got 402. So did an abandoned `n = 10**9`. A negative size emptied a token limit's bucket, and 10^12 filled a team's for years.
 
 **Cause.** The stated size replaced the request's own in its profile, from which the reservation, the estimate of an unanswered call and the rate limit were all computed.
 

@@ -299,6 +299,11 @@ class RoutedRequest(ModelChoice):
         """
         owner, models, turn = self._owner, self._capable_models, self.previous_turn
         if turn and turn.model in models:
+            if len(models) > 1:
+                is_tool_exchange = self.profile.is_tool_result or self.profile.has_provider_state()
+                self._reasons |= (
+                    DecisionReason.HELD_FOR_TOOL_EXCHANGE if is_tool_exchange else DecisionReason.HELD_FOR_CACHE
+                )
             models = (turn.model,)
         elif (max_loss := self._options.max_quality_loss) is not None:
             embed_texts([self])

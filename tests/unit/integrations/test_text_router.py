@@ -172,6 +172,19 @@ def test_budget_reserves_an_upper_bound(open_text_router, fields, expected_token
         reserve_call(text_router, n=10**9)
 
 
+def test_conversation_that_the_rest_of_a_budget_keeps_on_its_model_has_the_reason(open_text_router):
+    node = (text_router := open_text_router(1)).node
+    routing, attempt = start_turn(text_router, MESSAGES, allowed_models=("a",))
+    routing.end_attempt(attempt, may_be_billed=False)
+    write_records(node.store, node.data_directory, [create_record("d-0", 7.0)])
+    models = {name: ModelSettings(input_price=price, output_price=price) for name, price in (("a", 1), ("b", 1000))}
+    endpoints = {name: text_router.endpoints_by_model[name] for name in models}
+    text_router.apply_settings(models, RoutingSettings(monthly_budget=8), endpoints)
+    messages = [*MESSAGES, {"role": "assistant", "content": "Done"}, {"role": "user", "content": "Go on"}]
+    decision = start_turn(text_router, messages)[1].decision
+    assert decision.model == "a" and "held_for_cache" in decision.reasons
+
+
 def test_new_worker_reserves_the_dearest_call_for_a_model_without_prices(open_text_router):
     node = (text_router := open_text_router(None)).node
     write_records(node.store, node.data_directory, [create_record("d-0", 7.0, model="a")])
