@@ -102,7 +102,7 @@ about 2 s if the firm has rows of up to 60, and 8 s if it has rows of all.
 
 **Inversion** is a comparison of densities: each source, or both, reversed against neither, with prior odds of e^-12. At first both sides had heavy tails.
 A firm whose two best models fail then looked like an inverted firm with two mildly failing models, and was reversed. Now the inverted hypothesis has normal
-priors: such a firm must otherwise be ordinary. The two earlier slope tests and their four thresholds are gone.
+priors: such a firm must otherwise be ordinary. The two earlier slope tests and their four thresholds are gone. This now only causes a warning: see `bug-failing-model-grades-reversed.md`.
 
 **Placeholders.** Real scores vary more than their expectations. A source with under a twentieth of the predictions' variance counts as one observation of its models' common level,
 less the models whose real scores contradict it. Without that exception, the conflict went into the grader's coefficients and tilted the models by up to 0.36.

@@ -81,11 +81,10 @@ def test_preference_far_above_those_of_other_firms_counts_in_part(blend_table, f
     [
         create_rows([0.8, 0.8, 0.8]),
         create_rows().eval("quality = 0.3 + 0.5 * quality"),
-        create_rows().eval("quality = 1 - quality"),
         create_rows(row_count=3),
         create_rows(row_count=60),
     ],
-    ids=["lenient", "compressed", "inverted", "3 rows", "60 rows"],
+    ids=["lenient", "compressed", "3 rows", "60 rows"],
 )
 def test_grader_and_noise_cause_no_preference(blend_table, rows):
     assert_allclose(blend_table(rows).data.arrays.quality_scores, TABLE.arrays.quality_scores, atol=0.03)
@@ -104,6 +103,26 @@ def test_rows_from_before_a_model_changed_do_not_undo_the_change(blend_table):
     rows = pd.concat([old_rows, new_rows])
     assert get_shifts(blend_table(rows))[0] > 0.2
     assert_allclose(get_shifts(blend_table(rows, change_table(TABLE, model_changes=(change,)))), 0, atol=0.03)
+
+
+@pytest.mark.parametrize("sign", [-1, 1])
+def test_earlier_rows_that_a_change_cannot_explain_keep_their_preference(blend_table, sign):
+    change = ModelChange(
+        model="a", metric="quality", since_version=7, detected_version=8, size=0.3 * sign, query_share=0.2
+    )
+    rows = create_rows([0.6 * sign, 0, 0])
+    expected = get_shifts(blend_table(rows))
+    assert sign * expected[0] > 0.2
+    assert_allclose(get_shifts(blend_table(rows, change_table(TABLE, model_changes=(change,)))), expected, atol=0.01)
+
+
+def test_unrouted_rows_count_after_a_change_by_their_timestamps(blend_table):
+    time_ms = 1_790_000_000_000
+    versions = {"since_version": time_ms, "detected_version": time_ms + 1}
+    change = ModelChange(model="a", metric="quality", **versions, size=-0.2, query_share=1)
+    data, rows = change_table(TABLE, model_changes=(change,)), create_rows([1, 0, 0])
+    assert_allclose(get_shifts(blend_table(rows.assign(timestamp=time_ms - 1000), data)), 0, atol=0.03)
+    assert get_shifts(blend_table(rows.assign(timestamp=time_ms + 1000), data))[0] > 0.2
 
 
 def test_own_rows_remove_the_margin_of_a_model_that_rests_on_few_firms(blend_table):

@@ -1,4 +1,4 @@
-"""Placeholders and inverted scores are no preference among models, even where the queries are about equally hard."""
+"""A firm's scores are believed, except placeholders. The client warns of those that seem inverted."""
 
 import numpy as np
 import pandas as pd
@@ -47,9 +47,20 @@ def compute_shifts(blend):
 
 
 @pytest.mark.parametrize("seed", range(3))
-def test_small_inverted_log_causes_no_preference(blend_rows, seed):
-    rows = create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality")
-    assert_allclose(compute_shifts(blend_rows(rows)), 0, atol=0.05)
+def test_small_inverted_log_is_reported_and_once_declared_causes_no_preference(blend_rows, caplog, tmp_path, seed):
+    blend_rows(create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality"))
+    assert "row_count=1000 rows that are the opposite" in caplog.text
+    (tmp_path / "log.toml").write_text("score_range = [1, 0]")
+    blend = create_blend(open_log(tmp_path / "log.parquet", tmp_path / "log.toml"), RoutingTable(TABLE))
+    assert_allclose(compute_shifts(blend), 0, atol=0.05)
+
+
+@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("grade_count", [20, 100, 1000])
+def test_only_routed_model_whose_grades_mirror_the_table_is_avoided(blend_rows, seed, grade_count):
+    feedback = create_rows(4 * grade_count, seed + 1).query("model == 'd'").eval("quality = 1 - quality")
+    blend = blend_rows(create_rows(2000, seed).query("model != 'd'"), feedback.assign(table_version=7))
+    assert np.argmax(logit(QUALITY) + compute_shifts(blend)) == 2
 
 
 @pytest.mark.parametrize("placeholder", [0.0, 0.9, 1.0])
@@ -67,22 +78,29 @@ def test_placeholder_beside_real_grades_causes_no_preference(blend_rows, placeho
     assert_allclose(compute_shifts(blend_rows(create_rows(4000).assign(quality=placeholder), grades)), 0, atol=0.05)
 
 
-@pytest.mark.parametrize("expression", ["0.9", "1.0", "1 - quality"])
+@pytest.mark.parametrize("expression", ["0.9", "1.0"])
 def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expression):
     feedback = create_rows(4000, seed=1).assign(table_version=7).eval(f"quality = {expression}")
     blend = blend_rows(create_rows(2000), feedback)
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
 
 
-def test_inverted_log_beside_real_feedback_causes_no_preference(blend_rows):
+def test_inverted_feedback_beside_a_real_log_is_reported(blend_rows, caplog):
+    blend_rows(create_rows(2000), create_rows(4000, seed=1).assign(table_version=7).eval("quality = 1 - quality"))
+    assert "row_count=4000 rows that are the opposite" in caplog.text
+
+
+def test_inverted_log_beside_real_feedback_is_reported(blend_rows, caplog):
     log, feedback = create_rows(4000).eval("quality = 1 - quality"), create_rows(400, seed=1).assign(table_version=7)
-    assert_allclose(compute_shifts(blend_rows(log, feedback)), 0, atol=0.05)
+    blend_rows(log, feedback)
+    assert "row_count=4000 rows that are the opposite" in caplog.text
 
 
-def test_little_feedback_of_the_same_inverted_grader_is_reversed_with_the_log(blend_rows):
+def test_little_feedback_of_the_same_inverted_grader_is_reported_with_the_log(blend_rows, caplog):
     log, feedback = create_rows(1000, is_binary=True), create_rows(200, seed=1).query("model == 'd'")
     parts = (rows.eval("quality = 1 - quality") for rows in (log, feedback.assign(table_version=7)))
-    assert_allclose(compute_shifts(blend_rows(*parts)), 0, atol=0.05)
+    blend_rows(*parts)
+    assert "row_count=1050 rows that are the opposite" in caplog.text
 
 
 @pytest.mark.parametrize("failing_models", [["d"], ["c", "d"]])

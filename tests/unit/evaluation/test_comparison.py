@@ -64,6 +64,7 @@ def test_estimator_matches_a_hand_computed_value():
         observed=np.array([[1.0, 0.0], [0.1, 0.1]]),
         predicted=np.full((2, 2, 2), 0.5),
         propensities=np.array([[0.25, 0.75], [0.005, 0.995]]),
+        training_counts=np.ones((2, 2)),
     )
     expected_quality = [2.5, 0.5]  # 0.5 + (1 - 0.5) / 0.25; the second row used another model.
     assert estimator.estimate_outcomes(np.array([0, 0]))[0].tolist() == expected_quality
@@ -84,6 +85,31 @@ def test_intervals_cover_the_truth_in_a_confounded_log(data):
     mean_of_c = data.estimator.estimate_outcomes(np.full(30_000, 2))[0].mean()
     assert abs(mean_of_c - true_quality[:, 2].mean()) < 0.03
     assert data.rows.quality[data.rows.model_indices == 3].mean() < true_quality[:, 2].mean() - 0.08
+
+
+def test_intervals_cover_the_truth_in_logs_that_the_table_routed(tmp_path):
+    """The table decides deterministically, so most choices of the other routers have no held-out row."""
+    errors = []
+    for seed in range(12):
+        rng = np.random.default_rng(seed)
+        embeddings = rng.normal(size=(12_000, 16)).astype(np.float32)
+        estimates, is_later = compute_estimates(TABLE, embeddings), np.arange(12_000) >= 2000
+        cells = np.arange(12_000), np.where(is_later, choose_models(TABLE, estimates, 10), rng.integers(4, size=12_000))
+        columns = {"embedding": list(embeddings), "model": np.array(MODELS)[cells[1]], "cost": estimates.cost[cells]}
+        columns |= {
+            "quality": rng.random(12_000) < estimates.quality[cells],
+            "timestamp": VERSION - 1000 + 2000 * is_later,
+        }
+        pd.DataFrame(columns).to_parquet(tmp_path / "log.parquet")
+        data = hold_out_rows(open_log(tmp_path / "log.parquet"), TABLE)
+        utilities = (data.table_estimates.quality - 10 * data.table_estimates.cost)[:, data.models]
+        truths = [utilities[np.arange(10_000), choices].mean() for choices in data.choose_models(10, None)]
+        table, *others = compare_routers(data, 10).results
+        errors.append(abs(table.utility.mean - truths[0]) / table.utility.margin)
+        for result, truth in zip(others, truths[1:], strict=True):
+            errors.append(abs(result.shared_table_gain.mean - (truths[0] - truth)) / result.shared_table_gain.margin)
+    # An exact 95% interval gives 0.51.
+    assert np.sqrt(np.mean(np.square(errors))) < 0.7 and max(errors) < 1.5
 
 
 def test_untried_share_respects_allowed_models(data):

@@ -10,7 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedrouter.client.evaluation import local_router
-from fedrouter.client.evaluation.estimator import Estimate, OutcomeEstimator, estimate_propensities
+from fedrouter.client.evaluation.estimator import (
+    Estimate,
+    OutcomeEstimator,
+    compute_cluster_shares,
+    estimate_propensities,
+)
 from fedrouter.client.evaluation.sampling import Rows, RowSampler, read_rows
 from fedrouter.client.evaluation.shrinkage import Floats
 from fedrouter.client.log_source import LogBatch, LogSource
@@ -135,7 +140,7 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
 
     assign = partial(assign_clusters, centers=centers)
     statistics = local_router.LogStatistics(read_training_batches(), models, centers, assign)
-    own_estimates, cluster_counts = _predict_own_outcomes(statistics, subtract_input_costs(validation), held_out)
+    own_estimates, clusters = _predict_own_outcomes(statistics, subtract_input_costs(validation), held_out)
     own_estimates[1] += np.outer(fill_lengths(held_out), token_costs[models])
     estimates = held_out.compute_estimates(table)
     shared_estimates = np.stack([estimates.quality[:, models], estimates.cost[:, models]])
@@ -143,15 +148,33 @@ def hold_out_rows(source: LogSource, table: TableData) -> HeldOutData:
     features = np.column_stack([column for quality, cost in means for column in (quality, np.log(cost + 1e-12))])
     features = np.column_stack([features, _compute_discriminants(statistics, held_out)])
     logged_models = np.searchsorted(models, held_out.model_indices)
+    training_shares = compute_cluster_shares(statistics.counts[clusters])
+    # The held-out rows may have been routed by this table, or otherwise unlike the training rows.
+    names = [table.header.models[index].name for index in models]
+    model_features = [
+        np.log(training_shares),
+        np.log(compute_cluster_shares(_count_other_half(held_out, clusters, logged_models, statistics.counts.shape))),
+        *(choose_models(table, estimates, weight, names)[:, None] == models for weight in FRONTIER_COST_WEIGHTS),
+    ]
     estimator = OutcomeEstimator(
         np.unique(held_out.keys, return_inverse=True)[1],
         logged_models,
         np.stack([held_out.quality, held_out.cost]),
         # Only the own router predicts outcomes: it has not seen these rows, and its errors do not favor the table.
         own_estimates,
-        estimate_propensities(cluster_counts, features, logged_models),
+        estimate_propensities(np.stack(model_features, axis=2), features, logged_models),
+        training_shares * statistics.counts.sum(),
     )
     return HeldOutData(table, row_count, held_out, is_later_than_table, models, estimates, estimator, own_estimates)
+
+
+def _count_other_half(
+    rows: Rows, clusters: NDArray[np.integer], logged_models: NDArray[np.intp], shape: tuple[int, ...]
+) -> Floats:
+    """Return each model's rows [n, m] in the row's cluster, among the half of the queries that lacks the row."""
+    halves, counts = (rows.keys >> 2 & 1).astype(np.intp), np.zeros((2, *shape))
+    np.add.at(counts, (halves, clusters, logged_models), 1)
+    return np.asarray(counts[1 - halves, clusters])
 
 
 def _estimate_input_costs(table: TableData, rows: Rows) -> tuple[Floats, float]:
@@ -169,20 +192,20 @@ def _estimate_input_costs(table: TableData, rows: Rows) -> tuple[Floats, float]:
 
 def _predict_own_outcomes(
     statistics: local_router.LogStatistics, validation: Rows, rows: Rows
-) -> tuple[Floats, Floats]:
-    """Return [2, n, m] estimates of the candidates with the least validation error, and [n, m] cluster counts."""
+) -> tuple[Floats, NDArray[np.integer]]:
+    """Return [2, n, m] estimates of the candidates with the least validation error, and each row's cluster."""
     cells = np.arange(len(validation)), np.searchsorted(statistics.models, validation.model_indices)
     qualities, costs = statistics.predict_candidates(validation.compute_unit_queries())
     quality_index = np.argmin([np.square(entry[cells] - validation.quality).sum() for entry in qualities])
     prices = statistics.prices[cells[1]]
     cost_index = np.argmin([np.square((entry[cells] - validation.cost) / prices).sum() for entry in costs])
-    estimates, counts = [], []
+    estimates, clusters = [], []
     for start in range(0, len(rows), _CHUNK_ROW_COUNT):
         queries = rows.select(slice(start, start + _CHUNK_ROW_COUNT)).compute_unit_queries()
         qualities, costs = statistics.predict_candidates(queries)
         estimates.append(np.stack([qualities[quality_index], costs[cost_index]]))
-        counts.append(statistics.counts[statistics.assign_clusters(queries)])
-    return np.concatenate(estimates, axis=1), np.concatenate(counts)
+        clusters.append(statistics.assign_clusters(queries))
+    return np.concatenate(estimates, axis=1), np.concatenate(clusters)
 
 
 def _compute_discriminants(statistics: local_router.LogStatistics, rows: Rows) -> Floats:
@@ -218,17 +241,15 @@ def compare_routers(
 
 def _score_routers(data: HeldOutData, cost_weight: float, names: list[str]) -> list[RouterResult]:
     estimator, all_choices = data.estimator, data.choose_models(cost_weight, names)
-    outcomes = [estimator.estimate_outcomes(choices) for choices in all_choices]
-    utilities = [quality - cost_weight * cost for quality, cost in outcomes]
     return [
         RouterResult(
             name,
             cost_weight,
-            estimator.estimate_mean(outcome[0]),
-            estimator.estimate_mean(outcome[1]),
-            estimator.estimate_mean(utility),
+            estimator.estimate_outcome(choices, (1, 0)),
+            estimator.estimate_outcome(choices, (0, 1)),
+            estimator.estimate_outcome(choices, (1, -cost_weight)),
             estimator.estimate_gain(all_choices[0], choices, cost_weight),
             estimator.compute_unmeasurable_share(choices),
         )
-        for name, choices, outcome, utility in zip(ROUTER_NAMES, all_choices, outcomes, utilities, strict=True)
+        for name, choices in zip(ROUTER_NAMES, all_choices, strict=True)
     ]

@@ -15,8 +15,9 @@ from threadpoolctl import threadpool_limits
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import correct_costs
+from fedrouter.policy.table.blend.outdated_grades import find_valid_grades
 from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior
-from fedrouter.policy.table.blend.predictions import Predictions, find_current_rows, predict_rows
+from fedrouter.policy.table.blend.predictions import Predictions, predict_rows
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
 from fedrouter.policy.table.blend.stated_prices import apply_prices, price_unlisted_models
 from fedrouter.policy.table.blend.topics import add_preferences
@@ -67,8 +68,8 @@ def apply_costs(table: TableData, blend: Blend) -> tuple[TableData, Predictions,
 
 
 def select_grades(table: TableData, blend: Blend, predictions: Predictions) -> tuple[Predictions, Grades]:
-    """Return the rows that follow each reported change in their model's quality."""
+    """Return the rows that no reported change in their model's quality has outdated."""
     details = blend.get_details().select_rows(predictions.blend_rows)
-    is_current = find_current_rows(table, "quality", predictions, details)
+    is_current = find_valid_grades(table, predictions, details)
     rows, is_routed = predictions.select_rows(is_current), details.table_versions[is_current] > 0
     return rows, Grades(rows.models, rows.predicted_quality, rows.observed_quality, is_routed)

@@ -64,7 +64,6 @@ class Posterior(NamedTuple):
     # [n]; the first and the negated second derivative of each row's log-likelihood by its log-odds.
     gradients: Floats
     precisions: Floats  # 0 for a placeholder.
-    reversed_count: int = 0  # The number of rows whose scores seem inverted.
 
     @property
     def row_counts(self) -> NDArray[np.intp]:
@@ -108,21 +107,11 @@ def compute_prior(table: TableData) -> Prior:
 
 
 def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
-    """Each source's scores are reversed if that is more probable. Only tried models enter the matrix inversions."""
+    """Only tried models enter the matrix inversions."""
     tried, columns = np.unique(grades.models, return_inverse=True)
     tried_covariance, grades = prior.covariance[np.ix_(tried, tried)], grades._replace(models=columns)
-    precision, sources = invert_blockwise(tried_covariance), _list_sources(grades)
-    fit, scale, log_likelihood, norms = _fit_grades(precision, prior.leniency_variance, grades)
-    tail_indices = _DEGREES_OF_FREEDOM + np.array([len(tried), 1])
-    max_density = log_likelihood - math.fsum(tail_indices * [math.log1p(x / _DEGREES_OF_FREEDOM) for x in norms]) / 2
-    for is_inverted in [np.ones_like(grades.is_routed), *sources][: 2 * len(sources) - 1]:
-        if _compute_covariance(grades.scores[is_inverted], grades.predicted_quality[is_inverted]) < 0:
-            scores = np.where(is_inverted, 1 - grades.scores, grades.scores)
-            candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
-            # A false reversal hides a failing model, so this hypothesis has normal priors: the firm must look ordinary.
-            if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
-                fit = candidate.posterior._replace(reversed_count=int(is_inverted.sum()))
-                scale, max_density = candidate.scale, density
+    precision = invert_blockwise(tried_covariance)
+    fit, scale, *_ = _fit_grades(precision, prior.leniency_variance, grades)
     gains = multiply_matrices(prior.covariance[:, tried], precision)
     gains[tried] = np.eye(len(tried))
     loadings = np.column_stack([gains, np.ones(len(gains))])
@@ -132,6 +121,23 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     limits = _PLAUSIBLE_PREFERENCE + CRITICAL_SCORE * np.sqrt(prior.covariance.diagonal())
     means -= np.maximum(means - limits, 0) / 2
     return fit._replace(means=means, covariance=covariance, models=tried[columns])
+
+
+def count_inverted_rows(prior: Prior, grades: Grades) -> int:
+    """Return the size of the sources that fit far better when reversed. Models that fail look the same."""
+    tried, columns = np.unique(grades.models, return_inverse=True)
+    precision, grades = invert_blockwise(prior.covariance[np.ix_(tried, tried)]), grades._replace(models=columns)
+    *_, log_likelihood, norms = _fit_grades(precision, prior.leniency_variance, grades)
+    tail_indices, sources, row_count = _DEGREES_OF_FREEDOM + np.array([len(tried), 1]), _list_sources(grades), 0
+    max_density = log_likelihood - math.fsum(tail_indices * [math.log1p(x / _DEGREES_OF_FREEDOM) for x in norms]) / 2
+    for is_inverted in [np.ones_like(grades.is_routed), *sources][: 2 * len(sources) - 1]:
+        if _compute_covariance(grades.scores[is_inverted], grades.predicted_quality[is_inverted]) < 0:
+            scores = np.where(is_inverted, 1 - grades.scores, grades.scores)
+            candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
+            # This hypothesis has normal priors: the firm must otherwise look ordinary.
+            if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
+                row_count, max_density = int(is_inverted.sum()), density
+    return row_count
 
 
 def shift_quality(quality: Floats, shifts: Floats) -> Floats:
