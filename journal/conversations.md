@@ -68,6 +68,25 @@ A reply now waits for both attempts of a commit, which take 6 s at the start of 
 After the store returns, a turn from the outage is still on the other gateway. Asking which writers are behind was tried first, but a lost machine stays behind for an hour. A miss is now repeated for 10 s.
 Only the most specific key ends the wait: the first version took the hash of the prompt, which another conversation on this machine shared, and its test got the wrong model.
 
+## A tag where the store cannot know
+
+A gateway that was cut off from the store for 2 s answered at once, and the other gateway, whose store was healthy, took the miss for an unknown exchange.
+
+| Option | Verdict |
+|---|---|
+| Hold a reply with a tool call until the store has it | Every agent stops for the outage, and after 30 s the turn moves anyway |
+| Repeat every miss for some seconds | It delays each exchange that began outside the gateway, and covers no longer partition |
+| Tag every ID | It also covers a lost disk, but rewrites every tool call and every later request, and callers that compare IDs with a provider's log lose them |
+| **Tag an ID if the commit has failed, or if it is a counter** (chosen) | An ordinary exchange stays byte for byte |
+
+A stream now waits for the commit before it forwards a tool call's ID, because that cannot be changed later. The tag is not signed: it only chooses among the models that its caller may name.
+
+## Whose turn it is
+
+The hash of a prompt starts from the caller's key ID, and a turn under a provider's ID records its owner. Salting those IDs too would have needed no column, but then nothing tells another key's
+`conversation` from a new one, and the token could not find a key's model. An unknown response is refused for a key, because LiteLLM wraps a provider's ID in one of its own, and a caller can wrap it again.
+Turns of earlier releases have no owner, and stay open to every key until they expire.
+
 ## The rules in 0.4.0
 
 The gateway recognizes a conversation by the text of its earlier prompts and by the IDs of tool calls and responses. The client may

@@ -19,7 +19,7 @@ from fedrouter.embedders import EmbedderSettings, create_embedder
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.simulation.world import create_world
-from tests.support.cluster import run_cluster, wait_until
+from tests.support.cluster import run_cluster, run_command, wait_until
 from tests.support.logs import serve_embeddings
 from tests.support.mock_upstream import run_mock_upstream
 from tests.support.usage import delete_stored_turns
@@ -137,6 +137,14 @@ def run_gateway(directory, federation, config_text, *arguments, environment=None
             yield gateway
     for name in _SHARED_MAP_NAMES:
         get_map_path(gateway.data_directory, name).unlink(missing_ok=True)
+
+
+def create_key_headers(gateway, *options):
+    """Add a key to a lone gateway, and return its headers once it works."""
+    result = run_command("gateway", "key", "add", "--data-directory", gateway.data_directory, "--json", *options)
+    headers = {"authorization": f"Bearer {json.loads(result.stdout)['key']}"}
+    wait_until(lambda: gateway.http.get("/v1/models", headers=headers).is_success)
+    return headers
 
 
 def clear_shared_memory(data_directory):

@@ -23,6 +23,7 @@ turns = Table(
     Column("tag", BigInteger, nullable=False),
     Column("time", Double, nullable=False),
     Column("expiry_time", BigInteger, nullable=False, index=True),
+    Column("owner", BigInteger, nullable=False, server_default="0"),
 )
 # A recovered log, or one that has waited for the store, can be older than the row.
 _REPLACE_OLDER = (

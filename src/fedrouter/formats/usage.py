@@ -112,7 +112,10 @@ class UsageRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """`model` answered the request that `key`, a signed 64-bit hash, identifies. Times are in Unix seconds."""
+    """`model` answered the request that `key`, a signed 64-bit hash, identifies. Times are in Unix seconds.
+
+    `owner` is a hash of the caller's key ID, or 0 in a turn that was stored without one.
+    """
 
     key: int
     model: str
@@ -120,6 +123,7 @@ class Turn(msgspec.Struct, frozen=True, array_like=True, gc=False):
     tag: int
     time: float
     expiry_time: int
+    owner: int = 0
 
 
 def create_free_record(outcome: Outcome, model: str, provider: str, client: str, matter: str) -> UsageRecord:

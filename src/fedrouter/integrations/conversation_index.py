@@ -6,16 +6,18 @@ shared, for a day also the keys that depend on a prompt. See journal/conversatio
 
 import asyncio
 import contextlib
+import functools
 import math
 import time
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from pathlib import Path
 
-from fedrouter.errors import FedRouterError
+from fedrouter.errors import FedRouterError, RetryLaterError
 from fedrouter.firm_store import conversations
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage import RETENTION_SECONDS
 from fedrouter.formats.usage import Turn
+from fedrouter.integrations.rules.call_tags import compute_model_hash
 from fedrouter.integrations.rules.conversations import PreviousTurn
 from fedrouter.integrations.rules.shared_map import compute_key
 from fedrouter.integrations.shared_lookup import SharedLookup
@@ -33,6 +35,13 @@ EXCHANGE_TIMEOUT_SECONDS, _CACHE_TIMEOUT_SECONDS, _RETRY_SECONDS = 30.0, 5.0, 0.
 _RECOVERY_SECONDS = 10.0
 # A nonzero tag has a second entry in the hash table, with the same time.
 _TAG_KEY_MASK = compute_key("tag")
+_OWNER_KEY_MASK = compute_key("owner")
+
+
+@functools.lru_cache(8192)
+def compute_owner(key_id: str) -> int:
+    """`key_id` is "" for the gateway's token and the plug-in."""
+    return compute_key(key_id, _OWNER_KEY_MASK) >> 1 or 1
 
 
 class ConversationIndex:
@@ -49,10 +58,15 @@ class ConversationIndex:
         )
 
     def add_models(self, models: Iterable[str]) -> None:
-        self._hashes_by_model |= {model: compute_key(model) & _HALF_WORD_MASK for model in models}
+        self._hashes_by_model |= {model: compute_model_hash(model) for model in models}
         self._models_by_hash = {value: model for model, value in self._hashes_by_model.items()}
 
-    def record_turn(self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0) -> None:
+    def get_model(self, model_hash: int | None) -> str | None:
+        return None if model_hash is None else self._models_by_hash.get(model_hash)
+
+    def record_turn(
+        self, token_counts: Mapping[int, int], id_keys: Collection[int], model: str, tag: int = 0, owner: int = 0
+    ) -> None:
         """`id_keys` are those of `token_counts` that depend on no prompt. `UsageRecorder.flush_records` covers this."""
         uptime, model_bits = time.monotonic(), self._hashes_by_model[model] << 32
         logged_turns, other_turns = [], []
@@ -62,9 +76,10 @@ class ConversationIndex:
                 self._entries.set_value(key ^ _TAG_KEY_MASK, tag, uptime)
             self._entries.set_value(key, model_bits | token_count, uptime)
             if key in id_keys:
-                logged_turns.append(self._create_turn(key, model, token_count, tag, RETENTION_SECONDS))
+                self._entries.set_value(key ^ _OWNER_KEY_MASK, owner, uptime)
+                logged_turns.append(self._create_turn(key, model, token_count, tag, RETENTION_SECONDS, owner))
             elif self._store.is_shared:
-                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS))
+                other_turns.append(self._create_turn(key, model, token_count, tag, _PROMPT_KEY_SECONDS, 0))
         if logged_turns or other_turns:
             self._usage.append_turns(logged_turns, other_turns)
 
@@ -73,15 +88,47 @@ class ConversationIndex:
         if self._store.is_shared and not (writer := self._usage.start_syncing()).is_offline:
             writer.start_commit()
 
-    async def find_turn(self, keys: Sequence[int], has_identifiers: bool) -> PreviousTurn | None:
+    async def share_turns(self) -> None:
+        """Wait until every gateway can find the recorded turns, unless this one `is_cut_off`."""
+        if self._store.is_shared:
+            await self._usage.flush_records()
+
+    def is_cut_off(self) -> bool:
+        return self._store.is_shared and self._usage.start_syncing().is_offline
+
+    async def find_owners(self, keys: Collection[int], required_keys: Collection[int]) -> dict[int, int]:
+        """Return the owner of each known key of an ID, or raise RetryLaterError if the store cannot be read.
+
+        Another gateway may still be sending one of `required_keys` to the store.
+        """
+        owners = {key: entry[0] for key in keys if (entry := self._entries.get_entry(key ^ _OWNER_KEY_MASK))}
+        if not (missing_keys := {_to_signed(key): key for key in keys if key not in owners}):
+            return owners
+        writer, start_time = self._usage.start_syncing(), time.monotonic()
+        deadline = (self._online_time if writer.is_offline else start_time) + EXCHANGE_TIMEOUT_SECONDS
+        if not (self._store.is_shared or writer.is_offline):
+            await writer.wait_for_commit(writer.start_commit())
+        while True:
+            now = self._record_store_state(writer.is_offline)
+            with contextlib.suppress(FedRouterError):
+                turns = await self._lookup.find_values(list(missing_keys))
+                owners |= {key: turns[signed].owner for signed, key in missing_keys.items() if signed in turns}
+                is_final = not self._store.is_shared or now >= max(start_time + _RECOVERY_SECONDS, self._recovery_time)
+                if is_final or all(map(owners.__contains__, required_keys)):
+                    return owners
+            if time.monotonic() >= deadline:
+                raise RetryLaterError("the firm store, which knows whose stored conversation this is, cannot be read")
+            await asyncio.sleep(_RETRY_SECONDS)
+
+    async def find_turn(self, keys: Sequence[int], has_identifiers: bool, may_wait: bool = True) -> PreviousTurn | None:
         """Return the latest turn under the first of `keys` that has any. Concurrent calls share a query."""
         signed_keys = [_to_signed(key) for key in keys]
         stored_turns: Mapping[int, Turn] = {}
         if self._store.is_shared:
             timeout_seconds = EXCHANGE_TIMEOUT_SECONDS if has_identifiers else _CACHE_TIMEOUT_SECONDS
-            is_known = self._find_local_turn(keys[0]) is not None
+            is_known = not may_wait or self._find_local_turn(keys[0]) is not None
             stored_turns = await self._find_shared_turns(signed_keys, 0 if is_known else timeout_seconds)
-        elif has_identifiers and not any(map(self._find_local_turn, keys)):
+        elif has_identifiers and self._find_local_turn(keys[0]) is None:
             stored_turns = await self._find_lone_turns(signed_keys)
         for key in keys:
             turn = self._find_local_turn(key)
@@ -104,9 +151,11 @@ class ConversationIndex:
         self._lookup.close()
         self._entries.close()
 
-    def _create_turn(self, key: int, model: str, token_count: int, tag: int, retention_seconds: int) -> Turn:
+    def _create_turn(
+        self, key: int, model: str, token_count: int, tag: int, retention_seconds: int, owner: int
+    ) -> Turn:
         now = self._usage.get_time()
-        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds)
+        return Turn(_to_signed(key), model, token_count, tag, now, int(now) + retention_seconds, owner)
 
     def _find_local_turn(self, key: int) -> PreviousTurn | None:
         if (entry := self._entries.get_entry(key)) and (model := self._models_by_hash.get(entry[0] >> 32)):

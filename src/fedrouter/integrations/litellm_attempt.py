@@ -64,6 +64,12 @@ class PendingAttempt:
         call_log = None if self.call_log is None else self.call_log()
         self.is_cached |= bool((getattr(call_log, "caching_details", None) or {}).get("cache_hit"))
 
+    def is_hanging(self) -> bool:
+        owner = self.owner
+        owner.record_stalls()
+        is_waiting = self.is_sent and not (self.has_ended or self.has_content)
+        return is_waiting and self.attempt.call.needs_hedge(owner.get_failing_endpoints(), 0, owner.clock.get_time())
+
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:
             self.has_content = True

@@ -16,6 +16,7 @@ from typing import Any
 
 import litellm
 import msgspec
+from litellm.exceptions import APIConnectionError
 from litellm.router_api import fallback_chain, fallbacks_disabled
 
 from fedrouter.errors import InvalidInputError
@@ -44,6 +45,7 @@ SIGNALS_KEY = "routing_plugin_signals"
 _RESTRICTED_COUNT_KEY = "is_restricted_count"
 # Closing a silent Messages stream sometimes hangs in LiteLLM, which continues it in the background.
 _CLOSE_TIMEOUT_SECONDS = 5.0
+_STALL_CHECK_SECONDS = 0.5
 _APIS_BY_METHOD = {
     "acompletion": CHAT_API,
     "atext_completion": COMPLETIONS_API,
@@ -51,6 +53,10 @@ _APIS_BY_METHOD = {
     "aanthropic_messages": MESSAGES_API,
     "anthropic_messages": MESSAGES_API,
 }
+
+
+class _StallError(Exception):
+    pass
 
 
 class RouterCall(msgspec.Struct):
@@ -66,7 +72,9 @@ class RouterCall(msgspec.Struct):
     signals: dict[str, Any] = {}
     attempts: list[PendingAttempt] = []
     is_running: bool = False  # A task that LiteLLM starts keeps the context after the call.
+    retry_count: int = 0
     repeat_count: int = 0
+    has_left_stall: bool = False
     has_failed_reply: bool = False  # LiteLLM returns it as a success.
 
     def get_attempt(self) -> PendingAttempt | None:
@@ -82,13 +90,13 @@ class RouterCall(msgspec.Struct):
         }
         return sorted({entry.attempt.decision.model for entry in self.attempts} - final_models)
 
-    def take_retry(self, retry_count: int) -> bool:
+    def take_retry(self) -> bool:
         """Allow `retry_count` retries, and one per model that has refused. An ineligible model stays untried."""
         if not self.attempts or not (routing := self.attempts[-1].routing).has_untried_model():
             return False
         self.repeat_count += 1
         refusal_count = sum(routing.refusals_by_model.values())
-        return max(self.repeat_count - refusal_count, routing.count_attempts()) <= retry_count
+        return max(self.repeat_count - refusal_count, routing.count_attempts()) <= self.retry_count
 
     def take_unretried_refusal(self) -> bool:
         """Return True once if LiteLLM has not retried the last attempt's refusal, as under a `retry_policy`."""
@@ -96,6 +104,34 @@ class RouterCall(msgspec.Struct):
             return False
         attempt.is_retried = True
         return True
+
+    @contextlib.asynccontextmanager
+    async def watch_stalls(self) -> AsyncIterator[None]:
+        """Cancel the attempt and raise _StallError where the gateway would hedge it.
+
+        That happens once, so that a long answer is not passed from model to model.
+        """
+
+        def check_attempt() -> None:
+            if (pending := self.get_attempt()) is not None and pending.is_hanging() and self.take_retry():
+                self.has_left_stall = True
+                pending.record_failure(None)
+                scope.reschedule(loop.time())
+            else:
+                timers[0] = loop.call_later(_STALL_CHECK_SECONDS, check_attempt)
+
+        loop = asyncio.get_running_loop()
+        timers = [] if self.has_left_stall else [loop.call_later(_STALL_CHECK_SECONDS, check_attempt)]
+        try:
+            async with asyncio.timeout(None) as scope:
+                yield
+        except TimeoutError:
+            if scope.expired():
+                raise _StallError from None
+            raise
+        finally:
+            for timer in timers:
+                timer.cancel()
 
     @contextlib.contextmanager
     def enter_context(self) -> Iterator[None]:
@@ -235,18 +271,21 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         with contextlib.suppress(InvalidInputError):  # The hooks refuse the call, unless it is left alone.
             call.keywords = read_call_keywords(keywords, call.keywords)
         retry_count = keywords.get("num_retries")
-        retry_count = (router.num_retries or 0) if retry_count is None else retry_count
+        call.retry_count = (router.num_retries or 0) if retry_count is None else retry_count
         try:
             while True:
                 try:
-                    with call.enter_context():
-                        reply = await method(*arguments, **keywords)
+                    async with call.watch_stalls():
+                        with call.enter_context():
+                            reply = await method(*arguments, **keywords)
+                except _StallError:
+                    continue
                 except Exception:
                     if call.take_unretried_refusal():
                         continue
                     raise
                 if (attempt := call.get_attempt()) is None:
-                    if call.has_failed_reply and call.take_retry(retry_count):
+                    if call.has_failed_reply and call.take_retry():
                         call.has_failed_reply = False
                         continue
                     return reply
@@ -257,8 +296,12 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
                     await attempt.owner.flush_records()
                     return reply
                 attempt.check_cache()
-                await (reader := _StreamReader(reply, call)).read_start()
-                if not (reader.has_failed_early and call.take_retry(retry_count)):
+                try:
+                    async with call.watch_stalls():
+                        await (reader := _StreamReader(reply, call)).read_start()
+                except _StallError:
+                    continue
+                if not (reader.has_failed_early and call.take_retry()):
                     return _ObservedStream(reply, reader)
                 await reader.close_stream()
         except BaseException:
@@ -326,10 +369,12 @@ class _StreamReader:
     async def _read_chunk(self) -> None:
         chunk = None
         try:
-            with self._call.enter_context(), contextlib.suppress(StopAsyncIteration):
-                chunk = await anext(self._iterator)
+            with self._call.enter_context():
+                chunk = await anext(self._iterator, None)
+                self._check_ending(chunk)
         except Exception as error:
             self._ending, self.has_failed_early = error, not self._has_content
+            await self._call.attempts[-1].owner.flush_records()
             return
         attempt, kinds = self._call.get_attempt(), [EventKind.LAST]
         if chunk is None:
@@ -355,11 +400,36 @@ class _StreamReader:
             attempt.record_answer(attempt.answer)
             await attempt.owner.flush_records()
 
+    def _check_ending(self, chunk: object) -> None:
+        """LiteLLM ends a stream normally if the provider's body does, and then adds a chat's `finish_reason`."""
+        if (attempt := self._call.get_attempt()) is None or attempt.has_ended or attempt.is_cached:
+            return
+        if chunk is None:
+            is_cut = not self._has_content or self._call.api in (MESSAGES_API, RESPONSES_API)
+        else:
+            is_cut = not self._has_content and self._call.api is not COMPLETIONS_API
+            is_cut = is_cut and _is_bare_ending(self._stream, chunk)
+        if is_cut:
+            message = "the provider's stream ended before its last event, so the answer is incomplete"
+            raise APIConnectionError(message, FIELD_NAME, attempt.litellm_model)
+
     def _list_event_data(self, chunk: object) -> list[bytes]:
         if isinstance(chunk, bytes | str):
             events = self._buffer.take_events(chunk.encode() if isinstance(chunk, str) else chunk)
             return list(map(get_event_data, events))
         return [msgspec.json.encode(convert_response(chunk), enc_hook=str)]
+
+
+def _is_bare_ending(stream: Any, chunk: Any) -> bool:
+    """Return whether `chunk` ends an answer, although the provider's chat stream has had no `finish_reason`."""
+    translated_source = getattr(getattr(stream, "_source_iterator", None), "litellm_custom_stream_wrapper", None)
+    if (source := getattr(stream, "_source_stream", translated_source)) is None or source.is_mock:
+        return False
+    if source.received_finish_reason or source.intermittent_finish_reason or source.received_any_finish_reason:
+        return False
+    if source is translated_source:
+        return bool(chunk.type == "response.output_text.done" and not chunk.text)
+    return any(choice.finish_reason and not choice.delta.content for choice in chunk.choices)
 
 
 class _ObservedStream:

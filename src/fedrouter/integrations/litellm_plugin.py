@@ -127,7 +127,10 @@ class RoutingPlugin(CustomLogger):
         router.set_prices([*router.settings.prices, *list_stated_prices(settings[0])])
         self._models, self._model_groups = dict(models), set(model_groups)
         self._text_router.provider_names = {name: model.split("/")[-1] for name, model in models.items()}
-        endpoints = {name: [ModelEndpoint(name, "", model)] for name, model in self._text_router.provider_names.items()}
+        endpoints = {
+            name: [ModelEndpoint(name, "", self._text_router.provider_names[name], model.partition("/")[0])]
+            for name, model in models.items()
+        }
         self._text_router.apply_settings(*settings, endpoints)
         self._pending_attempts: dict[str, PendingAttempt] = {}
         # Each of these models gets `stream_options` from its time on.
@@ -350,6 +353,7 @@ class RoutingPlugin(CustomLogger):
             previous.record_failure(None)
             previous.is_retried |= previous.model_group == model_group
             routing.continue_request(previous.routing)
+            routing.is_last_model = router_call is not None and routing.count_attempts() == router_call.retry_count
         for name in router_call.list_missing_models(model_group) if router_call else ():
             routing.refusals_by_model.pop(name, None)
         try:

@@ -65,29 +65,10 @@ class ModelChoice:
     """
 
     __slots__ = (
-        "_allowed_providers",
-        "_capable_models",
-        "_cost_weight",
-        "_decision_time",
-        "_may_add_model",
-        "_options",
-        "_owner",
-        "_pool",
-        "_preferences",
-        "_probe_times_by_scope",
-        "_reasons",
-        "_rejected_preferences",
-        "_rule_state",
-        "_space",
-        "_spare_endpoints",
-        "find_field_use",
-        "inline_embedder",
-        "previous_turn",
-        "profile",
-        "query",
-        "refusal_scope",
-        "refusals_by_model",
-        "restrictions",
+        "_allowed_providers", "_capable_models", "_cost_weight", "_decision_time", "_may_add_model", "_options",
+        "_owner", "_pool", "_preferences", "_probe_times_by_scope", "_reasons", "_rejected_preferences", "_rule_state",
+        "_space", "_spare_endpoints", "_tried_domains", "find_field_use", "inline_embedder", "is_last_model",
+        "previous_turn", "profile", "query", "refusal_scope", "refusals_by_model", "restrictions",
     )  # fmt: skip
 
     find_field_use: Callable[[], FieldUse]
@@ -101,6 +82,9 @@ class ModelChoice:
 
     def __init__(self, owner: TextRouter, profile: RequestProfile, options: RouteOptions, header_lines: bytes) -> None:
         self._owner, self._may_add_model, self.restrictions = owner, True, options
+        # The failure domains of the attempts that were not refused, and whether only one more model may be tried.
+        self._tried_domains: tuple[str, ...] = ()
+        self.is_last_model = False
         self.previous_turn: PreviousTurn | None = None
         # It holds the text until that is embedded, and then the embedding, which belongs to `_space`.
         self.query = Query(options)
@@ -238,26 +222,31 @@ class ModelChoice:
             widest = Preference(models, (), widest.reasons | DecisionReason.FALLBACK)
         elif not (self._probe_times_by_scope or self.previous_turn):
             return [widest]
-        preferred = working = widest
+        preferred = widest
         for scope in self._probe_times_by_scope:
             if skipped := tuple(name for name in preferred.models if self._is_skipped(scope, name, now)):
                 reason = DecisionReason.SKIPPED_FAILING if scope is PROVIDER_SCOPE else DecisionReason.SKIPPED_INCAPABLE
                 models = tuple(name for name in preferred.models if name not in skipped)
                 preferred = Preference(models, preferred.skipped_models + skipped, preferred.reasons | reason)
-                working = preferred if scope is PROVIDER_SCOPE else working
-        preferred, working = (entry if entry.models else widest for entry in (preferred, working))
-        preferences = self._list_holds(working, preferred)
+        preferred = preferred if preferred.models else widest
+        preferences = self._list_holds(widest, preferred)
+        if self.is_last_model and (models := tuple(filter(self._has_untried_domain, preferred.models))):
+            # Otherwise one provider's outage could use up every attempt.
+            preferences.append(self._apply_loss_limit(replace(preferred, models=models)))
         if preferred is not widest:
             # A block can exclude every model with a closed circuit. The conversation's then comes first again.
             preferences += [self._apply_loss_limit(preferred), *self._list_holds(widest, widest)]
-        return [*preferences, self._apply_loss_limit(widest)]
+        return list(dict.fromkeys([*preferences, self._apply_loss_limit(widest)]))
 
-    def _list_holds(self, working: Preference, preferred: Preference) -> list[Preference]:
+    def _has_untried_domain(self, model: str) -> bool:
+        return any(endpoint.failure_domain not in self._tried_domains for endpoint in self._list_endpoints(model))
+
+    def _list_holds(self, widest: Preference, preferred: Preference) -> list[Preference]:
         """Return the conversation's model, if it is held."""
-        if (turn := self.previous_turn) and (self.profile.is_tool_result or self.profile.has_provider_state()):
-            # The model has answered this exchange, so its refusals of other requests do not apply.
-            if turn.model in working.models and len(working.models) > 1:
-                return [working.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)]
+        if (turn := self.previous_turn) and self.profile.is_exchange():
+            # An open circuit shows only that other requests were refused, failed or were slow.
+            if turn.model in widest.models and len(widest.models) > 1:
+                return [widest.hold_model(turn.model, DecisionReason.HELD_FOR_TOOL_EXCHANGE)]
         elif (
             turn
             and turn.model in preferred.models

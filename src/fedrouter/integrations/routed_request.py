@@ -1,5 +1,6 @@
 """One request through its attempts."""
 
+import contextlib
 import functools
 import itertools
 import math
@@ -11,8 +12,9 @@ import msgspec
 from msgspec.structs import replace
 
 from fedrouter.embedders.base import BYTES_PER_TOKEN
-from fedrouter.errors import FedRouterError, NoEligibleModelError
+from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
 from fedrouter.formats.usage import Caller, UsageRecord, create_free_record
+from fedrouter.integrations.conversation_index import compute_owner
 from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.model_choice import ModelChoice
@@ -65,8 +67,8 @@ class RoutedRequest(ModelChoice):
     """
 
     __slots__ = (
-        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "caller", "conversation_tag",
-        "is_retry", "records",
+        "_api", "_attempt", "_errors", "_header_lines", "_needs_lookup", "_reservation", "_turn_owner", "caller",
+        "conversation_tag", "is_retry", "records",
     )  # fmt: skip
 
     def __init__(
@@ -74,7 +76,7 @@ class RoutedRequest(ModelChoice):
         caller: Caller = Caller(),  # noqa: B008
     ) -> None:  # fmt: skip
         owner.usage.start_syncing()
-        super().__init__(owner, create_profile(api, fields), options, header_lines)
+        super().__init__(owner, create_profile(api, fields, caller.key), options, header_lines)
         self._api, self.is_retry, self.conversation_tag = api, False, 0
         self.find_field_use = functools.partial(find_field_use, api, fields, self.profile.features)
         self.records: list[UsageRecord] = []
@@ -86,17 +88,23 @@ class RoutedRequest(ModelChoice):
         has_user = not caller.user and ("user" in fields or "metadata" in fields)
         self.caller = caller._replace(user=_read_user(fields)) if has_user else caller
         self._header_lines, self._needs_lookup = header_lines, bool(self.profile.earlier_keys)
+        self._turn_owner = compute_owner(caller.key)
 
     def continue_request(self, earlier: "RoutedRequest") -> None:
         """Take over the attempts of `earlier`, of which this request is a retry."""
         self.refusals_by_model, self.refusal_scope = earlier.refusals_by_model, earlier.refusal_scope
-        self._errors = earlier._errors
+        self._errors, self._tried_domains = earlier._errors, earlier._tried_domains
 
     async def find_previous_turn(self) -> PreviousTurn | None:
         """Set `previous_turn`, and add the tokens that the provider has stored. `start_attempt` calls this too."""
         if self._needs_lookup:
-            has_identifiers = self.profile.is_tool_result or self.profile.has_provider_state()
-            turn = await self._owner.conversations.find_turn(self.profile.earlier_keys, has_identifiers)
+            index, profile = self._owner.conversations, self.profile
+            if profile.stored_keys or profile.claimed_keys:
+                await self._check_owners()
+            tagged_model = index.get_model(profile.tagged_model_hash)
+            turn = await index.find_turn(profile.earlier_keys, profile.is_exchange(), may_wait=tagged_model is None)
+            if tagged_model is not None and (turn is None or turn.model != tagged_model):
+                turn = PreviousTurn(tagged_model, 0, 0.0)
             self.previous_turn, self._needs_lookup = turn, False
             if turn is not None and self.profile.has_provider_state():
                 profile = replace(self.profile, input_tokens=self.profile.estimated_tokens)
@@ -106,6 +114,25 @@ class RoutedRequest(ModelChoice):
                 if not self._errors:
                     self.refusal_scope = get_refusal_scope(self.profile, self._header_lines)
         return self.previous_turn
+
+    async def _check_owners(self) -> None:
+        """A key may refer only to what a provider stores for it. An unknown ID may be another key's in another form.
+
+        The token may refer to anything, and takes no conversation from its key.
+        """
+        stored_keys, claimed_keys, index = (
+            self.profile.stored_keys,
+            self.profile.claimed_keys,
+            self._owner.conversations,
+        )
+        if self.caller.key:
+            owners = await index.find_owners((*stored_keys, *claimed_keys), stored_keys)
+            if not (owners.keys() >= set(stored_keys) and {0, self._turn_owner}.issuperset(owners.values())):
+                message = "the request refers to a stored response, item or conversation that this key did not create"
+                raise NotFoundError(message, "previous_response_not_found")
+        elif (key := self.profile.key) in claimed_keys:
+            with contextlib.suppress(FedRouterError):
+                self._turn_owner = (await index.find_owners([key], ())).get(key, self._turn_owner)
 
     def count_attempts(self) -> int:
         """Only a content filter's refusal counts. After any other, the next model may be capable of the request."""
@@ -167,7 +194,8 @@ class RoutedRequest(ModelChoice):
         call = owner.stalls.start_call(endpoint.name, "stream" in self.profile.features, owner.clock.get_time())
         if self.profile.is_deferred:
             owner.stalls.exempt_call(call)
-        call.is_held = "held_for_tool_exchange" in report.reasons
+        if (turn := self.previous_turn) is not None:
+            call.is_held = turn.model == report.model and self.profile.is_exchange()
         return Attempt(report, call, probed_scopes, estimate, tariff, endpoint)
 
     def create_query(self, probe_times_by_scope: ProbeTimes) -> Query:
@@ -204,6 +232,7 @@ class RoutedRequest(ModelChoice):
         if reservation is not None:
             amount = self._compute_reservation(model) if self._has_known_cost(model) else reservation.amount
         owner.usage.start_call(estimate, reservation, amount)
+        self._tried_domains += (endpoint.failure_domain,)
         self._attempt = report, probed_scopes, estimate, tariff, endpoint
 
     def _cancel_attempt(self) -> None:
@@ -239,14 +268,22 @@ class RoutedRequest(ModelChoice):
         if kind is ErrorKind.CONTENT_FILTER:
             self._spare_endpoints.pop(name, None)
         if kind is not ErrorKind.PROVIDER:
+            self._tried_domains = self._tried_domains[:-1]
             self.refusals_by_model[name] = True
-        elif retry_after_seconds > 0 or not (self.is_retry or attempt.call.has_stalled or (name, kind) in self._errors):
+        elif retry_after_seconds > 0 or not (
+            self.is_retry or attempt.call.is_counted() or (name, kind) in self._errors
+        ):
             self._owner.circuits.record_failure(PROVIDER_SCOPE, name, time.monotonic(), retry_after_seconds)
         self._errors.append((name, kind))
 
+    def allow_repeat(self, attempt: Attempt) -> None:
+        """In place of `record_failure`, if the next attempt may go to the same endpoint."""
+        model = attempt.decision.model
+        self._spare_endpoints[model] = [attempt.endpoint, *self._spare_endpoints.pop(model, ())]
+
     def record_overdue_call(self, attempt: Attempt) -> None:
         """Count a call that ends without content as a failure, if it had stalled and no check has noticed."""
-        if not attempt.call.has_stalled and attempt.call.is_overdue(self._owner.clock.get_time()):
+        if not attempt.call.is_counted() and attempt.call.is_overdue(self._owner.clock.get_time()):
             self._owner.circuits.record_failure(PROVIDER_SCOPE, attempt.endpoint.name, time.monotonic())
 
     def record_success(self, attempt: Attempt) -> None:
@@ -267,6 +304,8 @@ class RoutedRequest(ModelChoice):
         profile, key = self.profile, self.profile.key
         durable_keys: set[int] = set()
         token_counts = {key: profile.estimated_tokens}
+        if answer is not None and "thread" in profile.features:
+            identifiers = [*identifiers, answer.message_id]
         if identifiers or profile.has_stored_turns:
             durable_keys.update(compute_identifier_keys(identifiers))
             if profile.has_stored_turns and key in profile.earlier_keys:  # It is that of `conversation`.
@@ -275,7 +314,9 @@ class RoutedRequest(ModelChoice):
             if self._api is RESPONSES_API and answer is not None:
                 stored_tokens = self._count_stored_tokens(stored_tokens, answer)
             token_counts |= dict.fromkeys((*compute_identifier_keys(identifiers, key), *durable_keys), stored_tokens)
-        self._owner.conversations.record_turn(token_counts, durable_keys, attempt.decision.model, self.conversation_tag)
+        self._owner.conversations.record_turn(
+            token_counts, durable_keys, attempt.decision.model, self.conversation_tag, self._turn_owner
+        )
         if identifiers and answer is None:
             self._owner.conversations.publish_turns()
 

@@ -151,7 +151,8 @@ class TextRouter:
     def record_stalls(self) -> None:
         """Count each call that has stalled as a failure of its provider."""
         for call in self.stalls.take_stalled_calls(self.clock.get_time()):
-            self.circuits.record_failure(PROVIDER_SCOPE, call.endpoint_name, time.monotonic())
+            if call.is_counted():
+                self.circuits.record_failure(PROVIDER_SCOPE, call.endpoint_name, time.monotonic())
 
     async def record_feedback(self, fields: Mapping[str, Any], key_id: str = "") -> FeedbackReceipt:
         """Feedback without a cost gets the cost and the token counts from the usage record.

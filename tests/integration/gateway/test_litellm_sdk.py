@@ -867,3 +867,42 @@ def test_error_event_about_the_request_costs_its_model_no_traffic(create_router,
 def test_list_of_providers_is_refused_with_its_cause(node, models):
     with pytest.raises(InvalidInputError, match="one LiteLLM model for each pool name"):
         RoutingPlugin(node, models=models)
+
+
+@for_each_stream
+@pytest.mark.parametrize("has_announcement", [False, True])
+def test_stream_that_ends_before_content_falls_back(
+    create_router, send_call, upstream, services, method, provider, has_announcement
+):
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start(method)[:has_announcement])
+    assert send_call(create_router(provider=provider)[0], method, stream=True)[1].model == services.models[1]
+
+
+@pytest.mark.parametrize("method", ["aresponses", "aanthropic_messages"])
+def test_translated_stream_that_ends_before_content_falls_back(create_router, send_call, upstream, services, method):
+    upstream.handlers[services.models[0]] = reply_with_events()
+    assert send_call(create_router(provider="deepseek")[0], method, stream=True)[1].model == services.models[1]
+
+
+@for_each_stream
+def test_stream_that_ends_inside_its_content_raises(create_router, send_call, upstream, services, method, provider):
+    upstream.handlers[services.models[0]] = reply_with_events(*create_stream_start(method))
+    assert send_call(create_router(provider=provider)[0], method, Exception, stream=True)[2].is_estimate
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_calls_to_a_hanging_model_are_answered_before_their_timeout(
+    create_router, runner, upstream, services, is_stream
+):
+    async def call_router():
+        reply = await router.acompletion("auto", MESSAGES, metadata=(metadata := {}), stream=is_stream)
+        assert not is_stream or [chunk async for chunk in reply]
+        return get_decision(metadata).model
+
+    async def call_together():
+        return await asyncio.wait_for(asyncio.gather(*(call_router() for _ in range(4))), 120)
+
+    router, _ = create_router()
+    assert runner.run(call_router()) == services.models[0]
+    upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
+    assert runner.run(call_together()) == [services.models[1]] * 4

@@ -147,3 +147,10 @@ def test_first_call_to_a_proxy_without_the_parameter_has_no_fallback(services, g
     upstreams = {name: entry | {"parameters": {}} for name, entry in gateway.upstreams.items()}
     with start_gateway(upstreams, environment={"LITELLM_KEY": LITELLM_KEY}) as new_gateway:
         assert count_fallback_calls(new_gateway, gateway.clouds, services) == 0
+
+
+def test_response_that_the_proxy_has_not_stored_is_refused_with_its_cause(gateway):
+    reply = gateway.client.responses.create(model="nova", input="Draft a lease")
+    body = {"model": "nova", "input": "Shorten it.", "previous_response_id": reply.id}
+    reply = gateway.http.post("/v1/responses", json=body)
+    assert reply.status_code == 422 and "previous_response_id" in reply.text and len(gateway.clouds.calls) == 1

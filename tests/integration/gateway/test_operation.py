@@ -30,6 +30,7 @@ from tests.support.logs import MARKER, serve_embeddings
 from tests.support.mock_upstream import (
     DONE_EVENT,
     encode_chunk,
+    repeat_filler,
     reply_with_error,
     reply_with_events,
     reply_with_json,
@@ -286,7 +287,7 @@ def test_first_request_after_a_restart_is_answered(start_gateway, upstream, serv
 
 
 def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, upstream, services, monkeypatch):
-    """The last stream gets its first content only after the others were interrupted."""
+    """One stream has had only keep-alives, and the last not even those."""
     program = "import fedrouter.http.server.worker as worker; serve = worker.serve_http; "
     program += "worker.serve_http = lambda *arguments: serve(*arguments[:3], 0.1, *arguments[4:]); "
     program += "worker._INTERRUPT_GRACE_SECONDS = 10; from fedrouter.cli.main import main; main()"
@@ -295,9 +296,11 @@ def test_stream_that_outlasts_the_shutdown_gets_an_error_event(start_gateway, up
     upstream.handlers[model] = reply_with_events(encode_chunk(model, "1"), threading.Event())
     with start_gateway({model: {"base_url": upstream.url}}) as gateway, ThreadPoolExecutor() as executor:
         streams, gate = [create_completion(gateway, stream=True) for _ in range(3)], threading.Event()
+        upstream.handlers[model] = repeat_filler(b"", b": processing\n\n", 0.1)
+        streams.append(create_completion(gateway, stream=True))
         upstream.handlers[model] = reply_with_events(gate, encode_chunk(model, "1"), threading.Event())
         late_call = executor.submit(create_completion, gateway, stream=True)
-        wait_until(lambda: len(upstream.requests) == 4)
+        wait_until(lambda: len(upstream.requests) == 5)
         gateway.process.terminate()
         for stream in streams:
             with pytest.raises(openai.APIError, match="answer is incomplete"):

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import itertools
 import re
+import socket
+import struct
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -141,3 +143,33 @@ def test_many_streams_keep_their_events_whole_and_in_order(gateway, upstream, se
             gate.set()
         for name, content in zip(names, contents, strict=True):
             assert content.partition(b"\n\n")[2] == b"".join(list_events(name)[1:])
+
+
+def test_reset_connections_leave_no_request_open(start_gateway, upstreams):
+    """The worker reads each request only after its caller has left, and fails to write `100 Continue`."""
+    body = b'{"model": "auto", "messages": [{"role": "user", "content": "Draft a lease"}]}'
+    with start_gateway(upstreams, max_open_requests=5) as gateway:
+        create_completion(gateway)
+        head = f"POST /v1/chat/completions HTTP/1.1\r\nhost: a\r\nauthorization: Bearer {gateway.token}\r\n"
+        request = f"{head}expect: 100-continue\r\ncontent-length: {len(body)}\r\n\r\n".encode() + body
+        (worker,) = psutil.Process(gateway.process.pid).children()
+        worker.suspend()
+        try:
+            for _ in range(20):
+                with socket.create_connection(("127.0.0.1", int(gateway.url.rpartition(":")[2]))) as connection:
+                    connection.sendall(request)
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+        finally:
+            worker.resume()
+        wait_until(lambda: not any(entry.status == "CLOSE" for entry in worker.net_connections()))
+        for _ in range(3):
+            wait_until(lambda: gateway.http.post("/v1/chat/completions", content=body).is_success)
+
+
+def test_body_with_too_many_values_is_refused(gateway, upstream):
+    def send_body(messages):
+        return gateway.http.post("/v1/messages/count_tokens", json={"model": "auto", "messages": messages})
+
+    assert send_body([{}] * 300_000).status_code == 413
+    assert send_body([{"role": "user", "content": [""] * 1_100_000}]).status_code == 413
+    assert send_body([{"role": "user", "content": '\\", {[' * 600_000}]).is_success

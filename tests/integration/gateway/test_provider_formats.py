@@ -14,6 +14,7 @@ from fedrouter.formats.identifiers import get_short_decision_id
 from fedrouter.formats.usage import get_month
 from fedrouter.integrations.gateway.stream_writer import MAX_HEAD_DELAY_SECONDS
 from fedrouter.integrations.usage.report import create_report
+from tests.support.cluster import run_command
 from tests.support.gateway import create_completion
 from tests.support.mock_upstream import (
     DONE_EVENT,
@@ -152,9 +153,44 @@ def test_request_is_sent_again_if_its_idle_connection_closes(start_gateway, upst
 
     transports, upstream.handlers[services.models[0]] = [], close_reused_connection
     with start_gateway({model: {"base_url": upstream.url} for model in services.models}) as gateway:
-        assert [create_completion(gateway).model for _ in range(4)] == [services.models[0]] * 4
-        assert len(upstream.requests) > 4
-        assert create_report(gateway.data_directory, get_month(time.time())).total.estimated_count == 4
+        replies = [create_completion(gateway, routing={"client": "Acme"}) for _ in range(4)]
+        assert [reply.model for reply in replies] == [services.models[0]] * 4 and len(upstream.requests) > 4
+        result = run_command("gateway", "report", "--data-directory", gateway.data_directory, "--client=Acme", "--json")
+        (recipient,) = json.loads(result.stdout)["recipients"]
+        assert recipient["call_counts"] == {"answer": 4, "embedding": 4, "unanswered": len(upstream.requests) - 4}
+        assert get_failing_models(gateway) == []
+
+
+@pytest.mark.parametrize(
+    "start", [b"data: {}\n\n", b"data: { }\n\n", b"data: {broken\n\n", b'data: {"a": 1}\nid: {7}\n\n', b": {}\n\n"]
+)
+def test_event_before_the_content_leaves_the_stream_valid(gateway, upstream, services, start):
+    upstream.handlers[services.models[0]] = reply_with_events(start, *create_chat_answer("mock")[1])
+    events = list_events(post_request(gateway, "chat/completions", stream=True))
+    assert events[0]["fedrouter"]["model"] == services.models[0] and events[-1]["choices"][0]["finish_reason"] == "stop"
+
+
+def test_messages_stream_without_content_falls_back(gateway, upstream, services):
+    events = create_messages_answer("mock")[1]
+    upstream.handlers[services.models[0]] = reply_with_events(events[0], events[-1])
+    assert list_events(post_request(gateway, "messages", stream=True))[0]["fedrouter"]["model"] == services.models[1]
+
+
+@pytest.mark.parametrize("event_type", ["response.failed", "error"])
+def test_failed_responses_stream_keeps_its_error_code(gateway, upstream, services, event_type):
+    error = {"code": "context_length_exceeded", "message": "too long"}
+    event = encode_typed_event(event_type, **(error if event_type == "error" else {"response": {"error": error}}))
+    upstream.handlers = dict.fromkeys(services.models, reply_with_events(create_responses_answer("m")[1][0], event))
+    with pytest.raises(openai.BadRequestError) as caught:
+        gateway.client.responses.create(model="auto", input="Draft a lease", stream=True)
+    assert caught.value.code == "context_length_exceeded"
+
+
+def test_expired_credentials_are_a_failure_of_the_provider(gateway, upstream, services):
+    error = {"message": "The security token included in the request is expired"}
+    upstream.handlers[services.models[0]] = reply_with_json(error, 403)
+    assert [create_completion(gateway).model for _ in range(3)] == [services.models[1]] * 3
+    assert get_failing_models(gateway) == [services.models[0]]
 
 
 @pytest.mark.parametrize(("choice_count", "is_complete"), [(1, True), (2, False)])

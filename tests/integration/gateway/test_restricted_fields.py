@@ -2,7 +2,6 @@
 
 import asyncio
 import itertools
-import json
 import random
 import signal
 import threading
@@ -13,7 +12,7 @@ import pytest
 from fedrouter.integrations.rules.apis import APIS
 from tests.integration.gateway.conftest import SETTINGS
 from tests.support.cluster import run_command, wait_until
-from tests.support.gateway import format_toml, run_gateway, write_gateway_config
+from tests.support.gateway import create_key_headers, format_toml, run_gateway, write_gateway_config
 from tests.support.logs import MARKER
 from tests.support.mock_upstream import reply_with_answer
 
@@ -61,13 +60,6 @@ def create_upstreams(services):
     return upstreams
 
 
-def add_key(gateway, *options):
-    result = run_command("gateway", "key", "add", "--data-directory", gateway.data_directory, "--json", *options)
-    headers = {"authorization": f"Bearer {json.loads(result.stdout)['key']}"}
-    wait_until(lambda: gateway.http.get("/v1/models", headers=headers).is_success)
-    return headers
-
-
 def send_request(gateway, fields, api=APIS[0], headers=None):
     body = {"model": "auto", api.messages_field: MESSAGES, **fields}
     return gateway.http.post(f"/v1{api.path}", json=body, headers=headers)
@@ -87,9 +79,9 @@ def test_no_field_names_a_forbidden_recipient(gateway, services, upstream):
     restrictions = [
         ({"fedrouter": {"allowed_models": allowed_models}}, None),
         ({}, {"x-fedrouter-client": "acme"}),
-        ({}, add_key(gateway, "--user=ann", "--allowed-models", ",".join(allowed_models))),
-        ({}, add_key(gateway, "--team", "Real \u00a0Estate")),
-        ({"fedrouter": {"client": "none"}}, add_key(gateway, "--user=bob", "--client=Acme")),
+        ({}, create_key_headers(gateway, "--user=ann", "--allowed-models", ",".join(allowed_models))),
+        ({}, create_key_headers(gateway, "--team", "Real \u00a0Estate")),
+        ({"fedrouter": {"client": "none"}}, create_key_headers(gateway, "--user=bob", "--client=Acme")),
     ]
     for api, (options, headers) in itertools.product(APIS, restrictions):
         for fields in ORDINARY_FIELDS:

@@ -16,7 +16,9 @@ import pytest
 from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.integrations.rules.apis import CHAT_API
 from tests.integration.gateway.conftest import SETTINGS
+from tests.integration.gateway.test_tool_exchanges import fetch_model, start_exchange
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, stop_database
 from tests.support.gateway import clear_volatile_state, format_toml, read_feedback_rows, run_gateway
@@ -258,3 +260,19 @@ def test_lone_gateway_joins_the_store_with_its_spend_and_grades(start_gateways, 
     wait_until(lambda: send_grade(gateway, decisions[1]) == 200)
     assert send_grade(gateway, decisions[0], 0.75) == 409
     assert run_report(store_url)["total"]["request_count"] == 4
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+def test_tool_call_of_a_gateway_without_the_store_names_its_model(
+    start_gateways, services, upstream, postgres_server, store_url, is_stream
+):
+    """The first gateway is killed before the store returns, so no record of the turn ever reaches the second."""
+    (first, second), model = start_gateways(), services.models[2]
+    upstream.handlers[model] = reply_with_answer("call_abcdefgh")
+    with stop_database(postgres_server, store_url):
+        messages = start_exchange(first, CHAT_API, model, is_stream)
+        for process in (parent := psutil.Process(first.process.pid), *parent.children()):
+            process.kill()
+        assert fetch_model(second, CHAT_API, messages) == model
+    assert fetch_model(second, CHAT_API, messages) == model
+    assert upstream.requests[-1][1].count(b'"call_abcdefgh"') == 2

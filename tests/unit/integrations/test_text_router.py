@@ -115,8 +115,8 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
             call = {"role": "assistant", "tool_calls": [{"id": "call-1"}]}
             attempt = start_attempt([*MESSAGES, call, {"role": "tool", "tool_call_id": "call-1"}])
     assert (attempt.decision.model, attempt.decision.reasons) == (model, ("held_for_tool_exchange",))
-    assert attempt.call in text_router.stalls.take_stalled_calls(now := time.monotonic() + 599)
-    assert not attempt.call.needs_hedge((), 600, now)
+    assert attempt.call in text_router.stalls.take_stalled_calls(now := time.monotonic() + 299)
+    assert [attempt.call.needs_hedge("ab", 600, now + offset) for offset in (0, 1)] == [False, True]
 
 
 @pytest.fixture

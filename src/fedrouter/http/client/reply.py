@@ -16,7 +16,7 @@ _MAX_STALE_SECONDS = 2.0
 class HttpReply(PendingReply):
     """Its coroutines raise TransferError. `timeout_seconds` limits each wait for data.
 
-    `is_stale` means that the server closed an idle connection just as the request was sent on it.
+    `is_stale` means that the server may have closed an idle connection just as the request was sent on it.
     """
 
     __slots__ = ("_connection", "_error", "_reuse_time", "_timeout_seconds", "_waiter", "has_connected", "is_stale")

@@ -37,10 +37,11 @@ class HttpConnection(Protocol):
     def reply_from_thread(self, create_reply: Callable[[], bytes]) -> None:
         """Run blocking work outside the event loop."""
 
-    def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> None:
+    def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> "asyncio.Task[bytes]":
         """`coroutine` may `write` the start of its reply, and returns the rest. A disconnect cancels it.
 
         After its first `write` it must call `abort` instead of raising. Later requests wait for its reply.
+        The returned task can be cancelled before it starts.
         """
 
     async def drain(self) -> None:

@@ -163,10 +163,11 @@ class HttpProtocol(asyncio.Protocol):
     def reply_from_thread(self, create_reply: Callable[[], bytes]) -> None:
         self.reply_from_future(asyncio.get_running_loop().run_in_executor(None, create_reply))
 
-    def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> None:
+    def reply_from_task(self, coroutine: Coroutine[Any, Any, bytes]) -> "asyncio.Task[bytes]":
         self._state.application.flush_replies()
-        self._task = asyncio.get_running_loop().create_task(coroutine)
-        self.reply_from_future(self._task)
+        self._task = task = asyncio.get_running_loop().create_task(coroutine)
+        self.reply_from_future(task)
+        return task
 
     async def drain(self) -> None:
         if self.is_write_paused:

@@ -35,9 +35,7 @@ class Grant(NamedTuple):
     matter: str | None = None
 
 
-def compute_credential_digest(head: RequestHead, accepts_password: bool = False) -> str:
-    """Anthropic's clients send their key in `x-api-key`, and a browser sends it as a password."""
-    authorization = head.headers.get(b"authorization") or b"Bearer " + head.headers.get(b"x-api-key", b"")
+def _compute_authorization_digest(authorization: bytes, accepts_password: bool) -> str:
     scheme, _, credential = authorization.partition(b" ")
     if accepts_password and scheme.lower() == b"basic":
         with contextlib.suppress(ValueError):
@@ -56,6 +54,13 @@ class AccessControl:
         self._team_names: dict[str, str] = {}
         self._grants: dict[str, Grant] = {}
         self._failing_steps: set[str] = set()
+
+    def find_digest(self, head: RequestHead, accepts_password: bool = False) -> str:
+        """A browser sends its key as a password, and Anthropic's clients in `x-api-key`, maybe beside a token."""
+        digest = _compute_authorization_digest(head.headers.get(b"authorization", b""), accepts_password)
+        if digest in self._grants or (key := head.headers.get(b"x-api-key")) is None:
+            return digest
+        return compute_key_digest(key.strip())
 
     def get_grant(self, digest: str, permission: Permission) -> Grant:
         """Call this for each request, because the server caches what it has resolved for a request's head."""

@@ -8,7 +8,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.http.server.application import Endpoint, Handler, find_endpoint
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, encode_json_reply
-from fedrouter.integrations.gateway.access import AccessControl, Permission, compute_credential_digest
+from fedrouter.integrations.gateway.access import AccessControl, Permission
 from fedrouter.integrations.gateway.completions import CompletionService
 from fedrouter.integrations.gateway.metrics import GatewayMetrics
 from fedrouter.integrations.gateway.openapi import Model, ModelList, create_openapi_document
@@ -55,7 +55,7 @@ class GatewayApi:
         if not path.startswith(b"/v1/"):
             return find_endpoint(self._endpoints, head.method, path)
         permission: Permission = "owner" if path in _OWNER_PATHS else "caller"
-        self._access.get_grant(digest := compute_credential_digest(head), permission)
+        self._access.get_grant(digest := self._access.find_digest(head), permission)
         fields, endpoint = read_head_fields(head), find_endpoint(self._endpoints, head.method, path)
         if path in _APIS_BY_PATH:
             return Endpoint(
@@ -82,7 +82,7 @@ class GatewayApi:
         handle(connection, head, body)
 
     def _start_feedback(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
-        key_id = self._access.get_grant(compute_credential_digest(head), "caller").caller.key
+        key_id = self._access.get_grant(self._access.find_digest(head), "caller").caller.key
         connection.reply_from_task(self._record_feedback(decode_json(body, dict[str, Any]), key_id))
 
     async def _record_feedback(self, fields: dict[str, Any], key_id: str) -> bytes:
@@ -116,7 +116,7 @@ class GatewayApi:
         }
 
     def _get_models(self, head: RequestHead) -> dict[str, Model]:
-        table, grant = self._get_table(), self._access.get_grant(compute_credential_digest(head), "caller")
+        table, grant = self._get_table(), self._access.get_grant(self._access.find_digest(head), "caller")
         names = [
             name
             for name in self._router.get_pool(table).models

@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import itertools
 import logging
 import time
 from collections.abc import Callable
@@ -33,13 +34,14 @@ from fedrouter.integrations.messages import DecisionReport
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer, EventKind
 from fedrouter.integrations.rules.apis import TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.call_tags import add_tags
 from fedrouter.integrations.rules.provider_errors import (
     MISSING_ENDPOINT_STATUSES,
     ErrorKind,
     classify_error,
     find_error_status,
 )
-from fedrouter.integrations.rules.request_profile import RequestProfile
+from fedrouter.integrations.rules.request_profile import RequestProfile, is_unique_identifier
 from fedrouter.integrations.rules.restrictions import FIELD_NAME, narrow_models
 from fedrouter.integrations.shared_step import has_active_group
 from fedrouter.integrations.text_router import TextRouter
@@ -81,6 +83,7 @@ class _Exchange(msgspec.Struct, frozen=True):
     routing: RoutedRequest
     stream: StreamWriter
     failures: list[tuple[UpstreamError, DecisionReport]]
+    stale_attempts: list[Attempt] = []  # After one of these, each call opens a new connection.
 
 
 class _Call(msgspec.Struct, eq=False):
@@ -133,39 +136,38 @@ class CompletionService:
             self._refusal = encode_overload_reply(cause, int(time.time()))
             return connection.write(self._refusal)
         ticket = self._admission.admit_request(len(body))
-        connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
+        task = connection.reply_from_task(self._serve_request(api, fields, grant, connection, head, body, ticket))
+        # A task that is cancelled before its first step runs no `finally`.
+        task.add_done_callback(lambda _: self._admission.end_request(ticket))
 
     def interrupt_streams(self) -> None:
-        """End each stream with an error event, also one that begins later."""
+        """End each call with an error, also one that begins later."""
         self._is_interrupting = True
         for call in (*self._calls, *self._streams):
-            call.upstream.interrupt_stream()
+            call.upstream.interrupt_call()
 
     async def _serve_request(
         self, api: Api, fields: HeadFields, grant: Grant, connection: HttpConnection, head: RequestHead, body: bytes,
         ticket: Ticket,
     ) -> bytes:  # fmt: skip
+        if ticket.turn is not None:
+            await ticket.turn
+        request, body = decode_request(api, fields.header_lines, body), b""
+        request = restrict_request(request, fields, grant, self.config)
+        if head.path.endswith(_TOKEN_COUNT_SUFFIX):
+            self._rate_limiter.admit_request(grant.rate_limits)
+            return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
+        routing = self._start_routing(request, grant)
+        routing.is_retry = fields.is_retry
+        stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
+        exchange = _Exchange(request, grant, routing, stream, [])
+        if not grant.rate_limits:
+            return await self._answer_request(exchange, ticket)
+        amounts = await self._rate_limiter.reserve_tokens(grant.rate_limits, routing.profile)
         try:
-            if ticket.turn is not None:
-                await ticket.turn
-            request, body = decode_request(api, fields.header_lines, body), b""
-            request = restrict_request(request, fields, grant, self.config)
-            if head.path.endswith(_TOKEN_COUNT_SUFFIX):
-                self._rate_limiter.admit_request(grant.rate_limits)
-                return await count_tokens(request, functools.partial(self._start_routing, request, grant, False))
-            routing = self._start_routing(request, grant)
-            routing.is_retry = fields.is_retry
-            stream = StreamWriter(connection, self._output, head.accepts_chunks, ticket.arrival_time)
-            exchange = _Exchange(request, grant, routing, stream, [])
-            if not grant.rate_limits:
-                return await self._answer_request(exchange, ticket)
-            amounts = await self._rate_limiter.reserve_tokens(grant.rate_limits, routing.profile)
-            try:
-                return await self._answer_request(exchange, ticket)
-            finally:
-                self._rate_limiter.settle_request(grant.rate_limits, amounts, routing.profile, routing.records)
+            return await self._answer_request(exchange, ticket)
         finally:
-            self._admission.end_request(ticket)
+            self._rate_limiter.settle_request(grant.rate_limits, amounts, routing.profile, routing.records)
 
     def _start_routing(self, request: ModelRequest, grant: Grant, is_completion: bool = True) -> RoutedRequest:
         settings, options, is_named = self.config.settings, request.options, request.model != AUTO_MODEL
@@ -209,7 +211,16 @@ class CompletionService:
             return b""
         self._finish_answer(call, Outcome.SUCCESS)
         await self._router.flush_records()
-        return encode_reply(200, _insert_decision(call.upstream.body, call.attempt.decision), headers=header_lines)
+        body, decision = call.upstream.body, call.attempt.decision
+        if call_ids := call.upstream.answer.call_ids:
+            body = add_tags(request.api, body, self._select_tagged_ids(call_ids), decision.model)
+        return encode_reply(200, _insert_decision(body, decision), headers=header_lines)
+
+    def _select_tagged_ids(self, call_ids: list[str]) -> list[str]:
+        """Call this after a flush. Return those by which a later request may not find its turn."""
+        if self._router.conversations.is_cut_off():
+            return call_ids
+        return list(itertools.filterfalse(is_unique_identifier, call_ids))
 
     async def _find_answer(self, exchange: _Exchange, attempt: Attempt | None) -> _Call | None:
         """Return the first call that has content, starting with `attempt`."""
@@ -217,18 +228,27 @@ class CompletionService:
             try:
                 upstream = cast(Upstream, attempt.endpoint)
                 keep_alive, get_time = exchange.stream.keep_alive, self._router.clock.get_time
-                call = _Call(exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time))
+                may_reuse = not exchange.stale_attempts
+                call = _Call(
+                    exchange, attempt, UpstreamCall(upstream, exchange.request, keep_alive, get_time, may_reuse)
+                )
             except BaseException:
                 exchange.routing.end_attempt(attempt, may_be_billed=False, is_sent=False)
                 raise
             self._calls[call] = None
+            if self._is_interrupting:
+                call.upstream.interrupt_call()
             try:
                 await call.upstream.read_start()
             except UpstreamError as error:
                 # A call that its hedge has closed fails as interrupted.
                 self._end_call(call, Outcome.FAILURE, error.may_be_billed)
                 _log_failure("upstream failed", attempt.decision, str(error))
-                if _get_hedge_answer(call) is None:  # Otherwise its stall has already counted.
+                if call.upstream.is_stale():
+                    exchange.stale_attempts.append(attempt)
+                    exchange.routing.allow_repeat(attempt)
+                # Otherwise its stall has already counted, or the shutdown has ended it.
+                elif _get_hedge_answer(call) is None and not call.upstream.is_interrupted:
                     exchange.routing.record_failure(attempt, error.kind, error.retry_after_seconds)
                 exchange.failures.append((error.with_traceback(None), attempt.decision))
             except BaseException as error:
@@ -256,8 +276,9 @@ class CompletionService:
 
     async def _start_fallback(self, exchange: _Exchange) -> Attempt | None:
         routing = exchange.routing
-        may_add_model = routing.count_attempts() < self.config.settings.max_attempts
-        if not may_add_model and not routing.has_spare_endpoint():
+        remaining_count = self.config.settings.max_attempts - routing.count_attempts()
+        may_add_model, routing.is_last_model = remaining_count > 0, remaining_count == 1
+        if self._is_interrupting or not (may_add_model or routing.has_spare_endpoint()):
             return None
         try:
             return await routing.start_attempt(exchange.request.messages, may_add_model)
@@ -306,17 +327,22 @@ class CompletionService:
     async def _forward_stream(self, call: _Call, stream: StreamWriter) -> None:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
-        recorded_count, error_kind = None, ErrorKind.PROVIDER
+        recorded_count, error_kind, call_ids = None, ErrorKind.PROVIDER, upstream.answer.call_ids
+        checked_ids, tagged_ids = set[str](), list[str]()
         self._streams[call] = self._calls.pop(call, None)
         self._router.usage.start_answer(call.attempt.estimate)
-        if self._is_interrupting:
-            upstream.interrupt_stream()
         try:
             events[0] = _insert_decision(events[0], decision)
             while True:
                 if recorded_count != len(identifiers):
                     call.exchange.routing.record_turn(call.attempt, identifiers[recorded_count:])
                     recorded_count = len(identifiers)
+                    if new_ids := [call_id for call_id in call_ids if call_id not in checked_ids]:
+                        checked_ids.update(new_ids)
+                        await self._router.conversations.share_turns()
+                        tagged_ids += self._select_tagged_ids(new_ids)
+                if tagged_ids:
+                    events[:] = [add_tags(upstream.answer.api, event, tagged_ids, decision.model) for event in events]
                 if upstream.ending is not None:
                     break
                 if events:
@@ -388,8 +414,11 @@ def _get_hedge_answer(call: _Call) -> _Call | None:
 
 
 def _insert_decision(content: bytes, decision: DecisionReport) -> bytes:
-    """`content` ends with a JSON object that has at least one field."""
-    return b"%b%b%b}" % (content[: content.rindex(b"}")], _DECISION_PREFIX, msgspec.json.encode(decision))
+    """`content` is a JSON object that has at least one field, or an event with one as its data."""
+    index = content.rindex(b"}")
+    while content.startswith((b":", b"id:", b"event:"), line_start := content.rfind(b"\n", 0, index) + 1):
+        index = content.rindex(b"}", 0, line_start)  # Another line of the event follows its data.
+    return b"%b%b%b%b" % (content[:index], _DECISION_PREFIX, msgspec.json.encode(decision), content[index:])
 
 
 def _send_failure(exchange: _Exchange) -> bytes:

@@ -58,9 +58,9 @@ class Upstream(ModelEndpoint):
         profiles = [create_profile(api, self._parameters[api.name]) for api in APIS]
         self.max_output_tokens = max(profile.max_output_tokens for profile in profiles)
         self.service_tiers = tuple({tier for profile in profiles for tier in profile.service_tiers})
-        super().__init__(
-            name or model, settings.provider or str(URL(str(settings.base_url)).host), settings.model or model
-        )
+        url = URL(self._base_url)
+        failure_domain = settings.provider or str(url.origin())
+        super().__init__(name or model, settings.provider or str(url.host), settings.model or model, failure_domain)
 
     def send_request(self, request: ModelRequest, asks_for_usage: bool, may_reuse: bool = True) -> HttpReply:
         document = {**request.document, "model": self.upstream_model}

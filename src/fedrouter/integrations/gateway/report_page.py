@@ -9,7 +9,7 @@ from fedrouter.errors import AuthenticationError, AuthorizationError, RetryLater
 from fedrouter.formats.usage import get_month
 from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import HttpError, RequestHead, encode_reply
-from fedrouter.integrations.gateway.access import AccessControl, compute_credential_digest
+from fedrouter.integrations.gateway.access import AccessControl
 from fedrouter.integrations.gateway.report_process import PageRequest, build_page
 from fedrouter.integrations.report.page import CONTENT_SECURITY_POLICY
 from fedrouter.integrations.usage.report import parse_month
@@ -31,7 +31,7 @@ class ReportPage:
 
     def start_reply(self, connection: HttpConnection, head: RequestHead, body: bytes) -> None:
         try:
-            self._access.get_grant(compute_credential_digest(head, accepts_password=True), "reporter")
+            self._access.get_grant(self._access.find_digest(head, accepts_password=True), "reporter")
         except (AuthenticationError, AuthorizationError):  # After a 403, a browser would keep sending the same key.
             message = "the report needs a key with role=reporter as the password, or as a bearer token"
             raise HttpError(401, AuthenticationError.code, message, _CHALLENGE_LINE) from None

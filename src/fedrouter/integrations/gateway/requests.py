@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.identifiers import hash_identifier
 from fedrouter.formats.repeated_keys import RepeatedKeyCheck
-from fedrouter.http.server.messages import RequestHead
+from fedrouter.http.server.messages import HttpError, RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.call_tags import TAG_START, remove_tags
 from fedrouter.integrations.rules.labels import LABEL_HEADERS, add_header_labels, select_label
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.request_fields import refuse_upstream_fallbacks
@@ -29,6 +30,10 @@ from fedrouter.integrations.rules.restrictions import (
 from fedrouter.router.options import RouteOptions, convert_options
 from fedrouter.router.serving.request_decoding import decode_json
 
+# A request that fills a context of a million tokens with short messages has fewer.
+MAX_VALUE_COUNT = 500_000
+
+_TAG_START = TAG_START.encode()
 _JsonObject = dict[str, msgspec.Raw]
 _FIELD_TYPES: dict[str, Any] = dict.fromkeys((*INSPECTED_FIELDS, *CONTAINER_FIELDS, FIELD_NAME), Any) | {
     "model": str | None,
@@ -137,9 +142,27 @@ def format_header_lines(headers: dict[bytes, bytes], names: tuple[bytes, ...]) -
 
 def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     """The prompt is decoded apart from the other fields, so their checks neither scan it nor differ by it."""
+    if len(body) > MAX_VALUE_COUNT:
+        _check_value_count(body)
     prompt = getattr(decode_json(body, _Prompt), name := api.messages_field)
     if not prompt or (body_without_prompt := _remove_prompt(body, prompt)) is None:
-        return _decode_fields(api, header_lines, body)
+        request = _decode_fields(api, header_lines, body)
+    else:
+        request = _add_prompt(api, header_lines, body_without_prompt, prompt)
+    if _TAG_START in body and prompt:
+        request.document[name] = msgspec.Raw(remove_tags(bytes(prompt)))
+    return request
+
+
+def _check_value_count(body: bytes) -> None:
+    """Each value costs the event loop about 2 microseconds, and a body has room for millions."""
+    parts = body.replace(b"\\\\", b"").replace(b'\\"', b"").split(b'"', 4 * MAX_VALUE_COUNT)
+    if len(parts) > 4 * MAX_VALUE_COUNT or sum(map(b"".join(parts[::2]).count, b",[{")) > MAX_VALUE_COUNT:
+        raise HttpError(413, "request_too_large", f"the body has over {MAX_VALUE_COUNT} JSON values")
+
+
+def _add_prompt(api: Api, header_lines: bytes, body_without_prompt: bytes, prompt: msgspec.Raw) -> ModelRequest:
+    name = api.messages_field
     is_cached = len(body_without_prompt) <= _MAX_CACHED_PARAMETERS_SIZE
     request = (_decode_cached_fields if is_cached else _decode_fields)(api, header_lines, body_without_prompt)
     document, fields = request.document.copy(), request.fields.copy()

@@ -14,11 +14,12 @@ from fedrouter.integrations.gateway.event_stream import EVENT_END, STREAM_TYPE, 
 from fedrouter.integrations.gateway.requests import ModelRequest, format_header_lines
 from fedrouter.integrations.gateway.stream_writer import StreamWriter
 from fedrouter.integrations.rules.answers import DONE_DATA, Answer, EventKind
-from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API
+from fedrouter.integrations.rules.apis import CHAT_API, MESSAGES_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import STREAM_OPTIONS_RETRY_SECONDS
 from fedrouter.integrations.rules.provider_errors import (
     ErrorKind,
     classify_error,
+    convert_error_event,
     find_error_status,
     find_retry_delay,
     refuses_stream_options,
@@ -68,7 +69,7 @@ class UpstreamCall:
 
     def __init__(
         self, upstream: Upstream, request: ModelRequest, on_keep_alive: Callable[[], None] = lambda: None,
-        get_time: Callable[[], float] = time.monotonic,
+        get_time: Callable[[], float] = time.monotonic, may_reuse: bool = True,
     ) -> None:  # fmt: skip
         self._get_time, self.timeout_seconds = get_time, upstream.timeout_seconds
         self._upstream, self._request, self._on_keep_alive = upstream, request, on_keep_alive
@@ -87,7 +88,7 @@ class UpstreamCall:
             and upstream.stream_options_time <= time.monotonic()
             and not (request.fields.get("stream_options") or {}).get("include_usage")
         )
-        self._reply = upstream.send_request(request, self._hides_usage)
+        self._reply = upstream.send_request(request, self._hides_usage, may_reuse)
         self._deadline = get_time() + self.timeout_seconds
 
     async def read_start(self) -> None:
@@ -112,7 +113,8 @@ class UpstreamCall:
         except TransferError as error:
             if self._has_expired:
                 raise self._create_error(504, "upstream_interrupted", "no content within timeout_seconds") from None
-            raise self._create_error(502, "upstream_interrupted", str(error)) from None
+            cause = "the gateway is stopping, so the answer is incomplete" if self.is_interrupted else str(error)
+            raise self._create_error(502, "upstream_interrupted", cause) from None
         except (msgspec.DecodeError, UnicodeError, RecursionError):
             raise self._create_error(502, "upstream_invalid_reply", "the reply is not JSON") from None
 
@@ -159,10 +161,13 @@ class UpstreamCall:
         elif self._deadline == math.inf and self._is_reading:
             self._deadline = now + self.timeout_seconds
 
-    def interrupt_stream(self) -> None:
-        if self._has_content:
-            self.is_interrupted = True
-            self.close()
+    def is_stale(self) -> bool:
+        """Return whether the call failed on a reused connection, which the provider may have closed as idle."""
+        return self._reply.is_stale
+
+    def interrupt_call(self) -> None:
+        self.is_interrupted = True
+        self.close()
 
     def close(self) -> None:
         """This cancels an answer that is still being generated, and makes a waiting reader fail."""
@@ -188,7 +193,7 @@ class UpstreamCall:
     def _is_forwarded(self, kind: EventKind, data: bytes) -> bool:
         return not (kind is EventKind.USAGE and self._hides_usage) and (
             self._has_content
-            or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and data[:1] == b"{")
+            or (len(self.events) < _MAX_ANNOUNCEMENT_COUNT and _is_filled_object(data))
             or (len(self.events) < 2 * _MAX_ANNOUNCEMENT_COUNT and kind is EventKind.STRUCTURE)
         )
 
@@ -198,25 +203,19 @@ class UpstreamCall:
 
     async def _read_head(self) -> None:
         """Wait for status 200. Only a request that cannot have been billed is repeated."""
-        is_reduced, may_reuse = False, True
+        is_reduced = False
         while True:
-            try:
-                await self._reply.read_head()
-            except TransferError:
-                if not self._reply.is_stale:
-                    raise
-                may_reuse = False
-            else:
-                self._upstream.record_headers(self._reply.headers)
-                if self._reply.status == 200:
-                    break
-                error = await self._read_error()
-                if not (self._hides_usage and refuses_stream_options(error.status, error.body)):
-                    if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
-                        error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
-                    raise error
-                self._hides_usage, is_reduced = False, True
-            self._reply = self._upstream.send_request(self._request, self._hides_usage, may_reuse)
+            await self._reply.read_head()
+            self._upstream.record_headers(self._reply.headers)
+            if self._reply.status == 200:
+                break
+            error = await self._read_error()
+            if not (self._hides_usage and refuses_stream_options(error.status, error.body)):
+                if self._hides_usage and error.kind is ErrorKind.CAPABILITY:
+                    error.args = (f'{error}; if every stream fails, set unsupported = ["stream_options"]',)
+                raise error
+            self._hides_usage, is_reduced = False, True
+            self._reply = self._upstream.send_request(self._request, self._hides_usage)
         if is_reduced:
             self._upstream.stream_options_time = time.monotonic() + STREAM_OPTIONS_RETRY_SECONDS
 
@@ -245,10 +244,13 @@ class UpstreamCall:
             return
         if self.ending is EventKind.ERROR:
             content = get_event_data(self.events[-1])
-            raise UpstreamError("error event", find_error_status(content), content, self.header_lines)
+            raise UpstreamError(
+                "error event", find_error_status(content), convert_error_event(content), self.header_lines
+            )
         if self.answer.is_filtered():
             raise self._create_filter_error(EVENT_END.join(self.events) + EVENT_END, STREAM_TYPE)
-        if get_event_data(self.events[-1]) == DONE_DATA:
+        # The last event of a Responses stream holds the whole answer.
+        if self._request.api is not RESPONSES_API or get_event_data(self.events[-1]) == DONE_DATA:
             raise self._create_error(502, "upstream_invalid_reply", "the stream has no event with content")
 
     def _check_reply(self, document: object) -> None:
@@ -273,3 +275,9 @@ class UpstreamCall:
 
     def _encode_error(self, status: int, code: str, cause: str) -> bytes:
         return encode_error(status, code, f"upstream of model={self._upstream.model} failed: {cause}")
+
+
+def _is_filled_object(data: bytes) -> bool:
+    with contextlib.suppress(ValueError, RecursionError):
+        return bool(msgspec.json.decode(data, type=dict[str, msgspec.Raw]))
+    return False

@@ -103,6 +103,8 @@ class Answer(msgspec.Struct, eq=False):
     usage: ReportedUsage = msgspec.field(default_factory=ReportedUsage)
     text_parts: list[str] = []
     identifiers: list[object] = []
+    call_ids: list[str] = []  # Those of the tool calls that the caller runs.
+    message_id: object = None  # In the Messages API.
     finished_choices: set[str] = set()
     model: object = None
     has_tool_call: bool = False
@@ -137,7 +139,7 @@ class Answer(msgspec.Struct, eq=False):
         elif self.api is RESPONSES_API:
             self.identifiers.append(document.get("id"))
             self.usage.read_tool_use(get_objects(entries))
-        self.text_parts, self._other_reply_size = [], 0
+        self.text_parts, self._other_reply_size, self.message_id = [], 0, document.get("id")
         for entry in entries:
             if isinstance(entry, dict):
                 self._other_reply_size += self._read_entry(entry)
@@ -199,6 +201,11 @@ class Answer(msgspec.Struct, eq=False):
                 kind = EventKind.STRUCTURE if self.is_filtered() else EventKind.CONTENT
         return kind
 
+    def _add_call_id(self, call_id: object) -> None:
+        if call_id and isinstance(call_id, str):
+            self.identifiers.append(call_id)
+            self.call_ids.append(call_id)
+
     def _has_output(self) -> bool:
         return bool(self.other_output_size or self.has_tool_call or any(self.text_parts))
 
@@ -244,9 +251,10 @@ class Answer(msgspec.Struct, eq=False):
             self._read_entry(item)
         elif event_type == "response.created" and isinstance(response := document.get("response"), dict):
             self.identifiers.append(response.get("id"))
-        elif isinstance(message := document.get("message"), dict) and isinstance(message.get("usage"), dict):
-            # The output's count is a placeholder until `message_delta`.
-            self.usage.read_usage(message["usage"] | {"output_tokens": None})
+        elif isinstance(message := document.get("message"), dict):
+            self.message_id = message.get("id")
+            if isinstance(message.get("usage"), dict):  # The output's count is a placeholder until `message_delta`.
+                self.usage.read_usage(message["usage"] | {"output_tokens": None})
         if _is_text_start(document) or self.is_filtered():
             return EventKind.STRUCTURE
         return EventKind.EMPTY if event_type in _EMPTY_EVENT_TYPES else EventKind.CONTENT
@@ -264,10 +272,11 @@ class Answer(msgspec.Struct, eq=False):
             return 0
         if entry.get("tool_calls"):
             self.has_tool_call = True
-            self.identifiers += [call["id"] for call in get_objects(entry["tool_calls"]) if call.get("id")]
+            for call in get_objects(entry["tool_calls"]):
+                self._add_call_id(call.get("id"))
         elif "call_id" in entry or entry.get("type") == "tool_use":
             self.has_tool_call = True
-            self.identifiers.append(entry.get("call_id") or entry.get("id"))
+            self._add_call_id(entry.get("call_id") or entry.get("id"))
         elif entry.get("type") in SERVER_TOOL_CALL_TYPES:
             self.identifiers.append(entry.get("id"))
             if entry["type"] == "server_tool_use" and str(entry.get("name")).endswith("code_execution"):

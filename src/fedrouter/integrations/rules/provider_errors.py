@@ -44,6 +44,13 @@ _search_request_phrase = re.compile(
     rb"|request too large|fewer max_tokens|resource[ _]unavailable",
     re.IGNORECASE,
 ).search
+# Bedrock, Vertex and Azure refuse credentials or an account with 403, before they read the request.
+_search_account_phrase = re.compile(
+    rb"security token|expired_?token|unrecognized_?client|signature we calculated|signature expired|access_?denied"
+    rb"|not authorized to perform|have access to (the )?model|permission_denied|credential|api[ _]key|billing"
+    rb"|unsupported_country|subscription",
+    re.IGNORECASE,
+).search
 _search_retry_delay = re.compile(rb'"retryDelay":\s*"([0-9]{1,9}(?:\.[0-9]+)?)s"').search
 
 
@@ -59,6 +66,8 @@ def classify_error(status: int, body: bytes) -> ErrorKind:
         return ErrorKind.CONTENT_FILTER
     if status < 500 and _search_request_phrase(body):
         return ErrorKind.REQUEST
+    if status == 403 and _search_account_phrase(body):
+        return ErrorKind.PROVIDER
     is_refusal = status == 501 or (400 <= status < 500 and status not in _PROVIDER_FAULT_STATUSES)
     return ErrorKind.CAPABILITY if is_refusal else ErrorKind.PROVIDER
 
@@ -82,6 +91,20 @@ def find_error_status(content: bytes) -> int:
                     return 400
                 return _STATUSES_BY_ERROR_NAME.get(str(error.get("type")), 502)
     return 502
+
+
+def convert_error_event(content: bytes) -> bytes:
+    """Return the event of a failed Responses stream as an error reply, whose `error` the clients read."""
+    with contextlib.suppress(ValueError, RecursionError):
+        match event := msgspec.json.decode(content):
+            case {"error": dict()}:
+                return content
+            case {"response": {"error": dict(error)}}:
+                return msgspec.json.encode({"type": "error", "error": error})
+            case {"type": "error"}:
+                error = {name: event.get(name) for name in ("code", "message", "param")}
+                return msgspec.json.encode({"type": "error", "error": error})
+    return content
 
 
 def find_retry_delay(headers: Mapping[str, str], body: bytes) -> float:

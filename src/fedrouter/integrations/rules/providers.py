@@ -23,8 +23,9 @@ class ModelEndpoint:
     max_output_tokens = 0
     service_tiers: tuple[str, ...] = ()
 
-    def __init__(self, name: str, provider: str = "", upstream_model: str = "") -> None:
+    def __init__(self, name: str, provider: str = "", upstream_model: str = "", failure_domain: str = "") -> None:
         self.name, self.provider, self.upstream_model = name, provider, upstream_model or name
+        self.failure_domain = failure_domain  # Endpoints with the same one can fail together.
 
 
 _Endpoint = TypeVar("_Endpoint", bound=ModelEndpoint)

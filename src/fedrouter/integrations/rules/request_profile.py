@@ -11,6 +11,7 @@ from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.errors import InvalidInputError
 from fedrouter.integrations.rules.answers import SERVER_TOOL_CALL_TYPES
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.call_tags import split_tag
 from fedrouter.integrations.rules.reported_usage import TIER_FIELDS, select_special_tiers
 from fedrouter.integrations.rules.shared_map import compute_key
 
@@ -31,11 +32,12 @@ ATTACHMENT_FEATURES = frozenset(_FEATURES_BY_ATTACHMENT_TYPE.values())
 # `prompt` names a template that the provider stores.
 _UNKNOWN_SIZE_FEATURES = ATTACHMENT_FEATURES | {"prompt"}
 SYSTEM_FIELDS = ("system", "instructions")
+_SYSTEM_ROLES = ("system", "developer")
 _OUTPUT_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "max_output_tokens")
 _FORMAT_FIELDS = ("response_format", "text", "output_config", "output_format")
 _TOOL_FIELDS = ("tools", "functions")
 # These refer to turns that only the provider holds.
-_PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation")
+_PROVIDER_STATE_FIELDS = ("previous_response_id", "conversation", "thread")
 # The value of any other field may be passed undecoded.
 INSPECTED_FIELDS = frozenset(
     ("n", "truncation", "service_tier", *SYSTEM_FIELDS, *_OUTPUT_LIMIT_FIELDS, *_FORMAT_FIELDS, *_PROVIDER_STATE_FIELDS)
@@ -49,7 +51,6 @@ _IGNORED_TYPES = ("redacted_thinking", "reasoning.encrypted")
 # Only these identify a conversation. Clients add, drop and reorder the others between turns.
 _TEXT_KEYS = ("content", "text", "output", "source", "data")
 _OTHER_TEXT_KEYS = frozenset(_TEXT_KEYS[1:])
-_INITIAL_KEY = compute_key("")
 _WHITESPACE = b" \t\r\n"
 # LiteLLM appends Gemini's signature to the ID of a tool call, and Anthropic accepts only some characters in one.
 _ID_SUFFIX_START = "__thought__"
@@ -72,6 +73,9 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
 
     A caller can replace `input_tokens`, so only routing uses it. `estimated_tokens` is the size by the request's own
     content, and `max_input_tokens` what a provider can count for it at most, unless it `has_unknown_size`.
+
+    `stored_keys` are those of the IDs that only an earlier answer can have given, and `claimed_keys` those of the other
+    stored objects, such as a conversation. `tagged_model_hash` is from the ID of a tool call whose result it returns.
     """
 
     input_tokens: int
@@ -87,6 +91,9 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     may_truncate: bool
     is_deferred: bool
     service_tiers: tuple[str, ...] = ()
+    stored_keys: tuple[int, ...] = ()
+    claimed_keys: tuple[int, ...] = ()
+    tagged_model_hash: int | None = None
     droppable_tokens: int = 0
     estimated_tokens: int = 0
     max_input_tokens: int = 0
@@ -100,6 +107,10 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     def has_unknown_size(self) -> bool:
         """Return whether only the provider can count the input."""
         return self.has_provider_state() or not self.features.isdisjoint(_UNKNOWN_SIZE_FEATURES)
+
+    def is_exchange(self) -> bool:
+        """Return whether another model than that of the previous turn may be unable to continue."""
+        return self.is_tool_result or self.has_provider_state()
 
 
 class _ContentReader:
@@ -147,9 +158,10 @@ class _ContentReader:
         self.size, self.other_size = self.size + size, self.other_size + _MAX_MARKUP_TOKENS * len(values)
 
 
-def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
+def create_profile(api: Api, fields: Mapping[str, Any], key_id: str = "") -> RequestProfile:
+    """The keys that depend on a prompt differ by the caller's `key_id`, so no caller can test for another's prompt."""
     reader, max_output_tokens, answer_count, stored_ids = _ContentReader(api), 0, 1, {}
-    key = _INITIAL_KEY
+    key = initial_key = compute_key(key_id)
     tiers: tuple[str, ...] = ()
     for name, value in fields.items():
         if value is None or value is False:
@@ -159,7 +171,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
             continue
         if name in SYSTEM_FIELDS:
             reader.read_value(value)
-            key = _hash_prompts(list(map(fields.get, SYSTEM_FIELDS)), _INITIAL_KEY)
+            key = _hash_prompts([_drop_preamble(fields.get(entry)) for entry in SYSTEM_FIELDS], initial_key)
         elif name in _OUTPUT_LIMIT_FIELDS and isinstance(value, int | float) and value > 0:
             max_output_tokens = max(max_output_tokens, int(min(value, 2**31)))
         elif name == "n" and isinstance(value, int | float) and value > 1:
@@ -167,7 +179,10 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
                 raise InvalidInputError(f"n={value}, expected at most {_MAX_ANSWER_COUNT}")
             answer_count = int(value)
         elif name in _PROVIDER_STATE_FIELDS:
-            stored_ids[name] = str(value.get("id") if isinstance(value, dict) else value)
+            if isinstance(value, dict):
+                value = value.get("previous_message_id" if name == "thread" else "id")
+            if value is not None:
+                stored_ids[name] = str(value)
         elif name in _TOOL_FIELDS or name in _FORMAT_FIELDS:
             reader.size += len(msgspec.json.encode(value, enc_hook=str))
             reader.features.add("tools" if name in _TOOL_FIELDS else _get_format_type(value))
@@ -190,7 +205,7 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
         result_ids = [identifier for message in prefill for identifier in _get_server_call_ids(message)][::-1]
     key = _hash_prompts(new_messages := messages[answer_end:], earlier_key)
     if "conversation" in stored_ids:
-        key = compute_key(stored_ids["conversation"])
+        (key,) = compute_identifier_keys([stored_ids["conversation"]])
     for message in new_messages:
         result_ids += _get_result_ids(message)
 
@@ -198,27 +213,56 @@ def create_profile(api: Api, fields: Mapping[str, Any]) -> RequestProfile:
     earlier_keys = [key] if prefill and not stored_ids else []
     if answer_end:
         earlier_keys.append(earlier_key)
+    model_hash, stored_keys, claimed_keys = None, [], []
     if stored_ids or result_ids or item_ids:
         identifiers = [*stored_ids.values(), *result_ids, *item_ids[::-1]]
         earlier_keys[:0] = compute_identifier_keys(identifiers, earlier_key)
         earlier_keys += compute_identifier_keys(identifiers)
+        tags = (split_tag(identifier)[1] for identifier in result_ids if isinstance(identifier, str))
+        model_hash = next((tag for tag in tags if tag is not None), None)
+        stored_keys = compute_identifier_keys([*map(stored_ids.get, ("previous_response_id", "thread")), *item_ids])
+        claimed_keys = compute_identifier_keys([stored_ids.get("conversation")])
+    if api is RESPONSES_API and "reasoning" in reader.features:
+        claimed_keys += compute_identifier_keys([entry.get("id") for entry in messages if _is_stored_reasoning(entry)])
     input_tokens = reader.size // BYTES_PER_TOKEN or 1
     return RequestProfile(
         input_tokens, max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)) if earlier_keys else (), bool(result_ids), bool(stored_ids), bool(item_ids),
         answer_count, repeated_size // BYTES_PER_TOKEN,
         fields.get("truncation") == "auto" or "context_management" in reader.features,
-        fields.get("service_tier") == "flex", tiers, 0, input_tokens, reader.size + reader.other_size,
+        fields.get("service_tier") == "flex", tiers, tuple(stored_keys), tuple(claimed_keys), model_hash,
+        0, input_tokens, reader.size + reader.other_size,
     )  # fmt: skip
 
 
 def compute_identifier_keys(identifiers: list[Any], request_key: int = 0) -> list[int]:
     """Return the keys of the IDs of tool calls, responses and items. That of a counter depends on `request_key`."""
-    texts = [text.partition(_ID_SUFFIX_START)[0] for text in identifiers if isinstance(text, str)]
-    return [
-        compute_key(text, request_key if len(text) < _MIN_UNIQUE_ID_LENGTH or _find_counter(text[-5:]) else 0)
-        for text in map(_replace_special_characters, texts)
-    ]
+    texts = [_normalize_identifier(text) for text in identifiers if isinstance(text, str)]
+    return [compute_key(text, request_key if request_key and _is_counter(text) else 0) for text in texts]
+
+
+def is_unique_identifier(identifier: str) -> bool:
+    return not _is_counter(_normalize_identifier(identifier))
+
+
+def _normalize_identifier(identifier: str) -> str:
+    return _replace_special_characters(split_tag(identifier)[0].partition(_ID_SUFFIX_START)[0])
+
+
+def _is_counter(identifier: str) -> bool:
+    return len(identifier) < _MIN_UNIQUE_ID_LENGTH or _find_counter(identifier[-5:]) is not None
+
+
+def _drop_preamble(system_prompt: object) -> object:
+    """Some clients begin each request's system prompt with another block, which the provider keeps out of its cache."""
+    match system_prompt:
+        case [dict(first_block), _, *_] if "cache_control" not in first_block:
+            return system_prompt[1:]
+    return system_prompt
+
+
+def _is_stored_reasoning(item: object) -> bool:
+    return isinstance(item, dict) and item.get("type") == "reasoning" and not item.get("encrypted_content")
 
 
 def _hash_prompts(messages: list[Any], key: int) -> int:
@@ -228,7 +272,8 @@ def _hash_prompts(messages: list[Any], key: int) -> int:
             if message["role"] == "assistant" if "role" in message else _is_model_output(message):
                 continue
             if _OTHER_TEXT_KEYS.isdisjoint(message):
-                message = message.get("content")
+                content = message.get("content")
+                message = _drop_preamble(content) if message.get("role") in _SYSTEM_ROLES else content
         if (text := message if isinstance(message, str) else _join_texts(message)) is not None:
             key = compute_key(text.encode(errors="replace").translate(None, _WHITESPACE), key)
     return key

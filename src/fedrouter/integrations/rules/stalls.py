@@ -36,9 +36,16 @@ class PendingCall(msgspec.Struct, eq=False):
     is_held: bool = False  # It continues a tool exchange, which only a failure may move to another model.
 
     def needs_hedge(self, failing_names: Container[str], timeout_seconds: float, now: float) -> bool:
-        """One call cannot open a circuit, so it is also hedged once half of `timeout_seconds` has passed."""
+        """One call cannot open a circuit, so it is also hedged once half of `timeout_seconds` has passed.
+
+        Slow answers open a circuit too, so a held call always gets that time.
+        """
         hedge_time = self.start_time + max(timeout_seconds / 2, _MIN_LONE_HEDGE_SECONDS)
-        return self.has_stalled and (self.endpoint_name in failing_names or (now >= hedge_time and not self.is_held))
+        return self.has_stalled and (now >= hedge_time or (self.endpoint_name in failing_names and not self.is_held))
+
+    def is_counted(self) -> bool:
+        """Return whether its stall counts as a failure. An answer can take far longer than its tool calls."""
+        return self.has_stalled and not self.is_held
 
     def is_overdue(self, now: float) -> bool:
         return _get_silence(self, now) > min(self.max_silence_seconds, _get_limit(self.latency))
