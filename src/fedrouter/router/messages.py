@@ -16,6 +16,8 @@ TokenCount = Annotated[int, msgspec.Meta(ge=0, le=MAX_INPUT_TOKENS)]
 
 # In a reply, the table version that the node has prepared. In a request, that which all of a client's nodes have.
 PREPARED_VERSION_HEADER = b"fedrouter-prepared-version"
+# A worker refuses a batch if its unfinished ones, without the largest, exceed this size.
+MAX_WAITING_BATCH_SIZE = 32 << 20
 _MAX_VERSION_DIGIT_COUNT = 18
 
 

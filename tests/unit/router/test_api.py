@@ -92,7 +92,7 @@ def test_query_overtakes_a_batch_which_then_restarts_on_the_new_table(publisher,
 
 
 def test_batches_beyond_the_waiting_limit_are_refused_until_the_others_end(router, monkeypatch):
-    monkeypatch.setattr(batches, "_MAX_WAITING_SIZE", 100)
+    monkeypatch.setattr(batches, "MAX_WAITING_BATCH_SIZE", 100)
 
     async def send_requests():
         send_request = create_sender(router)

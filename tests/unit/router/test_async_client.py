@@ -323,3 +323,18 @@ def test_unanswered_grades_delay_no_query(monkeypatch):
 
     monkeypatch.setattr("fedrouter.router.client.call_queue._MAX_ACTIVE_CALL_COUNT", 4)
     assert run_client(send_calls, answer_queries, hedge_seconds=NO_HEDGE_SECONDS, timeout_seconds=20)[0] == ([1], False)
+
+
+def test_refused_batch_is_repeated_without_pipelining():
+    def refuse_pipelined_batches(connection, cost_weights):
+        refusal = encode_error_reply(RetryLaterError("the node is overloaded", "overloaded"))
+        reply = encode_json_reply({"models": ["a"], "table_version": 5})
+        # The first connection is the one for pipelined requests.
+        connection.transport.write((reply if connection.index else refusal) * len(cost_weights))
+
+    async def send_batches(client):
+        return await asyncio.gather(*(client.route_text_batch(["a"], 1) for _ in range(20)))
+
+    batches, [connections] = run_client(send_batches, refuse_pipelined_batches, hedge_seconds=NO_HEDGE_SECONDS)
+    assert len(batches) == sum(connections[0].read_counts) == 20
+    assert all(max(connection.read_counts, default=0) <= 1 for connection in connections[1:])

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 import pytest
 
 from fedrouter.router.client.call_queue import CallQueue
+from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
 
 TIMEOUT_SECONDS, STEP_SECONDS, LOAD_FACTOR = 10, 0.02, 3
 
@@ -61,3 +62,15 @@ def test_one_timeout_starves_no_caller_of_a_closed_loop():
             queue.finish_call(request)
             queue.calls.append((request, None, now))
     assert expired_count == 0
+
+
+def test_fast_node_never_gets_more_batches_than_it_accepts():
+    queue, request = CallQueue(1, True), SimpleNamespace(body=bytes(1 << 20))
+    for _ in range(10):
+        queue.calls.extend([(request, None, 0.0)] * 400)
+        calls, size = list(queue.start_calls(-1)), queue.active_size
+        assert size <= MAX_WAITING_BATCH_SIZE
+        for _ in calls:
+            queue.record_duration(size, 0.001)
+            queue.finish_call(request)
+    assert size == MAX_WAITING_BATCH_SIZE

@@ -7,6 +7,7 @@ from collections.abc import Iterator
 from typing import Any
 
 from fedrouter.router.client.wire import Request
+from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
 
 # The request, its future, and the monotonic time of the call.
 QueuedCall = tuple[Request[Any], "asyncio.Future[Any]", float]
@@ -14,7 +15,8 @@ QueuedCall = tuple[Request[Any], "asyncio.Future[Any]", float]
 # Further calls wait without hedges, which bounds the backlog that one client can build on the nodes.
 _MAX_ACTIVE_CALL_COUNT = 512
 # A node shares its time among batches. If it holds more than it can answer within the timeout, it answers none in time.
-# So the active ones are limited to the bytes that the nodes answer in this share of the timeout.
+# So the active ones are limited to the bytes that the nodes answer in this share of the timeout, and to
+# what one worker accepts, because the others may be down.
 _TIMEOUT_SHARE = 1 / 3
 _INITIAL_SIZE_PER_NODE = 2 << 20
 _MIN_ACTIVE_CALLS_PER_NODE = 2
@@ -56,7 +58,7 @@ class CallQueue:
         if self._is_size_limited:
             # The first calls of a backlog are the fastest, so one call can at most double the limit.
             size = active_size * _TIMEOUT_SHARE / timeout_share if timeout_share else math.inf
-            self._max_active_size = min(size, max(2 * active_size, self._initial_size))
+            self._max_active_size = min(size, max(2 * active_size, self._initial_size), MAX_WAITING_BATCH_SIZE)
 
     def _has_capacity(self) -> bool:
         return self._active_count < _MAX_ACTIVE_CALL_COUNT and (

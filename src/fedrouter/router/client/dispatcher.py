@@ -19,7 +19,7 @@ from fedrouter.router.client.async_connections import (
 from fedrouter.router.client.call_queue import CallQueue
 from fedrouter.router.client.failover import Call
 from fedrouter.router.client.nodes import Node, NodePool
-from fedrouter.router.client.wire import Request
+from fedrouter.router.client.wire import Request, RequestClass
 
 ReplyT = TypeVar("ReplyT")
 
@@ -38,13 +38,14 @@ _MIN_EXPIRY_INTERVAL_SECONDS = 0.02
 
 
 class _ActiveCall(Call[Any]):
-    __slots__ = ("active_size", "attempts", "dispatcher", "future", "queue")
+    __slots__ = ("active_size", "attempts", "dispatcher", "future", "queue", "request_class")
 
     future: "asyncio.Future[Any]"
     attempts: list[Attempt]
     dispatcher: "Dispatcher"
     queue: CallQueue
     active_size: int  # That of `queue` at the start.
+    request_class: RequestClass  # Selects the connections of its next attempt.
 
     def record_outcome(self, attempt: Attempt, outcome: Outcome) -> None:
         now = time.monotonic()
@@ -57,6 +58,9 @@ class _ActiveCall(Call[Any]):
             self.dispatcher.finish_call(self, error)
             return
         if self.reply is None:
+            if self.request.is_batch and not isinstance(outcome, OSError):
+                # A busy node refuses every batch that has a request behind it, however old its call is.
+                self.request_class = "large"
             self.dispatcher.resume_call(self)
         else:
             self.queue.record_duration(self.active_size, (now - self._start_time) / self._pool.timeout_seconds)
@@ -150,7 +154,7 @@ class Dispatcher:
             for request, future, queued_time in queue.start_calls(now - timeout_seconds):
                 call = _ActiveCall(self._pool, request, now, queued_time)
                 call.future, call.attempts, call.dispatcher = future, [], self
-                call.queue, call.active_size = queue, queue.active_size
+                call.queue, call.active_size, call.request_class = queue, queue.active_size, request.request_class
                 active_calls[call] = None
                 self._queued_count -= 1
                 self._query_call_count += request.request_class == "query"
@@ -167,7 +171,7 @@ class Dispatcher:
             node = self._advance_call(call, now, node)
             if node is not None:
                 run_length += 1 + len(call.request.body) // _RUN_UNIT_SIZE
-                connections = self._connection_pools[node, call.request.request_class]
+                connections = self._connection_pools[node, call.request_class]
                 attempt = Attempt(connections, node.encode_request(call.request), call.record_outcome)
                 call.attempts.append(attempt)
                 connections.waiting_attempts[attempt] = used_pools[connections] = None

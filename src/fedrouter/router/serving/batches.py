@@ -13,6 +13,7 @@ from fedrouter.http.server.connection import HttpConnection
 from fedrouter.http.server.messages import RequestHead, get_json_head
 from fedrouter.policy.decision import BatchDecision
 from fedrouter.router.engine import DecisionEngine
+from fedrouter.router.messages import MAX_WAITING_BATCH_SIZE
 from fedrouter.router.serving.batch_decoding import (
     decode_json_batch,
     decode_query_options,
@@ -37,10 +38,9 @@ _SLICE_SHARE = 0.25
 # follow the shortest iterations, and never prolong a burst of single queries.
 _CREDIT_FACTOR = 8
 _IDLE_ITERATION_SECONDS = 50e-6
-# A batch is refused if the unfinished ones, without the largest, exceed this size.
-_MAX_WAITING_SIZE = 32 << 20
-# A pipelined backlog waits in the senders' buffers, where that limit cannot count it. So this one applies to a batch
-# with another request behind it, once more than _MAX_BURST_SIZE has arrived since no batch was unfinished.
+# A pipelined backlog waits in the senders' buffers, where MAX_WAITING_BATCH_SIZE cannot count it. So this limit
+# applies to a batch with another request behind it, once more than _MAX_BURST_SIZE has arrived since no batch was
+# unfinished.
 _MAX_PIPELINED_WAITING_SIZE = 2 << 20
 _MAX_BURST_SIZE = 32 << 20
 
@@ -58,7 +58,7 @@ class BatchRouter:
 
     def add_request(self, connection: HttpConnection, head: RequestHead, body: bytes | memoryview) -> None:
         sizes = self._sizes_by_task.values()
-        if (waiting_size := sum(sizes) - max(sizes, default=0)) > _MAX_WAITING_SIZE:
+        if (waiting_size := sum(sizes) - max(sizes, default=0)) > MAX_WAITING_BATCH_SIZE:
             connection.send_reply(self._queue.refuse_requests(1))
             return
         self._burst_size = len(body) + (self._burst_size if sizes else 0)
