@@ -89,6 +89,7 @@ def report_spend(
     with FirmStore(store_url, data_directory) as store:
         reader = UsageReader(store, data_directory, report.month)
         findings, recipients = reader.read_findings(), reader.read_recipients(client) if client else None
+        search = reader.search_client(client) if client else None
         if client:  # The recipients cover all months.
             report = replace(report, gaps=list_gaps(store, data_directory, report.month, is_unbounded=True))
         if html_path is not None:
@@ -97,7 +98,9 @@ def report_spend(
     sections += map(format_value, report.format_tables().values())
     if recipients is not None:
         sections.append(format_value(format_recipients(recipients) or "No call is recorded under that client."))
-    print_result(asdict(report) | asdict(findings) | {"recipients": recipients}, as_json, "\n\n".join(sections))
+    sections += search.describe_results() if search else []
+    result = asdict(report) | asdict(findings) | {"recipients": recipients, "client_search": search}
+    print_result(result, as_json, "\n\n".join(sections))
 
 
 @app.command("end-gap")

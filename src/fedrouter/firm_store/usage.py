@@ -198,13 +198,24 @@ add_live_batch.create_script = _create_batch_script
 
 @TOPIC.procedure("shared")
 def add_batch(connection: Connection, batch: Batch) -> None:
-    """Of several records with one ID, the first counts."""
+    """Of several records with one ID, the first counts, unless it is an estimate and a later one is not."""
     conversations.add_turns(connection, batch.turns)
     if not batch.records:
         return
-    new_totals = sum_records(new_records := insert_records(connection, batch.records))
-    bulk.insert_rows(connection, *_create_spend_insert(batch.writer_id, new_totals, new_records))
-    add_totals(connection, new_totals, batch.get_shard())
+    new_records, old_totals = insert_records(connection, batch.records), []
+    if len(new_records) < len(batch.records) and (old_records := _delete_estimates(connection, batch.records)):
+        new_records += insert_records(connection, [record for record in batch.records if not record.is_estimate])
+        old_totals = [total.negate() for total in sum_records(old_records)]
+    changes = sum_records(new_records) + old_totals
+    bulk.insert_rows(connection, *_create_spend_insert(batch.writer_id, changes, new_records))
+    add_totals(connection, merge_totals(changes) if old_totals else changes, batch.get_shard())
+
+
+def _delete_estimates(connection: Connection, batch: Sequence[UsageRecord]) -> list[UsageRecord]:
+    """A process on a copy of a data directory takes the original's open calls for those of a dead writer."""
+    decision_ids = [record.decision_id for record in batch if not record.is_estimate]
+    statement = delete(records).where(bulk.is_in_index(connection, records.c.decision_id, decision_ids))
+    return [UsageRecord(*row) for row in connection.execute(statement.where(records.c.is_estimate).returning(records))]
 
 
 @TOPIC.procedure("shared")

@@ -2,6 +2,7 @@
 
 import enum
 import math
+import re
 from collections.abc import Collection, Iterable, Mapping
 from typing import Annotated, Any, TypedDict
 
@@ -10,6 +11,8 @@ import numpy as np
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.federation import Name
+
+_NAME_MISMATCH_PATTERN = re.compile(r"Expected `str` matching regex .*(?= - at `\$\.(client|matter)`)")
 
 
 class SharedOptions(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -104,7 +107,8 @@ def convert_options(fields: dict[str, Any]) -> RouteOptions:
     try:
         return msgspec.convert(fields, RouteOptions)
     except msgspec.ValidationError as error:
-        raise InvalidInputError(f"invalid routing parameter: {error}") from error
+        message = _NAME_MISMATCH_PATTERN.sub("Expected 1 to 128 characters, and no control character", str(error))
+        raise InvalidInputError(f"invalid routing parameter: {message}") from error
 
 
 def check_text(text: object, subject: str = "query") -> str:

@@ -117,6 +117,7 @@ def test_partner_opens_the_page_with_a_key(services, start_gateway, upstream):
         wait_until(lambda: get_status(partner_key) == 200)
         assert get_status(lawyer_key) == get_status("wrong") == 401 and get_status(partner_key, month="<b>") == 400
         assert get_status(partner_key, month="0001-01") == 400
+        assert gateway.http.get("/report?month=May").text.startswith("The report is not available: month='May'")
         gateway.client.api_key = lawyer_key
         for client, quality in ((MARKUP_CLIENT, 0.1), ("Beta", 0.4)):
             decision_id = create_completion(gateway, routing={"client": client}).fedrouter["decision_id"]
@@ -133,6 +134,10 @@ def test_partner_opens_the_page_with_a_key(services, start_gateway, upstream):
             page.get_by_role("button", name="Find").click()
             page.locator("summary", has_text=MARKUP_CLIENT).wait_for()
             assert "Beta" not in page.locator("#recipients").inner_text()
+            create_completion(gateway, routing={"client": MARKUP_CLIENT})
+            wait_until(lambda: "on 3 requests" in gateway.http.get("/report").text)
+            page.get_by_role("button", name="Find").click()
+            page.locator("#recipients td", has_text="2 answered").wait_for()
             assert page.get_by_label("Client").input_value() == MARKUP_CLIENT
             page.get_by_label("Month").fill("2020-02")
             page.get_by_role("button", name="Show").click()

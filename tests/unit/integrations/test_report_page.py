@@ -1,15 +1,21 @@
 """The page's figures against the records that they come from, and the page in a browser."""
 
+import re
+import time
 from collections import Counter
 from datetime import UTC, datetime
 
 import pytest
 
+from fedrouter.errors import InvalidInputError
+from fedrouter.firm_store import erasures
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.usage import get_month
 from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.integrations.report.page import render_page
 from fedrouter.integrations.usage.report import create_report, format_dollars
+from fedrouter.router.options import convert_options
 from tests.support.browser import open_browser_page
 from tests.support.usage import create_record, stop_store, write_records
 from tests.support.usage_history import MARKUP_CLIENT, PRICES, generate_records, write_history
@@ -95,6 +101,34 @@ def test_saved_page_in_a_browser(tmp_path, width):
         page.locator("summary").click()
         assert page.locator("#recipients tr", has_text=MARKUP_CLIENT).count() == 3
         assert page.evaluate("document.documentElement.scrollWidth") <= width
+        assert all(table.evaluate("e => e.scrollWidth <= e.clientWidth") for table in page.locator(".table").all())
+        assert re.search(r"Measured saving\s.*\s.*from \d+ \w+ to \d+ June", page.locator("dl").inner_text())
+
+
+def test_search_gives_no_false_all_clear_and_its_saved_page_names_no_other_client(tmp_path):
+    with FirmStore(None, tmp_path) as store:
+        clients = "Acme Ltd", "Beta", "x" * 128
+        write_records(store, tmp_path, [create_record(f"d-{name[0]}", 1.0, client=name) for name in clients])
+        store.run(erasures.add_erasures, [create_erasure_entry({"client": ["Gamma"]})])
+        reader = UsageReader(store, None, get_month(time.time()))
+        overviews = {name: reader.read_overview(None, name) for name in ("acme", "Gamma", *clients)}
+    assert "calls of their own: Acme Ltd" in render_page(overviews["acme"], is_served=True)
+    assert "was erased" in render_page(overviews["Gamma"]) and "was erased" not in render_page(overviews["Beta"])
+    assert not re.search("Acme|xxx", render_page(overviews["Beta"]) + render_page(overviews["acme"]))
+    (path := tmp_path / "report.html").write_text(render_page(overviews[clients[-1]], is_served=True))
+    with open_browser_page(path.as_uri(), viewport={"width": 375, "height": 900}) as page:
+        assert page.evaluate("document.documentElement.scrollWidth") <= 375
+
+
+def test_baseline_model_needs_no_prices_in_a_month_without_calls(tmp_path):
+    write_records(FirmStore(None, tmp_path), tmp_path, [])
+    (tmp_path / "usage").mkdir(exist_ok=True)
+    assert create_report(tmp_path, "2026-06", "other").total.cost == 0
+
+
+def test_long_label_is_refused_with_its_limit():
+    with pytest.raises(InvalidInputError, match=r"1 to 128 characters.*client"):
+        convert_options({"client": "x" * 129})
 
 
 def test_page_of_an_empty_store_renders(tmp_path):

@@ -397,6 +397,25 @@ def test_lost_or_old_log_is_a_gap(recorder, firm_store, store_url, tmp_path, dis
     assert ("Gap: a worker on node-a" in report.describe_total()[-1]) == (disk != "kept")
 
 
+def test_finished_calls_replace_the_estimates_from_a_copy_of_their_log(recorder, firm_store, store_url, tmp_path):
+    records = [create_record(f"d-{index}", 1.0, client="Acme") for index in range(3)]
+    for record in records:
+        recorder.start_call(replace(record, cost=9.0, is_estimate=True))
+    asyncio.run(recorder.wait_until_logged())
+    commit_records(recorder)
+    shutil.copytree(tmp_path / "usage", tmp_path / "copy" / "usage", ignore=shutil.ignore_patterns("*.tmp"))
+    ship_logs(firm_store, tmp_path / "copy")
+    month = get_month(time.time())
+    assert firm_store.run(usage.get_spend, month) == {"firm": 27}
+    recorder.end_call("d-0", may_be_billed=False, is_sent=True)
+    for record in records[1:]:
+        recorder.append_record(record)
+    recorder.close()
+    total = create_report(tmp_path, month, store_url=store_url).total
+    assert (total.request_count, total.estimated_count, total.cost) == (2, 0, 2)
+    assert firm_store.run(usage.get_spend, month) == {"firm": 2}
+
+
 def test_record_from_a_clock_step_expires_no_request(firm_store, tmp_path):
     write_records(firm_store, tmp_path, [RECORDS[1]])
     write_records(firm_store, tmp_path, [replace(RECORDS[2], time=FEBRUARY + 33 * 86_400)])

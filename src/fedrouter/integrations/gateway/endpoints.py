@@ -16,7 +16,7 @@ from fedrouter.http.server.listeners import load_token
 from fedrouter.http.transport import create_client_tls_context
 from fedrouter.integrations.gateway.requests import ModelRequest
 from fedrouter.integrations.gateway.settings import EndpointSettings, UpstreamSettings, merge_objects
-from fedrouter.integrations.rules.apis import APIS, MESSAGES_API, TOKEN_COUNT_PATH, Api
+from fedrouter.integrations.rules.apis import APIS, CHAT_API, MESSAGES_API, TOKEN_COUNT_PATH, Api
 from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.request_fields import UPSTREAM_FALLBACK_FIELDS, list_upstream_fallbacks
 from fedrouter.integrations.rules.request_profile import create_profile
@@ -73,6 +73,10 @@ class Upstream(ModelEndpoint):
         if asks_for_usage:
             document["stream_options"] = {**(request.fields.get("stream_options") or {}), "include_usage": True}
         return self._post_document(request.api.path, request, document, may_reuse)
+
+    def states_proxy_cost(self, request: ModelRequest) -> bool:
+        """A LiteLLM proxy adds its own list price to the usage of a chat stream, and to no other."""
+        return request.is_stream and request.api is CHAT_API and self._base_url in _litellm_urls
 
     def record_headers(self, headers: Container[bytes]) -> None:
         """A fallback of a LiteLLM proxy would be in no record, and could reach a provider that is not allowed."""

@@ -12,7 +12,6 @@ from fedrouter.http.server.messages import HttpError, RequestHead, encode_reply
 from fedrouter.integrations.gateway.access import AccessControl
 from fedrouter.integrations.gateway.report_process import PageRequest, build_page
 from fedrouter.integrations.report.page import CONTENT_SECURITY_POLICY
-from fedrouter.integrations.usage.report import parse_month
 from fedrouter.router.settings import NodeSettings
 
 _HEADER_LINES = (
@@ -40,7 +39,7 @@ class ReportPage:
         fields = {name: values[-1] for name, values in parse_qs(head.query.decode("latin-1")).items()}
         month, client = fields.get("month") or get_month(time.time()), fields.get("client", "").strip()[:128] or None
         node, baseline_model = self._node, self._get_baseline_model()
-        request = PageRequest(node.store_url, str(node.data_directory), parse_month(month), baseline_model, client)
+        request = PageRequest(node.store_url, str(node.data_directory), month, baseline_model, client)
         build = asyncio.get_running_loop().run_in_executor(None, build_page, request)
         self._builds.add(build)
         build.add_done_callback(self._builds.discard)
@@ -49,4 +48,9 @@ class ReportPage:
 
 async def _encode_page(build: "asyncio.Future[str]") -> bytes:
     """The process outlives a caller that leaves, so its build must keep counting."""
-    return encode_reply(200, (await asyncio.shield(build)).encode(), b"text/html; charset=utf-8", _HEADER_LINES)
+    try:
+        page = await asyncio.shield(build)
+    except HttpError as error:  # A person reads this.
+        content = f"The report is not available: {error}\n".encode()
+        return encode_reply(error.http_status, content, b"text/plain; charset=utf-8", error.headers + _HEADER_LINES)
+    return encode_reply(200, page.encode(), b"text/html; charset=utf-8", _HEADER_LINES)

@@ -207,6 +207,7 @@ class UpstreamCall:
         while True:
             await self._reply.read_head()
             self._upstream.record_headers(self._reply.headers)
+            self.answer.usage.is_proxy_cost = self._upstream.states_proxy_cost(self._request)
             if self._reply.status == 200:
                 break
             error = await self._read_error()

@@ -79,7 +79,8 @@ class GradeDrop(msgspec.Struct, frozen=True):
 
 
 def summarize_shadow(totals: Sequence[UsageTotal]) -> ShadowSummary | None:
-    if not (totals := [total for total in totals if total.routed_model and total.outcome == "answer"]):
+    totals = [total for total in totals if total.routed_model and total.outcome == "answer" and total.call_count]
+    if not totals:
         return None
     counts, days = Counter[str](), [total.period for total in totals]
     for total in totals:

@@ -12,9 +12,12 @@ import msgspec
 from fedrouter.errors import InvalidInputError
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import load_erasures
 from fedrouter.firm_store.usage import Gap
 from fedrouter.firm_store.usage_sums import list_clients, list_deliveries, sum_totals
 from fedrouter.firm_store.usage_totals import UsageTotal
+from fedrouter.formats.erasure_log import ErasedSet
+from fedrouter.formats.identifiers import parse_labels
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import get_day
 from fedrouter.integrations.report import comparisons, recipients
@@ -69,6 +72,20 @@ class Findings(msgspec.Struct, frozen=True):
         return [sentence for part in parts if part is not None for sentence in part.describe_results()]
 
 
+class ClientSearch(msgspec.Struct, frozen=True):
+    """Why a client's text may have reached providers that are not listed under its label."""
+
+    is_erased: bool
+    similar_labels: list[str]
+
+    def describe_results(self, may_name_labels: bool = True) -> list[str]:
+        sentences = ["This client was erased, so its calls are among those without a label."] * self.is_erased
+        if labels := self.similar_labels:
+            names = ", ".join(labels[:_MAX_ROW_COUNT]) + ", ..." * (len(labels) > _MAX_ROW_COUNT)
+            sentences.append(f"Similar labels have calls of their own{f': {names}' if may_name_labels else ''}.")
+        return sentences
+
+
 class Overview(msgspec.Struct, frozen=True):
     """`recipients` covers all months, and only the labels of `client` if that is given."""
 
@@ -81,6 +98,7 @@ class Overview(msgspec.Struct, frozen=True):
     gaps: list[Gap]
     client: str | None
     recipients: list[Recipient] | None
+    search: ClientSearch | None
 
 
 class UsageReader:
@@ -114,6 +132,10 @@ class UsageReader:
         labels = recipients.select_labels(self._list_clients(), client) if client else None
         return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records), client)
 
+    def search_client(self, client: str) -> ClientSearch:
+        is_erased = ErasedSet(self._store.run(load_erasures)).has_labels(parse_labels(client, None))
+        return ClientSearch(is_erased, recipients.select_similar_labels(self._list_clients(), client))
+
     def read_overview(
         self, baseline_model: str | None, client: str | None, max_client_count: float = math.inf
     ) -> Overview:
@@ -137,7 +159,7 @@ class UsageReader:
             self._month, baseline_model, self._create_series(totals, months),
             self._create_series(self._sum_totals((), {"period": days}), days), breakdowns, self.read_findings(),
             list_gaps(self._store, self._data_directory, self._month, is_unbounded=bool(client)), client,
-            self.read_recipients(client) if is_listed else None,
+            self.read_recipients(client) if is_listed else None, self.search_client(client) if client else None,
         )  # fmt: skip
 
     def _read_matter_totals(self, months: Sequence[str]) -> list[UsageTotal]:

@@ -2,13 +2,14 @@
 
 import re
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import msgspec
 
 from fedrouter.firm_store.usage_sums import Delivery
 from fedrouter.formats.identifiers import (
     HASH_PREFIX,
+    canonicalize_label,
     format_hash,
     hash_identifier,
     list_possible_labels,
@@ -38,6 +39,16 @@ def select_labels(labels: Iterable[str], client: str) -> list[str]:
         for label in labels
         if any(hash_identifier("client", entry) in digests for entry in (label, *list_possible_labels(label)))
     ]
+
+
+def select_similar_labels(labels: Collection[str], client: str) -> list[str]:
+    """Return the labels that do not name `client`, but contain its name or are part of it."""
+    name, other_labels = canonicalize_label(client), set(labels).difference(select_labels(labels, client))
+    return sorted(
+        label
+        for label in other_labels
+        if HASH_PREFIX not in label and (text := canonicalize_label(label)) and (name in text or text in name)
+    )
 
 
 def list_recipients(deliveries: Sequence[Delivery], client: str | None = None) -> list[Recipient]:

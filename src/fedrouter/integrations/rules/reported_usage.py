@@ -50,6 +50,7 @@ class ReportedUsage(msgspec.Struct, eq=False, gc=False):
     image_output_tokens: int = 0
     is_estimate: bool = False
     uses_stated_cost: bool = True
+    is_proxy_cost: bool = False  # `cost` is a proxy's list price, not the provider's bill.
     iterations: "tuple[ReportedUsage, ...]" = ()
     cache_writes: tuple[tuple[str, int], ...] = ()
     _is_inconsistent: bool = False

@@ -79,7 +79,7 @@ def compute_usage(
         output_tokens += tokens.output_tokens
     cost, is_estimate, version, factor = 0.0, False, None, None
     source: CostSource = "firm_price"
-    if reported.cost is not None:
+    if reported.cost is not None and not (reported.is_proxy_cost and tariff is not None):
         cost, is_estimate, source = reported.cost, reported.is_estimate, "provider"
     elif tariff is None:
         cost, is_estimate = expected_cost, True

@@ -115,7 +115,7 @@ def create_report(
             raise NotFoundError(f"data_directory={str(directory)!r} has no usage record of a gateway or plug-in")
         totals = [total for total in list_totals(store, directory, [month]) if total.outcome in _BILLED_OUTCOMES]
         prices_by_model, gaps = store.run(usage.get_prices), list_gaps(store, directory, month)
-    prices = None if baseline_model is None else estimate_paid_prices(totals, baseline_model, prices_by_model)
+    prices = estimate_paid_prices(totals, baseline_model, prices_by_model) if baseline_model and totals else None
     rows = [_create_row(total, baseline_model, prices) for total in unify_spellings(totals, month)]
     groupings = (("model",), ("client",), ("client", "matter"), ("user",), ("team",), _LABEL_NAMES)
     models, clients, matters, users, teams, finest_rows = (_group_rows(rows, label_names) for label_names in groupings)
