@@ -63,7 +63,7 @@ class RoutedRequest(ModelChoice):
 
     Each attempt is a decision of its own, from the table in force at its time. `fields` has no routing parameters.
     With `is_retry`, the request has failed before, so its failures are no further evidence against a provider.
-    `conversation_tag` goes into the next request's PreviousTurn. `records` has those of the attempts that have ended.
+    `conversation_tag` goes into the next request's PreviousTurn. `records` has those of its calls that have ended.
     """
 
     __slots__ = (
@@ -331,6 +331,7 @@ class RoutedRequest(ModelChoice):
         self._owner.usage.append_record(
             replace(record, time=int(self._owner.usage.get_time()), **self.caller._asdict())
         )
+        self.records.append(record)
         await self._owner.usage.wait_until_logged()
 
     def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:

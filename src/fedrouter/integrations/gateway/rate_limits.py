@@ -84,17 +84,22 @@ class RateLimiter:
 
     async def reserve_tokens(self, limits: Sequence[RateLimit], profile: RequestProfile) -> dict[str, int]:
         """`admit_request`, once the open requests leave room for this one. Pass the result to `settle_request`."""
+        self.admit_request(limits)  # So that a limit on requests also bounds those that wait.
+        token_limits = [limit for limit in limits if limit.unit == "tokens"]
         deadline = self._get_time() + _RESERVATION_TIMEOUT_SECONDS
-        while True:
-            self._check_buckets(limits)
-            token_limits = [limit for limit in limits if limit.unit == "tokens"]
-            amounts = {limit.name: self._compute_reservation(limit, profile) for limit in token_limits}
-            if not (full_limits := [limit for limit in token_limits if not self._has_room(limit, amounts[limit.name])]):
-                break
-            if self._get_time() >= deadline:
-                raise _create_error(full_limits[0], "is reserved by open requests", 1.0)
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        self._count_requests(limits, 1)
+        try:
+            while True:
+                amounts = {limit.name: self._compute_reservation(limit, profile) for limit in token_limits}
+                full_limits = [limit for limit in token_limits if not self._has_room(limit, amounts[limit.name])]
+                if not full_limits:
+                    break
+                if self._get_time() >= deadline:
+                    raise _create_error(full_limits[0], "is reserved by open requests", 1.0)
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                self._check_buckets(token_limits)
+        except BaseException:
+            self._count_requests(limits, -1)
+            raise
         self._reserved_tokens.update(amounts)
         return amounts
 
