@@ -19,5 +19,7 @@ so a wrong coordinator changes nothing. A reading costs two clock calls, and the
 **A start with a slow clock.** I took this for undecidable on SQLite, since a slow gateway and a fast coordinator give the same two readings. A review (by a model) pointed to the store's latest record: a clock that is behind both
 that and the coordinator's was set back, and the coordinator's becomes the reference.
 
-**Not covered.** A gateway on SQLite that starts with a *fast* clock looks like one that was stopped for that long, beside a slow coordinator.
-It uses its own clock until that is corrected, which is a [known issue](privacy-limits.md#third-opinion). A calibration's recipient records and the report's default month still follow the wall clock.
+**A start with a fast clock.** On SQLite, it looks like a downtime of that length beside a slow coordinator. If the two clocks are in different months, the gateway takes the earlier, which renews no budget, until the wrong one is corrected.
+That needs a reply of the coordinator since the start, because its stored time is as old as the downtime.
+
+**Not covered.** Until that reply, a gateway on SQLite uses its own clock, which is a known issue. A calibration's recipient records and the report's default month still follow the wall clock.

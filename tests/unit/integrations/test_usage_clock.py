@@ -11,14 +11,20 @@ from fedrouter.formats.usage import Caller, get_month
 from fedrouter.integrations.usage import clock as clock_module
 from fedrouter.integrations.usage.clock import UsageClock
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError, UsageRecorder
-from tests.support.usage import commit_records, create_record
+from fedrouter.router.state.shared_state import LAST_CONTACT_MS
+from tests.support.usage import commit_records, create_record, write_records
 
 DAY_SECONDS, get_true_time = 86_400, time.time
 
 
 @pytest.fixture
 def steps(firm_store, monkeypatch):
-    """The seconds by which each clock is ahead."""
+    """The seconds by which each clock is ahead. With "silence", the coordinator has not replied since the start."""
+
+    def read_word(_, index):
+        if index == LAST_CONTACT_MS:
+            return 0 if "silence" in steps else 1000 * time.time()
+        return 1000 * int(get_true_time() + steps["coordinator"])
 
     def run_procedure(target, *arguments):
         result = run(target, *arguments)
@@ -26,7 +32,7 @@ def steps(firm_store, monkeypatch):
 
     steps, run = dict.fromkeys(("wall", "store", "coordinator"), 0), firm_store.run
     monkeypatch.setattr(time, "time", lambda: get_true_time() + steps["wall"])
-    monkeypatch.setattr(clock_module, "read_stored_word", lambda *_: 1000 * int(get_true_time() + steps["coordinator"]))
+    monkeypatch.setattr(clock_module, "read_stored_word", read_word)
     monkeypatch.setattr(firm_store, "run", run_procedure)
     return steps
 
@@ -85,18 +91,28 @@ def test_right_clock_at_the_start_outvotes_one_wrong_source(firm_store, tmp_path
         assert_true_time(clock)
 
 
+@pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
+def test_time_that_the_coordinator_stated_before_a_downtime_keeps_no_month_open(firm_store, tmp_path, steps):
+    write_records(firm_store, tmp_path, [create_record("d-0", 2.0, time=int(get_true_time()) - 41 * DAY_SECONDS)])
+    steps.update(coordinator=-40 * DAY_SECONDS, silence=1)
+    (clock := UsageClock(firm_store, tmp_path)).read_other_clocks()
+    assert_true_time(clock)
+
+
 _FAST_CLOCK_MARK = pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it passes for a downtime")
 
 
-@pytest.mark.parametrize("step_days", [-40, pytest.param(40, marks=_FAST_CLOCK_MARK)])
+@pytest.mark.parametrize(
+    ("step_days", "is_silent"), [(-40, False), (-40, True), (40, False), pytest.param(40, True, marks=_FAST_CLOCK_MARK)]
+)
 @pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
 def test_lone_gateway_that_starts_in_another_month_does_not_renew_a_spent_budget(
-    firm_store, tmp_path, steps, monkeypatch, step_days
+    firm_store, tmp_path, steps, monkeypatch, step_days, is_silent
 ):
     with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
         recorder.append_record(create_record("d-0", 2.0, time=int(recorder.get_time())))
         commit_records(recorder)
-    steps["wall"] = step_days * DAY_SECONDS
+    steps.update(wall=step_days * DAY_SECONDS, **{"silence": 1} if is_silent else {})
     monkeypatch.setattr(clock_module, "_INITIAL_OFFSET", clock_module._INITIAL_OFFSET + steps["wall"])
     with contextlib.closing(UsageRecorder(firm_store, tmp_path)) as recorder:
         recorder.set_firm_budget(1)

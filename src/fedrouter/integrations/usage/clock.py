@@ -8,12 +8,13 @@ from pathlib import Path
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
+from fedrouter.formats.usage import get_month
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, LAST_CONTACT_MS, read_stored_word
 
 _TOLERANCE_SECONDS = 1.0
 _get_uptime = functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME)
 # Read at import, so that a replacement worker inherits the supervisor's.
-_INITIAL_OFFSET = time.time() - _get_uptime()
+_INITIAL_OFFSET = time.time() - (_INITIAL_UPTIME := _get_uptime())
 
 
 class UsageClock:
@@ -27,8 +28,9 @@ class UsageClock:
         self._store, self._data_directory = store, data_directory
         # Each offset is a clock's Unix time less the uptime.
         self._reference_offset, self._coordinator_offset, self._coordinator_time_ms = _INITIAL_OFFSET, 0.0, 0
-        self._has_store_time = False
+        self._has_store_time = self._has_contact = self._has_checked_start = False
         self._record_offset: float | None = None  # Of a lone store's latest record at the start.
+        self._record_time = 0
 
     def get_time(self) -> float:
         offset = (now := time.time()) - _get_uptime()
@@ -41,6 +43,8 @@ class UsageClock:
     def read_other_clocks(self) -> None:
         """Call this about once a second, in a thread that may block."""
         with contextlib.suppress(OSError):
+            contact_ms = read_stored_word(self._data_directory, LAST_CONTACT_MS) or 0
+            self._has_contact = contact_ms / 1000 >= _INITIAL_OFFSET + _INITIAL_UPTIME
             time_ms = read_stored_word(self._data_directory, COORDINATOR_TIME_MS)
             if time_ms and time_ms != self._coordinator_time_ms:
                 self._coordinator_offset, self._coordinator_time_ms = time_ms / 1000 - _get_uptime(), time_ms
@@ -52,9 +56,19 @@ class UsageClock:
                 self._reference_offset, self._has_store_time = store_time - uptime, True
 
     def _update_lone_reference(self) -> None:
-        """A clock that is behind both the coordinator's and an earlier record was set back before the start."""
+        """A clock that is behind both the coordinator's and an earlier record was set back before the start.
+
+        If it starts in a later month than the coordinator states, either may be wrong. The earlier one cannot renew a
+        budget, so that applies unless a record is later still.
+        """
         self._reference_offset = offset = self.get_time() - _get_uptime()
         if self._record_offset is None:
-            self._record_offset = self._store.run(usage.get_latest_record_time) - _get_uptime()
+            self._record_time = self._store.run(usage.get_latest_record_time)
+            self._record_offset = self._record_time - _get_uptime()
+        if self._has_contact and not self._has_checked_start:
+            self._has_checked_start, stated_time = True, self._coordinator_offset + _get_uptime()
+            is_possible = 0 < self._record_time <= stated_time + _TOLERANCE_SECONDS
+            if is_possible and get_month(stated_time) < get_month(self.get_time()):
+                self._reference_offset = self._coordinator_offset
         if offset + _TOLERANCE_SECONDS < min(self._record_offset, self._coordinator_offset):
             self._reference_offset = self._coordinator_offset
