@@ -1,5 +1,6 @@
 """A client keeps working, and refuses a leaked key, while the operator replaces keys and tokens."""
 
+import json
 import shutil
 import subprocess
 from contextlib import contextmanager
@@ -162,3 +163,12 @@ def test_running_client_makes_no_blend_with_a_ledger_from_before_an_erasure(fede
     assert result.returncode == 1
     assert ("is an old or diverged copy" if has_backup else "is missing") in " ".join(result.stderr.split())
     assert not (tmp_path / "restored/firm.blend").exists()
+
+
+def test_upload_whose_blend_fails_prints_its_receipt_and_does_not_exit_1(federation, tmp_path):
+    round_id = federation.admin.open_round().round_id
+    arguments = ["--credentials", tmp_path / "firm.json", "--state-directory", tmp_path / "state", "--json"]
+    command = [*FEDROUTER_COMMAND, "client", "upload", tmp_path / "log.parquet", *arguments, "--prices", "typo=1/2"]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+    assert (result.returncode, json.loads(result.stdout)["receipt"]["round_id"]) == (3, round_id)
+    assert "typo" in result.stderr

@@ -10,12 +10,14 @@ import pytest
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.ledger.checkpoint import get_checkpoint_path
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.upload.blend_refresh import BlendRefresher
-from fedrouter.client.upload.file_sizes import DIRECTORY_NAME
+from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
-from fedrouter.errors import LedgerError
+from fedrouter.errors import ConflictError, LedgerError
 from fedrouter.formats.credentials import load_credentials
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.summary import Summary
 from fedrouter.http.transport import CoordinatorConnection
 from tests.support.client_logs import assert_same_content, create_rows
@@ -31,12 +33,16 @@ class Firm:
         self.directory, self._admin, self.credentials = directory, admin, admin.add_firm("firm", 100)
         (directory / "logs").mkdir()
 
-    def upload_file(self, seed, state_name="state"):
-        """Add a file, unless `seed` is None, and complete a round."""
+    def upload_file(self, seed, state_name="state", new_model=None, **options):
+        """Add a file, unless `seed` is None, and complete a round, in which `new_model` is added before the upload."""
         if seed is not None:
             create_rows(300, seed, models=MODELS).write_parquet(self.directory / f"logs/{seed}.parquet")
         round_id = self._admin.open_round().round_id
-        upload_log(self.directory / "logs", self.credentials, self.directory / state_name, store_url=self.store_url)
+        if new_model:
+            self._admin.add_model(new_model)
+        upload_log(
+            self.directory / "logs", self.credentials, self.directory / state_name, store_url=self.store_url, **options
+        )
         assert self._admin.wait_for_round(round_id).state == "published"
 
     def read_uploads(self, state_name):
@@ -94,6 +100,53 @@ def test_backup_repeats_the_uploads_of_added_files_without_a_record_of_their_siz
     shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
     firm.upload_file(None, "backup")
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_backup_repeats_an_upload_of_release_0_4_0_from_its_recorded_sizes(firm):
+    rows, path = create_rows(700, seed=1, models=MODELS), firm.directory / "logs/growing.jsonl"
+    write_rows(path, rows[:300])
+    firm.upload_file(None)
+    write_rows(path, rows)
+    (record,) = (firm.directory / "logs" / DIRECTORY_NAME).iterdir()
+    record.write_text(json.dumps(json.loads(record.read_text())["sizes"]))
+    record.rename(str(record).replace(".v2.", ".v1."))
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+@pytest.mark.parametrize("has_record", [True, False])
+def test_backup_repeats_an_upload_that_used_a_table_from_within_its_round(firm, has_record):
+    firm.upload_file(1, new_model="added")
+    if not has_record:
+        shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+NO_RECORDED_TIME = pytest.mark.xfail(strict=True, raises=LedgerError, reason="only that record has the pass's time")
+
+
+@pytest.mark.parametrize("has_record", [True, pytest.param(False, marks=NO_RECORDED_TIME)])
+def test_backup_repeats_an_upload_whose_rows_have_since_passed_the_maximum_age(firm, monkeypatch, has_record):
+    settings = ReleaseSettings(max_age_days=1)
+    firm.upload_file(1, settings=settings)
+    if not has_record:
+        shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
+    for module in ("uploader", "summarize.summarizer"):
+        monkeypatch.setattr(f"fedrouter.client.{module}.get_time_ms", lambda: get_time_ms() + 2 * 86_400_000)
+    firm.upload_file(2, "backup", settings=settings)
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+def test_refused_erasure_leaves_a_backup_able_to_catch_up(firm):
+    firm.upload_file(1)
+    backup, identifiers = firm.directory / "backup", {"client": ["client-0"]}
+    with pytest.raises(LedgerError, match="lacks 1 uploads, and nothing was erased"):
+        erase_rows(backup, identifiers, firm.credentials)
+    with pytest.raises(ConflictError, match="nothing was sent"):
+        firm.upload_file(None, "backup", approved_digest="none")
+    assert firm.read_uploads("backup") == firm.read_uploads("state")
+    assert erase_rows(backup, identifiers, firm.credentials).query_count > 100
 
 
 @pytest.mark.parametrize("change", ["edited_log", "lost_erasure"])

@@ -29,12 +29,15 @@ from fedrouter.cli.output import (
     print_result,
 )
 from fedrouter.client.settings import ReleaseSettings
-from fedrouter.errors import FedRouterError, InvalidInputError
+from fedrouter.errors import FedRouterError, InvalidInputError, convert_os_errors
 from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
 from fedrouter.http.transport import record_url_commands
 from fedrouter.logging_setup import configure_logging
+
+# The status 1 of `upload` means that nothing was sent.
+_NODE_FAILURE_STATUS = 3
 
 app = typer.Typer(help="Check, preview, upload and evaluate a firm's log.", no_args_is_help=True)
 
@@ -132,17 +135,28 @@ def upload_summary(
             store_url=store_url,
             prepare_blend=has_blend,
         )
-        if has_blend:
-            try:
-                erasure_sender.send_erasures()
-            finally:
-                refresher.refresh_blend(connection)
+        failure = None
+        try:
+            with convert_os_errors():
+                if has_blend:
+                    try:
+                        erasure_sender.send_erasures()
+                    finally:
+                        refresher.refresh_blend(connection)
+        except FedRouterError as error:
+            failure = error
     receipt = result.receipt
     outcome = "acknowledged the upload" if result.was_sent else "had already acknowledged this firm's upload"
     fields = {"credited_weight": receipt.credited_weight, "upload_digest": receipt.upload_digest}
     statistics = msgspec.structs.asdict(result.statistics) if result.statistics else {}
     details = format_value({name: value for name, value in {**fields, **statistics}.items() if value != ""})
-    print_result(result, as_json, f"Round {result.round_id} {outcome}.\n{details}")
+    error_fields = {"error": {"code": failure.code, "message": str(failure)}} if failure else {}
+    print_result(
+        msgspec.structs.asdict(result) | error_fields, as_json, f"Round {result.round_id} {outcome}.\n{details}"
+    )
+    if failure:
+        print_progress(f"error: the upload is in the round, but the nodes were not updated: {failure}")
+        raise typer.Exit(_NODE_FAILURE_STATUS if failure.exit_status == 1 else failure.exit_status)
 
 
 @app.command("preview")

@@ -26,7 +26,7 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
-from fedrouter.client.upload.file_sizes import save_file_sizes
+from fedrouter.client.upload.pass_inputs import save_pass_inputs
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -34,6 +34,7 @@ from fedrouter.client.vocabulary.stored_vectors import find_new_party_words
 from fedrouter.errors import ConflictError, InvalidSummaryError, RetryLaterError, SignatureError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import adds_default_allowlist
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.messages import RepeatedUpload
 from fedrouter.formats.period_sums import INITIAL_PERIOD
@@ -204,7 +205,7 @@ def load_pending_upload(
 
 
 def create_round_summary(
-    session: LedgerSession, ledger: Ledger, source: LogSource, settings: ReleaseSettings
+    session: LedgerSession, ledger: Ledger, source: LogSource, settings: ReleaseSettings, now_ms: int | None = None
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory and return the summary for the open round, or with round_id=0 if none is open."""
     status, open_round = session.status, session.status.open_round
@@ -215,7 +216,7 @@ def create_round_summary(
     follow_embedding_space(ledger, source, pool, status.embedding_space, settings, periods)
     table = fetch_table(session.connection, status, session.store.directory)
     summary, statistics = create_summary(
-        ledger, source, firm_id, pool, status.embedding_space, settings, table, status.discarded_periods, status.tasks
+        ledger, source, firm_id, pool, status.embedding_space, settings, table, periods, status.tasks, now_ms
     )
     round_id = open_round.round_id if open_round else 0
     receipt = session.find_latest_receipt(ledger.header)
@@ -225,8 +226,8 @@ def create_round_summary(
 def _catch_up_ledger(
     session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, settings: ReleaseSettings
 ) -> None:
-    def summarize_again(ledger: Ledger, source: LogSource) -> Summary:
-        return create_round_summary(session, ledger, source, apply_federation_floors(session, settings))[0]
+    def summarize_again(ledger: Ledger, source: LogSource, now_ms: int | None) -> Summary:
+        return create_round_summary(session, ledger, source, apply_federation_floors(session, settings), now_ms)[0]
 
     replay_lost_uploads(session, log, log_config, summarize_again)
 
@@ -248,8 +249,10 @@ def _prepare_upload(
         if approved_digest is None:
             _check_embedder_consent(session, header, settings)
 
+        now_ms = get_time_ms()
+
         def prepare_bytes(ledger: Ledger) -> tuple[LedgerHeader, PreparedUpload]:
-            summary, statistics = create_round_summary(session, ledger, source, settings)
+            summary, statistics = create_round_summary(session, ledger, source, settings, now_ms)
             _check_approval(summary, approved_digest)
             upload = PreparedUpload(summary.round_id, summary.ledger_sequence, summary.to_bytes(), statistics)
             ledger.header.append_release(
@@ -266,7 +269,7 @@ def _prepare_upload(
         # No backup can repeat a first upload, and a shared store needs no backup.
         is_repeatable = prepared.sequence > 1 and not session.store.is_shared
         if is_repeatable and isinstance(log, str | os.PathLike) and hasattr(source, "list_file_sizes"):
-            save_file_sizes(Path(log), prepared.digest, source.list_file_sizes())
+            save_pass_inputs(Path(log), header.releases[-1], now_ms, session.status, source.list_file_sizes())
     session.advance_ledger(header)
     receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
     digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}

@@ -96,13 +96,15 @@ class ProgressPoll(msgspec.Struct, frozen=True):
 class AcknowledgedUpload(msgspec.Struct, frozen=True):
     """An entry of the reply to `GET /v1/receipts`, with what a client needs to compute that upload again.
 
-    `table_version` was in force when the round opened. `end_ms` is the time at which it was sealed or else ends.
+    `table_version` was in force when the round opened, and `later_table_versions` were published until `end_ms`, the
+    time at which it was sealed or else ends.
     """
 
     receipt: Receipt
     models: tuple[ModelSpec, ...]
     table_version: int | None
     end_ms: int
+    later_table_versions: tuple[int, ...] = ()
 
 
 class LedgerAdvance(msgspec.Struct, frozen=True):

@@ -18,6 +18,7 @@ from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.client.ledger import blocks
 from fedrouter.client.ledger import store as ledger_store
+from fedrouter.client.ledger.discarded_rows import Periods
 from fedrouter.client.ledger.partial import PartialLedger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import fingerprints
@@ -225,7 +226,7 @@ class History:
         def run_pass(ledger):
             table = self.create_table() if self.is_table_used else None
             result = create_summary(
-                ledger, source, "firm", self.pool, SPACE, self.settings, table, self.discarded_periods
+                ledger, source, "firm", self.pool, SPACE, self.settings, table, Periods(0, self.discarded_periods)
             )
             ledger.header.append_release("summary")
             self.pass_kinds[isinstance(ledger, PartialLedger)] += store is self.stores[0]

@@ -51,12 +51,11 @@ class Firm:
         pool = [ModelSpec("small", price_changes=self.price_changes), *map(ModelSpec, MODELS[1:])]
         settings = ReleaseSettings(row_identity="query_id", min_cell_size=self.min_cell_size, thread_count=1)
         table = (self.version and change_table(create_table_data(self.version, MODELS))) or None
-        follow_embedding_space(
-            self.ledger, self.log, pool, self.space, settings, Periods(self.version, self.discarded_ranges)
-        )
-        summary, statistics = create_summary(
-            self.ledger, self.log, "firm", pool, self.space, settings, table, self.discarded_ranges
-        )
+        periods = Periods(self.version, self.discarded_ranges)
+        follow_embedding_space(self.ledger, self.log, pool, self.space, settings, periods)
+        # A table of the earlier space is not passed on.
+        table = None if self.space.name == "second" else table
+        summary, statistics = create_summary(self.ledger, self.log, "firm", pool, self.space, settings, table, periods)
         self.ledger.header.append_release("upload", round_id=self.now_ms)
         unsent_count = statistics.waiting_evaluation_count + sum(statistics.withheld_evaluation_counts.values())
         assert statistics.released_evaluation_count + unsent_count == len(self.log)

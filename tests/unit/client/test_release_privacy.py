@@ -17,6 +17,7 @@ from hypothesis import strategies as st
 from fedrouter.client.erasure.erase import erase_rows
 from fedrouter.client.erasure.reset import withhold_existing_queries
 from fedrouter.client.ledger.corrections import ALL_FIELDS
+from fedrouter.client.ledger.discarded_rows import NO_PERIODS
 from fedrouter.client.ledger.holds import resolve_hold
 from fedrouter.client.ledger.state import Ledger, is_in_last_release
 from fedrouter.client.ledger.store import LedgerStore
@@ -177,7 +178,7 @@ class History:
             with store.update_ledger() as ledger:
                 self._answer_holds(ledger)
                 self._follow_embedding_space(ledger, pool)
-                arguments = "firm", pool, self.space, self.settings, table, (), self.tasks
+                arguments = "firm", pool, self.space, self.settings, table, NO_PERIODS, self.tasks
                 content = create_summary(ledger, self.log, *arguments)[0].to_bytes()
                 ledger.header.append_release("summary", upload_digest=compute_digest(content))
                 self._state_copied_cells(ledger, content)

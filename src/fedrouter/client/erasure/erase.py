@@ -1,6 +1,7 @@
 """Erasure on request, which only ever removes evidence from later uploads."""
 
 from collections.abc import Collection, Iterable, Mapping, Sequence
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -23,8 +24,9 @@ from fedrouter.client.ledger.state import (
     ReleaseKind,
 )
 from fedrouter.client.ledger.store import LedgerStore
+from fedrouter.client.upload.replay import list_lost_uploads
 from fedrouter.client.upload.session import LedgerSession
-from fedrouter.errors import InvalidInputError, LedgerError
+from fedrouter.errors import FedRouterError, InvalidInputError, LedgerError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.files import PathLike
@@ -124,11 +126,13 @@ def erase_rows(
         report = _describe_erasure(ledger, store, identifiers, records.find_queries(entry))
         if dry_run:
             return report
+        if credentials:
+            _refuse_backup(store, credentials)
         if cache_directory:
             record_cache_directory(store.directory, cache_directory)
         if (entry := add_ledger_texts(entry.add_texts(text_fingerprints, text_keys), ledger)) in ledger.header.erasures:
             entry = entry.create_repeat()
-        # Before any request, so that the erasure holds even if the coordinator is down.
+        # Before any repeated request, so that the erasure holds even if the coordinator is down.
         store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])
         if credentials:
             with CoordinatorConnection(credentials) as connection:
@@ -137,6 +141,19 @@ def erase_rows(
                 session.check_ledger(ledger.header)
                 session.advance_ledger(ledger.header)
     return report
+
+
+def _refuse_backup(store: LedgerStore, credentials: Credentials) -> None:
+    """After an erasure, a backup could not repeat the uploads that it lacks, and only a reset would remain."""
+    lost_uploads = []
+    with suppress(FedRouterError), CoordinatorConnection(credentials, 0) as connection:
+        lost_uploads = list_lost_uploads(LedgerSession(connection, store), store.load_header())
+    if lost_uploads:
+        raise LedgerError(
+            f"the ledger in state_directory={str(store.directory)!r} is an old copy that lacks {len(lost_uploads)} "
+            "uploads, and nothing was erased. Run `fedrouter client upload` with `--approved-digest none`, which "
+            "brings the ledger up to date and sends nothing, or else `reset-ledger`; then repeat this command"
+        )
 
 
 def _describe_erasure(

@@ -243,7 +243,8 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
         """Record the next sequence number, or the one given as `sequence`. `ledger_digest` is random unless given."""
         fields.setdefault("sequence", self.sequence + 1)
         fields.setdefault("ledger_digest", secrets.token_hex(32))
-        self.releases.append(Release(kind=kind, time_ms=get_time_ms(), **fields))
+        fields.setdefault("time_ms", get_time_ms())
+        self.releases.append(Release(kind=kind, **fields))
         kept_releases, recent_sequence = self.releases[:1], self.find_recent_sequence()
         for release in self.releases[1:]:
             previous = kept_releases[-1]

@@ -26,6 +26,7 @@ from fedrouter.client.ledger.cell_costs import CostBases
 from fedrouter.client.ledger.cells import CellCutter, compute_current_values
 from fedrouter.client.ledger.corrections import apply_corrections
 from fedrouter.client.ledger.discarded_rows import (
+    NO_PERIODS,
     Periods,
     assign_periods,
     find_discarded_cells,
@@ -81,7 +82,7 @@ from fedrouter.formats.embedder import DEFAULT_ALLOWLIST, adds_default_allowlist
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec, Name, get_time_ms, parse_model_pool
 from fedrouter.formats.files import PathLike, parse_path
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.period_sums import INITIAL_PERIOD, SumFlag, has_flag
+from fedrouter.formats.period_sums import SumFlag, has_flag
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.formats.summary import Summary
 from fedrouter.formats.table import TableData
@@ -204,7 +205,7 @@ def summarize_with_ledger(
         ledger.header.embedder = source.embedder_spec
     space = embedding_space or ledger.header.embedding_space or detect_embedding_space(source)
     task_list = parse_tasks(table_data.header.tasks if tasks is None and table_data else tasks or ())
-    summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data, (), task_list)
+    summary, statistics = create_summary(ledger, source, firm_id, pool, space, settings, table_data, tasks=task_list)
     if report_statistics:
         report_statistics(statistics)
     ledger.header.append_release("summary", upload_digest=compute_digest(summary.to_bytes()))
@@ -281,12 +282,14 @@ def create_summary(
     embedding_space: EmbeddingSpace,
     settings: ReleaseSettings,
     table: TableData | None = None,
-    discarded_periods: Sequence[tuple[int, int]] = (),
+    periods: Periods = NO_PERIODS,
     tasks: tuple[str, ...] = (),
+    now_ms: int | None = None,
 ) -> tuple[Summary, ReleaseStatistics]:
     """Update `ledger` in memory from the log, and return the content of its next release.
 
     A `table` of another embedding space, as during a change of the embedder, is not used for predictions.
+    `periods` may omit the version of `table`. `now_ms` is the time of the pass, by default the present.
     """
     try:
         msgspec.convert(firm_id, Name)
@@ -295,7 +298,7 @@ def create_summary(
     ledger.bind_identity(firm_id, embedding_space)
     verify_price_factors(ledger, pool)
     merge_released_sums(ledger, settings)
-    now_ms = get_time_ms()
+    now_ms, discarded_periods = now_ms or get_time_ms(), periods.discarded_ranges
     predictor = Predictor(table, ledger) if table and table.header.embedding_space == embedding_space else None
     declare_row_identity(ledger, get_row_identity(source, settings))
     exclusion_kinds = source.get_exclusion_kinds() if isinstance(source, DescribedLogSource) else {}
@@ -317,8 +320,9 @@ def create_summary(
         # These match only the values that this pass has changed. Their groups hold enough other queries.
         copies = FeedbackCopies(ledger).find_copies(np.arange(sizes.query_count, ledger.queries.count))
         ledger.withhold_queries(copies, WithholdReason.DUPLICATE)
-    periods = Periods(table.header.version if table else INITIAL_PERIOD, discarded_periods)
-    assign_periods(ledger, sizes.evaluation_count, periods)
+    assign_periods(
+        ledger, sizes.evaluation_count, periods._replace(table_version=table.header.version) if table else periods
+    )
     move_renamed_cells(ledger, sizes.evaluation_count)
     if hold_new_queries(ledger, sizes):
         ingest_log(ledger, source, pool, settings, now_ms, predictor=predictor)

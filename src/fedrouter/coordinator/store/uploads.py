@@ -13,7 +13,7 @@ from fedrouter.coordinator.rounds.rules import compute_credit
 from fedrouter.coordinator.store.members import Caller, match_member
 from fedrouter.coordinator.store.recovery import LostProofError, check_stored_digest, raise_alarm
 from fedrouter.coordinator.store.rounds import RoundRow, find_round, get_model_names
-from fedrouter.coordinator.store.schema import members, participants, upload_contents
+from fedrouter.coordinator.store.schema import members, participants, routing_tables, upload_contents
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.coordinator.store.tables import find_table_at, find_table_record
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Store, Transaction, procedure
@@ -149,7 +149,9 @@ def list_receipts(transaction: Transaction, caller: Caller) -> list[Acknowledged
             find_table_at(transaction, row.opened_ms),
         )
         models, end_ms = get_round_models(transaction.state, row), row.sealed_ms or row.finished_ms or row.deadline_ms
-        entries.append(AcknowledgedUpload(receipt, models, table.version if table else None, end_ms))
+        is_later = routing_tables.c.published_ms.between(row.opened_ms + 1, end_ms)
+        later_versions = tuple(transaction.execute(select(routing_tables.c.version).where(is_later)).scalars())
+        entries.append(AcknowledgedUpload(receipt, models, table.version if table else None, end_ms, later_versions))
     return entries
 
 
