@@ -82,6 +82,7 @@ def test_copied_feedback_waits_for_the_key_of_its_node(firm, tmp_path):
     with fedrouter.RouterClient(firm.node["url"], firm.node["token"]) as client:
         firm.grade_texts(client, client.send_feedback)
     shutil.copytree(firm.data_directory / "feedback", firm.logs / "node")
+    shutil.copytree(firm.state, tmp_path / "backup")
     report = run_command(
         "client", "check", firm.logs, "--credentials", firm.credentials, "--state-directory", firm.state
     )
@@ -90,6 +91,9 @@ def test_copied_feedback_waits_for_the_key_of_its_node(firm, tmp_path):
     with pytest.raises(InvalidLogError, match="feedback-keys"):
         reset_ledger(firm.logs, load_credentials(firm.credentials), tmp_path / "other-state")
     firm.admin.close_round()
+    # The backup repeats the upload that lacked the key.
+    shutil.rmtree(firm.state)
+    shutil.copytree(tmp_path / "backup", firm.state)
     (tmp_path / "token").write_text(firm.node["token"])
     assert firm.count_queries("--node-url", firm.node["url"], "--node-token-file", tmp_path / "token") == 340
 

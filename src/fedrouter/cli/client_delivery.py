@@ -18,6 +18,7 @@ from fedrouter.firm_store.erasures import add_erasures, find_missing_ids
 from fedrouter.firm_store.membership import is_member
 from fedrouter.formats import key_files
 from fedrouter.formats.erasure_log import ErasureEntry, ErasureLog
+from fedrouter.formats.files import create_private_directory
 from fedrouter.router.client import RouterClient
 from fedrouter.router.erasure.delivery import ErasureInbox
 from fedrouter.router.state.locks import get_file_signature
@@ -94,5 +95,6 @@ class ErasureSender:
     def _send_to_urls(self) -> None:
         if self._open_client is not None:
             with self._open_client() as client:
+                create_private_directory(self._state_directory)
                 save_key = functools.partial(key_files.save_key, get_key_directory(self._state_directory))
                 client.send_erasures(self._cache[1], self._public_key, save_key)

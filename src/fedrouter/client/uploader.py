@@ -269,7 +269,10 @@ def _prepare_upload(
         # No backup can repeat a first upload, and a shared store needs no backup.
         is_repeatable = prepared.sequence > 1 and not session.store.is_shared
         if is_repeatable and isinstance(log, str | os.PathLike) and hasattr(source, "list_file_sizes"):
-            save_pass_inputs(Path(log), header.releases[-1], now_ms, session.status, source.list_file_sizes())
+            assert hasattr(source, "list_key_ids")
+            save_pass_inputs(
+                Path(log), header.releases[-1], now_ms, session.status, source.list_file_sizes(), source.list_key_ids()
+            )
     session.advance_ledger(header)
     receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
     digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}

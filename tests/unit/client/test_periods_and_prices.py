@@ -58,7 +58,7 @@ class Firm:
         summary, statistics = create_summary(self.ledger, self.log, "firm", pool, self.space, settings, table, periods)
         self.ledger.header.append_release("upload", round_id=self.now_ms)
         unsent_count = statistics.waiting_evaluation_count + sum(statistics.withheld_evaluation_counts.values())
-        assert statistics.released_evaluation_count + unsent_count == len(self.log)
+        assert statistics.released_evaluation_count + unsent_count == len(set(self.log.query_id))
         return summary.list_entries()
 
 
@@ -93,6 +93,27 @@ def test_no_discarded_row_is_in_an_upload_until_its_period_is_restored(monkeypat
     firm.discarded_ranges = ()
     entries = firm.upload_log()
     assert entries["count"].sum() - entries["quality"].sum() > 0.25 * np.count_nonzero(firm.log.quality == 0)
+
+
+@pytest.mark.parametrize("is_absent", [False, True])
+def test_discarded_repeats_of_waiting_rows_are_in_no_upload(monkeypatch, is_absent):
+    firm = Firm(monkeypatch, 0, "undated")
+    for row_count in (900, 200):
+        firm.append_rows(row_count, DAY_MS)
+        firm.upload_log()
+        firm.publish_table()
+    good_version, rows = firm.version, firm.log
+    firm.log += rows.replace_columns(quality=0)
+    firm.now_ms += DAY_MS
+    if not is_absent:
+        firm.upload_log()
+    firm.publish_table()
+    firm.discarded_ranges = ((good_version, firm.version),)
+    for _ in range(2):
+        firm.log += rows
+        firm.append_rows(600, DAY_MS)
+        entries = firm.upload_log()
+        assert entries["quality"].sum() == entries["count"].sum() > 700
 
 
 def test_first_log_loses_only_its_rows_from_the_discarded_table_in_force(monkeypatch):

@@ -200,6 +200,16 @@ def test_texts_that_share_a_vector_are_distinct_queries():
     assert not find_withheld_queries(ledger).any()
 
 
+def test_texts_that_share_a_vector_are_all_in_the_sums_but_count_twice_toward_a_raised_floor():
+    rows = create_rows(100, topics=[0], models=["small"], dimension=64)
+    siblings = create_rows(100, 1, models=["large"], dimension=64).replace_columns(embedding=rows.embedding[0])
+    log = rows + siblings + rows[1:5].replace_columns(model="large")
+    source, ledger = TextRows(log, [*range(200), *range(1, 5)]), Ledger()
+    summary = summarize_rows(source, ledger, max_centroid_count=1)
+    assert (summary.counts[0, 2], summary.quality_sums[0, 2]) == pytest.approx((104, log.quality[100:].sum()))
+    assert not summarize_rows(source, ledger, max_centroid_count=1, min_cell_size=7).counts[0, 2]
+
+
 def test_other_spellings_of_a_text_have_its_digest():
     texts = ["Is Müller's lease valid?", "is mu\u0308ller\u2019s  lea\u200bse valid ?", "\uff29s Müller's lease valid"]
     assert len(set(map(compute_text_digest, texts))) == 1

@@ -49,6 +49,13 @@ def test_withheld_evaluations_are_counted_in_every_pass(ledger, rows, options, e
         assert count_withheld(ledger, rows, **options) == expected_counts
 
 
+def test_near_copies_without_a_text_are_counted(ledger):
+    noise = np.random.default_rng(0).normal(0, 0.005, (20, 256))
+    copies = create_rows(20, seed=3, models=["medium"]).replace_columns(embedding=ROWS.embedding[0] + noise)
+    rows = ROWS + copies + ROWS[1:5].replace_columns(model="medium", quality=0)
+    assert count_withheld(ledger, rows, row_identity="embedding")["near_copy"] > 10
+
+
 def test_erasure_counts_the_other_members_of_the_cell(ledger):
     ledger.header.add_erasures([create_erasure_entry({"query_id": [ROWS.query_id[0]]})])
     assert count_withheld(ledger, ROWS) == {"erased": 1, "cell_withdrawn": 4}

@@ -1,8 +1,9 @@
 """Keeps noisy copies of one query from filling a group or a cell.
 
 The query index merges rows from about cosine 0.999 on. Copies with more noise stay separate queries, but only
-members that are far from each other count toward a floor, and in a cell a member and its copies have at most two
-votes. Anonymous queries must be farther apart, and their further copies are held. See journal/query-identity.md.
+members that are far from each other count toward a floor, and in a cell a member and its copies without a text
+have at most two votes. Anonymous queries must be farther apart, and their further copies are held. See
+journal/query-identity.md.
 """
 
 import numpy as np

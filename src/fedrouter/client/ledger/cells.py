@@ -22,7 +22,7 @@ from fedrouter.client.identity.near_copies import (
 )
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
-from fedrouter.client.ledger.state import NO_INDEX, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
+from fedrouter.client.ledger.state import NO_INDEX, RESCORED_BIT, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
 from fedrouter.formats.period_sums import MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
@@ -64,6 +64,8 @@ def record_logged_values(ledger: Ledger) -> None:
     """Update `logged_quality` and `logged_cost` of the evaluations that have a row."""
     evaluations, is_present = ledger.evaluations.values, count_current_rows(ledger) > 0
     quality, cost = _compute_means(ledger, ("quality", "cost"))
+    is_rescored = is_present & (evaluations["cell"] == NO_INDEX) & (quality != evaluations["logged_quality"])
+    evaluations["label_kinds"][is_rescored] |= RESCORED_BIT
     np.copyto(evaluations["logged_quality"], quality, where=is_present)
     np.copyto(evaluations["logged_cost"], cost, where=is_present)
 
@@ -117,6 +119,7 @@ class CellCutter:
         if absent_count <= _MAX_ABSENT_SHARE * (len(values.row_counts) + ledger.totals.unloaded_counts["evaluations"]):
             cells, self._is_unrouted_poolable[ledger.totals.header.unrouted_models] = ledger.cells.values, False
             self._is_unrouted_poolable[cells["model"][~has_flag(cells, SumFlag.ROUTED)]] = False
+        self._has_text = np.bincount(ledger.text_digests.values["query"], minlength=ledger.queries.count) > 0
         self._copy_distances = compute_cluster_copy_distances(ledger)
 
     def freeze_cells(self, members: Array, labels: Array, has_tokens: Array, is_cluster_released: Array) -> Array:
@@ -186,16 +189,21 @@ class CellCutter:
         # NumPy uses a radix sort for keys of up to 16 bits.
         order = order[np.argsort(buckets[order].astype(np.min_scalar_type(buckets.max())), kind="stable")]
         members, roles = members[order], roles[order]
-        costs = self._amounts[members] * (roles != CELL_COPY)
+        # Without its own text, a copy may repeat a query. With their values, many would outweigh the other members.
+        has_values = (roles != CELL_COPY) | self._has_text[queries[order]]
+        costs = self._amounts[members] * has_values
         member_cells, is_kept = merge_dominated_cells(costs, np.cumsum(roles == CELL_START) - 1, buckets[order])
         if not is_kept.any():
             return
-        members, roles, member_cells = members[is_kept], roles[is_kept], member_cells[is_kept]
-        evaluations["cell"][members] = ledger.cells.count + member_cells
-        # A copy has row_count=0 and zero values. With votes, many copies would outweigh the other members.
+        members, roles, member_cells, has_values = (
+            part[is_kept] for part in (members, roles, member_cells, has_values)
+        )
+        evaluations["cell"][members] = (first_cell := ledger.cells.count) + member_cells
+        # Such a copy has row_count=0 and zero values.
         for name in VALUE_FIELDS:
-            evaluations[name][members[roles == CELL_COPY]] = 0
-        self._append_cells(members[roles != CELL_COPY], member_cells[roles != CELL_COPY], proxies)
+            evaluations[name][members[~has_values]] = 0
+        self._append_cells(members[has_values], member_cells[has_values], proxies)
+        ledger.cells.values["copy_count"][first_cell:] = np.bincount(member_cells, has_values & (roles == CELL_COPY))
 
     def _append_cells(self, members: Array, member_cells: Array, proxies: Array) -> None:
         """Freeze the values of `members`. Their `member_cells` ascend from 0."""

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedrouter.client.ledger.cell_costs import find_token_cells
 from fedrouter.client.ledger.corrections import ALL_FIELDS
 from fedrouter.client.ledger.price_spans import STATED
-from fedrouter.client.ledger.state import GrowableArray, Ledger, is_in_last_release
+from fedrouter.client.ledger.state import GrowableArray, Ledger, count_floor_members, is_in_last_release
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.formats.period_sums import SumFlag, clear_tasks, has_flag
 from fedrouter.numerics.arrays import Array
@@ -45,7 +45,7 @@ def merge_small_sums(
 def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, min_size: int) -> Array | None:
     """Return each record's index after the merge, or None if nothing merges. Runs are cut in log order."""
     values = records.values
-    if not (is_eligible & (values["size"] < min_size)).any():
+    if not (is_eligible & (count_floor_members(values) < min_size)).any():
         return None
     buckets = 2 * ledger.cluster_indices.values[values["cluster"]].astype(np.int64) + is_in_last_release(values)
     if records is ledger.cells:
@@ -54,7 +54,7 @@ def _select_targets(ledger: Ledger, records: GrowableArray, is_eligible: Array, 
         has_stated_price = np.isin(np.arange(len(values)), evaluations["cell"][evaluations["span_ms"][:, 0] == STATED])
         buckets = 4 * buckets + 2 * find_token_cells(ledger)[:-1] + has_stated_price
         is_eligible = is_eligible & ~_find_duplicated_cells(ledger, is_eligible)
-    targets, sizes = np.arange(len(values)), values["size"].tolist()
+    targets, sizes = np.arange(len(values)), count_floor_members(values).tolist()
     open_runs: dict[int, int] = {}
     complete_runs: dict[int, int] = {}
     for index, bucket in zip(np.flatnonzero(is_eligible).tolist(), buckets[is_eligible].tolist(), strict=True):
@@ -99,7 +99,7 @@ def merge_records(records: GrowableArray, targets: Array, memberships: Array) ->
     for name in {"is_erased", "corrected_fields", "flags", "has_shared_queries"}.intersection(values.dtype.names or ()):
         np.bitwise_or.at(merged[name], targets, values[name])
     if "offsets" in (values.dtype.names or ()):
-        merged["offsets"] = 0
+        merged["offsets"], merged["copy_count"] = 0, np.bincount(targets, values["copy_count"])
         np.add.at(merged["offsets"], targets, values["offsets"])
         clear_tasks(merged, np.bincount(targets) > 1)
     records.replace(merged)

@@ -71,7 +71,7 @@ def register_rows(
         records[name], new_evaluations[name] = np.where(getattr(window, name) < 0, np.nan, getattr(window, name)), 0
     np.minimum(records["cached_tokens"], records["input_tokens"], out=records["cached_tokens"])
     new_evaluations["absent_pass_count"] = new_evaluations["hold_id"] = new_evaluations["span_ms"] = 0
-    new_evaluations["price_factor"] = 1
+    new_evaluations["price_factor"], new_evaluations["repeat_period"] = 1, INITIAL_PERIOD
     first_rows = find_first_rows(records, old_evaluation_count)
     # The pass replaces these with the means of all rows. A label copy has no values.
     has_values = ~np.isnan(window.quality[first_rows])

@@ -34,7 +34,8 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
         new_indices, old_indices, doubtful = _find_renamed_evaluations(ledger, old_evaluation_count, is_source)
         # A row without a timestamp is as old as the first pass that read it, under any model.
         times_seconds[new_indices] = np.minimum(times_seconds[new_indices], times_seconds[old_indices])
-        evaluations["period"][new_indices] = evaluations["period"][old_indices]
+        for name in ("period", "repeat_period"):
+            evaluations[name][new_indices] = evaluations[name][old_indices]
         evaluations["label_kinds"][old_indices] |= DELETED_BIT
     new_indices, old_indices = np.hstack([(new_indices, old_indices), _find_returns_from_merged_cells(ledger)])
     is_moved = _find_whole_cells(ledger, new_indices, old_indices) | (evaluations["cell"][new_indices] != NO_INDEX)
@@ -64,7 +65,8 @@ def move_renamed_cells(ledger: Ledger, old_evaluation_count: int) -> None:
         # The merge keeps the record of the uploads that held the earlier cells.
         targets = np.arange(ledger.cells.count)
         targets[own_cells[has_returned]] = evaluations["cell"][new_indices[has_returned]]
-        ledger.cells.values["offsets"][own_cells[has_returned]] = 0
+        for name in ("offsets", "copy_count"):
+            ledger.cells.values[name][own_cells[has_returned]] = 0
         merge_records(ledger.cells, np.unique(targets, return_inverse=True)[1], evaluations["cell"])
 
 

@@ -58,6 +58,7 @@ VALUE_FIELDS = ("quality", "cost", *TOKEN_FIELDS)
 # `time_ms` is that of the first row read, and `oldest_time_seconds` that of the oldest. `label_kinds` has LABEL_BITS.
 # An evaluation with a `hold_id` other than 0 joins no cell. `task` is `hash_task` of the first row's tag.
 # A frozen `cost` was divided by `price_factor`, the price that was known for `span_ms`; see `ledger.price_spans`.
+# `repeat_period` is the latest period in which a repeat or an edit changed its score before it was frozen, if any.
 EVALUATION_DTYPE = np.dtype(
     [
         *[("time_ms", "<i8"), ("query", "<i4"), ("previous", "<i4"), ("cell", "<i4")],
@@ -66,7 +67,7 @@ EVALUATION_DTYPE = np.dtype(
         *[("offsets", "<2f4"), ("logged_quality", "<f4"), ("logged_cost", "<f4")],
         *[("oldest_time_seconds", "<u4"), ("frozen_logged_cost", "<f4"), ("label_kinds", "<u4"), ("hold_id", "<u4")],
         *[("cached_tokens", "<f4"), ("output_tokens", "<f4"), ("task", "<u8")],
-        *[("span_ms", "<2i8"), ("price_factor", "<f8")],
+        *[("span_ms", "<2i8"), ("price_factor", "<f8"), ("repeat_period", "<i8")],
     ]
 )
 LABEL_BITS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
@@ -84,6 +85,8 @@ DELETED_BIT = 128
 EDITED_BIT = 256
 # Likewise if a ledger before version 7 has frozen it, until a pass has its model's prices.
 UNVERIFIED_PRICE_BIT = 512
+# Likewise if that has happened in this pass, until `assign_periods`.
+RESCORED_BIT = 1024
 # The rows of the log at the latest pass, each with the ID of its segment. A label copy has quality=NaN.
 # `cost` is as logged. `price_factor` is that of a row which names it, and otherwise 0.
 ROW_DTYPE = np.dtype(
@@ -96,11 +99,17 @@ GROUP_DTYPE = np.dtype([*_FROZEN_FIELDS, ("is_erased", "<u4")])
 # `has_shared_queries` has no sum of input tokens; see `ledger.token_sums`.
 # A cell `is_suspended` if it was once released and is live, but the last release could not hold it, as while its
 # model is retired. `task` is the tag of one member, and the three sums after it are those of PERIOD_SUM_DTYPE.
+# `copy_count` members are further near copies with their own text. They are in the sums, but count toward no floor.
 CELL_DTYPE = np.dtype(
     [
         *[*_FROZEN_FIELDS, ("model", "<u2"), ("is_erased", "?"), ("corrected_fields", "u1")],
         *[("flags", "<u4"), ("period", "<i8"), ("offsets", "<2f4"), ("has_shared_queries", "<u4")],
-        *[("is_suspended", "<u4"), ("task", "<u4"), *[(name, "<f4") for name in TASK_SUM_FIELDS]],
+        *[
+            ("is_suspended", "<u4"),
+            ("task", "<u4"),
+            *[(name, "<f4") for name in TASK_SUM_FIELDS],
+            ("copy_count", "<i8"),
+        ],
     ]
 )
 # Sums of released cells, with a cluster ID as `centroid` and the ledger's index as `model`. They cover the periods up
@@ -348,6 +357,11 @@ class GrowableArray:
 def is_in_last_release(records: Array) -> NDArray[np.bool_]:
     """`records` are groups or cells."""
     return np.asarray((records["first_sequence"] > 0) & (records["end_sequence"] == 0))
+
+
+def count_floor_members(records: Array) -> Array:
+    """Return how many members of each group or cell count toward a floor."""
+    return np.asarray(records["size"] - (records["copy_count"] if records.dtype == CELL_DTYPE else 0))
 
 
 def is_feedback_only(evaluations: Array) -> NDArray[np.bool_]:

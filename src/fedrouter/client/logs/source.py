@@ -6,7 +6,7 @@ import dataclasses
 import logging
 import os
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 from contextlib import nullcontext, suppress
 from functools import cache, cached_property, partial
 from itertools import compress
@@ -70,7 +70,7 @@ from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import DEFAULT_EMBEDDING_SPACE_NAME, MAX_DIMENSION, EmbeddingSpace, ModelSpec
 from fedrouter.formats.files import PathLike
 from fedrouter.formats.identifiers import IdentifierKind
-from fedrouter.formats.key_files import save_key
+from fedrouter.formats.key_files import compute_key_id, save_key
 from fedrouter.numerics.arrays import Array
 
 logger = logging.getLogger(__name__)
@@ -165,6 +165,7 @@ class FileLog:
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
         self._get_max_size: Callable[[Path], int] | None = None
+        self._key_ids: Collection[bytes] | None = None
         self._listed_parts = self._list_parts()
 
     def list_file_sizes(self) -> dict[Path, int]:
@@ -172,9 +173,13 @@ class FileLog:
         segments = (segment for part in self._listed_parts for segment in part.segments)
         return {segment.path: segment.first_row + segment.size for segment in segments}
 
-    def limit_files(self, get_max_size: Callable[[Path], int]) -> None:
-        """Read only the start of each file. Joined files stay whole."""
-        self._get_max_size = get_max_size
+    def list_key_ids(self) -> list[bytes]:
+        """Return the IDs of the feedback keys that the latest pass had."""
+        return list(map(compute_key_id, self._listed_parts[1].keys))
+
+    def limit_files(self, get_max_size: Callable[[Path], int], key_ids: Collection[bytes] | None = None) -> None:
+        """Read only the start of each file, and with `key_ids` use only those keys. Joined files stay whole."""
+        self._get_max_size, self._key_ids = get_max_size, key_ids
         self._listed_parts = self._list_parts()
 
     def set_default_embedder(self, spec: EmbedderSpec | None, fetch_file: Callable[[str], bytes] | None = None) -> None:
@@ -702,6 +707,7 @@ class FileLog:
             embedding_space=config.embedding_space,
         )
         verified, keys = self._digests.start_listing(), find_feedback_keys(feedback_files, self._cache_directory)
+        keys = [key for key in keys if self._key_ids is None or compute_key_id(key) in self._key_ids]
         segments, other_segments = (
             readers.list_segments(group, self._get_max_size, verified) for group in (files, other_files)
         )

@@ -50,7 +50,7 @@ from fedrouter.client.ledger.retirement import (
     LogCoverage,
     count_absent_passes,
 )
-from fedrouter.client.ledger.state import EDITED_BIT, NO_INDEX, Ledger, WithholdReason
+from fedrouter.client.ledger.state import EDITED_BIT, NO_INDEX, Ledger, WithholdReason, count_floor_members
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.ledger.token_sums import mark_shared_queries, round_shared_costs
 from fedrouter.client.log_source import (
@@ -463,7 +463,7 @@ def _freeze_evidence(
         mark_shared_queries(ledger)
         groups, cells = coverage.classify_groups(), coverage.classify_cells()
     is_group_small = groups.is_live & (ledger.groups.values["size"] < settings.min_centroid_size)
-    is_cell_small = cells.is_live & (ledger.cells.values["size"] < settings.min_cell_size)
+    is_cell_small = cells.is_live & (count_floor_members(ledger.cells.values) < settings.min_cell_size)
     groups.is_live[is_group_small] = cells.is_live[is_cell_small] = False
     return coverage, groups, cells, bool(is_group_small.any() or is_cell_small.any())
 

@@ -33,6 +33,7 @@ class PassInputs(msgspec.Struct, frozen=True):
     end_ms: int | None = None
     table_version: int | None = None
     discarded_periods: tuple[tuple[int, int], ...] = ()
+    key_ids: list[bytes] | None = None  # Of the feedback keys.
 
     def get_file_size(self, log: Path, path: Path) -> int:
         """Return 0 for a later file."""
@@ -40,11 +41,11 @@ class PassInputs(msgspec.Struct, frozen=True):
 
 
 def save_pass_inputs(
-    log: Path, release: Release, start_ms: int, status: FederationStatus, sizes: dict[Path, int]
+    log: Path, release: Release, start_ms: int, status: FederationStatus, sizes: dict[Path, int], key_ids: list[bytes]
 ) -> None:
     """The upload does not depend on this, so a read-only log is no error."""
     keyed_sizes = {_compute_key(log, path): size for path, size in sizes.items()}
-    inputs = PassInputs(keyed_sizes, start_ms, release.time_ms, status.table_version, status.discarded_periods)
+    inputs = PassInputs(keyed_sizes, start_ms, release.time_ms, status.table_version, status.discarded_periods, key_ids)
     try:
         directory = create_private_directory(_get_directory(log))
         write_file_atomically(directory / f"{release.upload_digest}.v2.json", msgspec.json.encode(inputs))

@@ -100,12 +100,11 @@ def _open_earlier_logs(
         from fedrouter.client.logs.firm_log import open_filtered_log
 
         source = open_filtered_log(log, log_config, session.store, session.store.load_header())
-        # A read-only log has no record. Its files from before the round's end may then be the right ones.
-        source.limit_files(
-            partial(inputs.get_file_size, Path(log))
-            if inputs
-            else lambda path: sys.maxsize * (1000 * path.stat().st_mtime <= upload.end_ms)
-        )
+        if inputs:
+            source.limit_files(partial(inputs.get_file_size, Path(log)), inputs.key_ids)
+        else:
+            # A read-only log has no record. Its files from before the round's end may then be the right ones.
+            source.limit_files(lambda path: sys.maxsize * (1000 * path.stat().st_mtime <= upload.end_ms))
         yield source
     yield open_source(log, log_config, session.store)
 
