@@ -2,16 +2,20 @@
 
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from unittest import mock
 
 import numpy as np
 import pytest
 
 from fedrouter import build_table
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.summarize.summarizer import summarize_with_ledger
 from fedrouter.formats.federation import parse_model_pool
 from fedrouter.policy.builder.atoms.dictionary import learn_dictionary
 from fedrouter.policy.builder.evidence import stack_summaries
 from fedrouter.policy.builder.private_directions import remove_private_directions
 from fedrouter.policy.builder.regions import normalize_rows
+from fedrouter.simulation.world import create_world
 from tests.unit.policy.test_atoms import DIMENSION, MODELS, get_summaries
 
 PHRASES = normalize_rows(np.random.default_rng(1).normal(size=(3, DIMENSION)))
@@ -60,6 +64,28 @@ def test_sampling_noise_of_a_small_firm_is_no_private_direction():
 def test_template_of_one_firm_is_in_no_region_center_of_a_small_federation():
     centers = build_table(add_templates(1)[:4], MODELS).data.arrays.region_centers.astype(float)
     assert (normalize_rows(centers) @ PHRASES[0]).max() < 0.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: a subject is removed like a template")
+def test_removing_private_directions_raises_regret_by_at_most_5_percent():
+    def measure_regret():
+        queries, table = [world.sample_queries(firm, 500) for firm in range(30)], build_table(summaries, world.models)
+        utilities = np.concatenate([(entry.quality - 10 * entry.cost)[:, : len(world.models)] for entry in queries])
+        models = table.route_batch(np.concatenate([entry.embeddings for entry in queries])).models
+        return np.mean(utilities.max(axis=1) - utilities[np.arange(len(models)), list(map(world.models.index, models))])
+
+    ratios = []
+    for seed in (0, 5, 6):
+        world = create_world("nonlinear", seed, firm_count=30, scale=0.1, dimension=64)
+        keywords = {"models": world.models, "embedding_space": world.embedding_space}
+        summaries = [
+            summarize_with_ledger(Ledger(), world.get_log(firm, 6000), firm_id=f"f{firm}", **keywords)
+            for firm in range(30)
+        ]
+        with mock.patch("fedrouter.policy.builder.remove_private_directions", lambda evidence, _: evidence):
+            unprotected_regret = measure_regret()
+        ratios.append(measure_regret() / unprotected_regret)
+    assert np.mean(ratios) <= 1.05
 
 
 def test_dictionary_has_no_atom_for_a_phrase_that_overlaps_the_centroids_of_other_firms_only_weakly():
