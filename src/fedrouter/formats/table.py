@@ -255,15 +255,21 @@ def decode_table(content: bytes, public_key: str | None = None) -> tuple[TableDa
 
 def get_price_factors(table: TableData) -> NDArray[np.float64]:
     """Return [2, M]: the ratios of the latest prices to those at registration, for `costs` and `input_token_costs`."""
-    factors = np.array([[model.price_factor for model in table.header.models]] * 2)
-    for index in np.flatnonzero(table.arrays.input_token_costs).tolist():
-        model = table.header.models[index]
-        prices = (model.output_price, model.current_output_price), (model.input_price, model.current_input_price)
-        for row, (registered_price, current_price) in enumerate(prices):
-            if registered_price and current_price is not None:
-                factors[row, index] = min(current_price / registered_price, MAX_MAGNITUDE)
+    has_input_costs = (table.arrays.input_token_costs > 0).tolist()
+    factors = np.array(list(map(get_entered_factors, table.header.models, has_input_costs))).T
     billed_sizes = {change.model: change.size for change in table.header.model_changes if change.is_billed}
     return np.asarray(factors * [1 + billed_sizes.get(model.name, 0) for model in table.header.models])
+
+
+def get_entered_factors(model: ModelSpec, has_input_cost: bool) -> list[float]:
+    """Return the two factors of `get_price_factors` for one model, without a billed change."""
+    prices = (model.output_price, model.current_output_price), (model.input_price, model.current_input_price)
+    return [
+        min(current / registered, MAX_MAGNITUDE)
+        if has_input_cost and registered and current is not None
+        else model.price_factor
+        for registered, current in prices
+    ]
 
 
 def _get_stored_arrays(arrays: TableArrays) -> dict[str, NDArray[Any]]:

@@ -441,7 +441,7 @@ def test_current_rules_give_the_recorded_table():
     assert arrays.quality_margins.any()
     assert len(arrays.feature_vectors) > len(TABLE.arrays.feature_vectors)
     values = arrays.quality_scores, arrays.quality_margins, arrays.monitoring_bonuses, arrays.quality_slopes
-    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "a0432c6f01abc4e6"
+    assert compute_digest(b"".join(map(np.ndarray.tobytes, values)))[:16] == "bcca74bf02f23d6c"
 
 
 @pytest.mark.parametrize("has_input_tokens", [False, True])

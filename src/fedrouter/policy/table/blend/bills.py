@@ -1,90 +1,206 @@
-"""The prices that a firm pays, from its bills for known tokens. See journal/token-sums.md."""
+"""From a blend's rows to the sums that `bill_model` is fitted to. See journal/bill-model.md."""
 
 from typing import NamedTuple
 
 import numpy as np
 
-from fedrouter.formats.federation import ModelSpec
-from fedrouter.formats.pricing import get_list_prices
+from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
+from fedrouter.formats.table import TableData, get_price_factors
 from fedrouter.numerics.arrays import Array, Floats
-from fedrouter.numerics.linear_systems import sum_pairwise
+from fedrouter.numerics.elementary import compute_log
+from fedrouter.numerics.linear_systems import sum_in_order, sum_pairwise
+from fedrouter.policy.table.blend import bill_model
+from fedrouter.policy.table.blend.bill_model import ANSWER_LENGTH, PROMPT_LENGTH, Observations
+from fedrouter.policy.table.blend.contracts import (
+    MAX_COST_RATIO,
+    MIN_BILL_COUNT,
+    PRIOR_DEVIATIONS,
+    Bills,
+    PriceHistory,
+    find_contracts,
+    get_change_factor,
+    list_cost_changes,
+)
+from fedrouter.policy.table.blend.predictions import Predictions
+from fedrouter.policy.table.blend.rows import RowDetails
 
-# Costs that differ more from the expected ones are in another unit, such as cents, and are not used.
-MAX_COST_RATIO = 30
-MIN_FACTOR = 0.05
-# A new price needs this many rows and standard errors, and a step of this share of the old one.
-_MIN_ROW_COUNT, _MIN_STANDARD_SCORE, _MIN_STEP = 3, 5.0, 0.02
-# Of the difference between the factors on the input price and on the output price.
-_DIFFERENCE_VARIANCE = 0.5**2
+# A row's ratio to its expected value counts up to this multiple of the highest that two rows, and this share, exceed.
+_MAX_TAIL_RATIO, _TAIL_SHARE = 3.0, 0.002
+# Of the table's estimate for rows that were selected by another count, and of any sum.
+_SELECTION_DEVIATION, _MIN_DEVIATION = 0.1, 0.005
+# A length or a dispersion is shrunk toward that of a wider set of rows, which weighs as much as this many.
+_POOLED_ROW_COUNT = 4
+# Rows with counts are summed by the binary exponent of their prompt's length over their answer's.
+_MAX_EXPONENT = 24
 
 
-class BilledRows(NamedTuple):
-    """One model's rows, oldest first."""
+class Usage(NamedTuple):
+    """What n rows used. The first axis is the prompt in tokens, and the answer in USD at the registered price."""
 
+    models: Array
     times_ms: Array
-    input_tokens: Floats
-    cached_tokens: Floats
-    output_tokens: Floats
-    bills: Floats
+    versions: Array
+    bills: Floats  # 0 if unknown.
+    counts: Floats  # [2, n]; 0 if unknown.
+    table_counts: Floats  # [2, n]
+    lengths: Floats  # [2, n]; the firm's counts over the table's, as far as the log has any.
+
+    def complete_counts(self) -> Floats:
+        return np.where(self.counts > 0, self.counts, self.table_counts * self.lengths)
+
+    def compute_amounts(self, cached_shares: Floats) -> Floats:
+        """Return `Bills.amounts` for each row's share [n] of cached input tokens."""
+        prompts, answers = self.complete_counts()
+        return np.column_stack([prompts * (1 - cached_shares), prompts * cached_shares, answers])
 
 
-class PaidFactors(NamedTuple):
-    """Of the latest bills to the list prices of their time. `step` is their ratio to the first bills."""
+class PricedRows(NamedTuple):
+    """The rows whose bills are used. A group is a model's index for its latest contract, and a higher one otherwise."""
 
-    input_factor: float
-    output_factor: float
-    step: float
-
-
-def fit_paid_factors(model: ModelSpec, rows: BilledRows) -> PaidFactors | None:
-    """Return the factors of the rows since the last change in what the firm pays, or None without usable rows."""
-    intervals = np.searchsorted([change.effective_time_ms for change in model.price_changes], rows.times_ms, "right")
-    input_costs, totals = np.zeros((2, len(intervals)))
-    for interval in np.unique(intervals).tolist():
-        if prices := get_list_prices(model, model.price_changes[interval - 1] if interval else None):
-            input_tokens, cached_tokens, output_tokens = (column[intervals == interval] for column in rows[1:4])
-            input_costs[intervals == interval] = prices.compute_base_cost(input_tokens, cached_tokens, 0)
-            totals[intervals == interval] = prices.compute_base_cost(input_tokens, cached_tokens, output_tokens)
-    # A row without a time may precede the latest price change.
-    is_used = (rows.bills < MAX_COST_RATIO * totals) & (totals < MAX_COST_RATIO * rows.bills)
-    is_used &= (rows.times_ms > 0) | (not model.price_changes)
-    if np.count_nonzero(is_used) < _MIN_ROW_COUNT:
-        return None
-    all_ratios = rows.bills[is_used] / totals[is_used]
-    start = _find_last_change(all_ratios)
-    ratios, shares = all_ratios[start:], (input_costs[is_used] / totals[is_used])[start:]
-    level, mean_share = _compute_mean(ratios), _compute_mean(shares)
-    # The ratio is linear in the prompt's share of the list price. Noise shrinks the slope toward 0.
-    ratios, shares = ratios / level - 1, shares - mean_share
-    squares, product = sum_pairwise(shares * shares) + 1e-9, sum_pairwise(shares * ratios)
-    noise_variance = max(float(sum_pairwise(ratios * ratios) - product * product / squares), 0) / (len(ratios) - 2)
-    slope = product / (squares + noise_variance / _DIFFERENCE_VARIANCE + 1e-4)
-    factors = level * np.maximum(1 + slope * np.array([1 - mean_share, -mean_share]), MIN_FACTOR)
-    return PaidFactors(factors[0], factors[1], level / _compute_mean(all_ratios[:start]) if start else 1.0)
+    rows: Array
+    groups: Array
+    prices: Floats  # [len(rows), 3]; as in `Contracts`.
+    group_models: Array  # [G]
 
 
-def _find_last_change(ratios: Floats) -> int:
-    """Return the index of the first row after the last step in the mean of `ratios`, or 0."""
-    start = 0
-    while (count := len(values := ratios[start:])) >= 2 * _MIN_ROW_COUNT:
-        sums, sizes = np.cumsum(values), np.arange(_MIN_ROW_COUNT, count - _MIN_ROW_COUNT + 1)
-        means = sums[sizes - 1] / sizes
-        steps = (sums[-1] - sums[sizes - 1]) / (count - sizes) - means
-        squares = steps * steps * (sizes * (count - sizes) / count)
-        # Successive differences measure the noise whether or not there is a step.
-        noise_variance, best = _compute_mean(np.diff(values) * np.diff(values)) / 2, int(squares.argmax())
-        if squares[best] <= _MIN_STANDARD_SCORE**2 * noise_variance:
-            break
-        # One or two rows with a fee are no new price.
-        median_step = np.median(values[sizes[best] :]) - np.median(values[: sizes[best]])
-        is_step = abs(median_step) > max(_MIN_STEP * means[best], abs(steps[best]) / 2)
-        distances = (values[sizes[best] :] - means[best]) * np.sign(steps[best])
-        is_step &= np.count_nonzero(distances > abs(steps[best]) / 2) >= _MIN_ROW_COUNT
-        if not is_step:
-            break
-        start += int(sizes[best])
-    return start
+def measure_usage(table: TableData, rows: Predictions, details: RowDetails, table_prompts: Floats) -> Usage:
+    """`table_prompts` [n] are the lengths that the table assumes."""
+    arrays, pool, models = table.arrays, table.header.models, rows.models
+    times_ms = details.times_ms.astype(np.int64)
+    versions = np.where(details.table_versions > 0, details.table_versions.astype(np.int64), times_ms)
+    answer_factors = get_price_factors(table)[0, models]
+    table_answers = rows.predicted_output_costs / np.where(answer_factors > 0, answer_factors, 1)
+    changed_names = {change.model for change in table.header.model_changes}
+    for index in (index for index, model in enumerate(pool) if model.name in changed_names):
+        for change in list_cost_changes(table, index, is_price=False):
+            table_answers[(models == index) & (versions < change.since_version)] /= get_change_factor(change)
+    # Without a cost per input token, the table has whole costs, which output tokens do not measure.
+    has_split = (arrays.input_token_costs > 0) | np.array([model.input_price == 0 for model in pool])
+    output_prices = has_split * [model.input_price is not None and (model.output_price or 0.0) for model in pool]
+    counts = np.array([details.input_tokens, details.output_tokens * output_prices[models] / TOKENS_PER_PRICE_UNIT])
+
+    # A count whose price is far above its row's bill is false, unless most of the bills are in another unit.
+    costs = (counts[0] * arrays.input_token_costs[models] + counts[1]) * answer_factors
+    is_false = (rows.observed_costs > 0) & (rows.observed_costs * MAX_COST_RATIO < costs)
+    is_false &= 2 * np.count_nonzero(is_false) < np.count_nonzero(rows.observed_costs * costs)
+    counts, table_counts = counts * ~is_false, np.array([table_prompts, table_answers])
+    lengths = np.array(list(map(_estimate_lengths, counts, table_counts, (0 * models, models))))
+    return Usage(models, times_ms, versions, rows.observed_costs * ~is_false, counts, table_counts, lengths)
 
 
-def _compute_mean(values: Floats) -> float:
-    return float(sum_pairwise(values)) / len(values)
+def _estimate_lengths(counts: Floats, expected: Floats, labels: Array) -> Floats:
+    """Return the mean ratio [n] of the known `counts` to `expected` for each row's label, shrunk toward that of all."""
+    if not (is_known := counts * expected > 0).any():
+        return np.ones(len(counts))
+    known_labels = np.unique(labels[is_known], return_inverse=True)[1]
+    ratios = _limit_values(counts[is_known], expected[is_known], known_labels) / expected[is_known]
+    sums, row_counts = (np.bincount(labels[is_known], values, labels.max() + 1)[labels] for values in (ratios, None))
+    return np.asarray(
+        (sums + _POOLED_ROW_COUNT * sum_pairwise(ratios) / len(ratios)) / (row_counts + _POOLED_ROW_COUNT)
+    )
+
+
+def price_rows(table: TableData, usage: Usage, cached_shares: Floats) -> PricedRows:
+    """Give each row that has a bill its contract, and the list prices at which it was billed."""
+    amounts, kinds = usage.compute_amounts(cached_shares), _get_kinds(usage)
+    order = np.lexsort((usage.versions, usage.times_ms, usage.models))
+    order = order[usage.bills[order] > 0]
+    model_bills, levels = [], []
+    for rows in np.split(order, np.flatnonzero(np.diff(usage.models[order])) + 1) if len(order) else ():
+        history = PriceHistory(table, model := int(usage.models[rows[0]]))
+        costs = sum_in_order(
+            amounts[rows] * history.prices[history.find_prices(usage.times_ms[rows], usage.versions[rows])]
+        )
+        rows, costs = rows[costs > 0], costs[costs > 0]
+        if len(rows) >= MIN_BILL_COUNT:
+            model_bills.append((model, rows, history))
+        is_uncounted = (kinds[rows] != 3) & ((usage.times_ms[rows] > 0) | (not len(history.times_ms)))
+        if is_uncounted.any():
+            levels.append(sum_pairwise(usage.bills[rows][is_uncounted]) / sum_pairwise(costs[is_uncounted]))
+    usual_level, group_models = float(compute_log(np.median(levels or 1))), list(range(len(table.header.models)))
+    groups, prices = np.full(len(kinds), -1), np.zeros((len(kinds), 3))
+    for model, rows, history in model_bills:
+        bills = Bills(usage.times_ms[rows], usage.versions[rows], amounts[rows], usage.bills[rows], kinds[rows])
+        ages, prices[rows] = find_contracts(bills, history, usual_level)
+        groups[rows] = np.select([ages > 0, ages == 0], [len(group_models) + ages - 1, model], -1)
+        group_models += [model] * int(ages.max())
+    rows = np.flatnonzero((groups >= 0) & (sum_in_order(amounts * prices) > 0))
+    return PricedRows(rows, groups[rows], prices[rows], np.array(group_models))
+
+
+def sum_counts(usage: Usage, group_models: Array) -> Observations:
+    """Return the sum of all input tokens, and for each group its model's sum of output tokens."""
+    parts, rows = np.nonzero(usage.counts * usage.table_counts > 0)
+    keys, first_rows, labels = np.unique(parts * (usage.models[rows] + 1), return_index=True, return_inverse=True)
+    expected, is_answer = usage.table_counts[parts, rows], parts[first_rows]
+    values, variances = _sum_values(usage.counts[parts, rows], expected, labels, is_answer, PRIOR_DEVIATIONS[0])
+    totals: Array = np.bincount(labels, expected) * np.array([1 - is_answer, is_answer], np.float64)
+    sums, groups = np.nonzero(keys[:, None] == np.append(0, group_models + 1))
+    loadings = np.zeros((2, len(sums), bill_model.FACTOR_COUNT))
+    loadings[0, :, PROMPT_LENGTH] = loadings[1, :, ANSWER_LENGTH] = loadings[1, :, bill_model.VERBOSITY] = 1
+    is_bill = np.zeros(len(sums), np.bool_)
+    return Observations(np.maximum(groups - 1, 0), values[sums], variances[sums], is_bill, totals[:, sums], loadings)
+
+
+def sum_bills(
+    usage: Usage, priced: PricedRows, cached_shares: Floats, is_unlisted: Array, price_options: list[Floats]
+) -> list[Observations]:
+    """Return the same sums of bills for each of `price_options`, the first of which is `priced.prices`.
+
+    `is_unlisted` [G] marks the groups whose input price is assumed.
+    """
+    rows, kinds = priced.rows, _get_kinds(usage)[priced.rows]
+    counts, amounts = usage.counts[:, rows], usage.compute_amounts(cached_shares)[rows]
+    prompts, answers = np.where(counts > 0, counts, 1)
+    exponents = np.frexp(prompts / answers)[1] % _MAX_EXPONENT
+    pools = 4 * priced.groups + kinds
+    _, first_rows, labels = np.unique(pools * _MAX_EXPONENT + exponents, return_index=True, return_inverse=True)
+    groups, is_counted, costs = priced.groups[first_rows], counts[:, first_rows] > 0, amounts * priced.prices
+    deviations = PRIOR_DEVIATIONS[is_counted.all(axis=0).astype(np.intp)]
+    values, variances = _sum_values(usage.bills[rows], sum_in_order(costs), labels, pools[first_rows], deviations)
+
+    def sum_parts(costs: Floats) -> Floats:
+        return np.array([np.bincount(labels, part) for part in (costs[:, 0] + costs[:, 1], costs[:, 2])])
+
+    parts = sum_parts(costs)
+    uncounted_shares = 1 - sum_in_order((parts * is_counted).T) / np.maximum(parts[0] + parts[1], values)
+    errors = _SELECTION_DEVIATION * uncounted_shares * (is_counted[0] != is_counted[1])
+    loadings = np.zeros((2, len(groups), bill_model.FACTOR_COUNT))
+    loadings[:, :, bill_model.PAID_SHARE] = loadings[0, :, bill_model.INPUT_PRICE] = 1
+    loadings[0, :, PROMPT_LENGTH], loadings[0, :, bill_model.UNLISTED_PRICE] = ~is_counted[0], is_unlisted[groups]
+    loadings[1, :, ANSWER_LENGTH] = loadings[1, :, bill_model.VERBOSITY] = ~is_counted[1]
+    scales, is_bill = np.where(is_counted, 1, usage.lengths[:, rows[first_rows]]), np.ones(len(groups), np.bool_)
+    variances = variances + errors * errors
+    return [
+        Observations(groups, values, variances, is_bill, sum_parts(amounts * prices) / scales, loadings)
+        for prices in price_options
+    ]
+
+
+def _get_kinds(usage: Usage) -> Array:
+    return np.asarray((usage.counts[0] > 0) + 2 * (usage.counts[1] > 0))
+
+
+def _sum_values(
+    values: Floats, expected: Floats, labels: Array, pools: Array, deviations: Floats
+) -> tuple[Floats, Floats]:
+    """Return the sums [B] of `values` by `labels`, and their relative variances. Equal `pools` [B] share a noise."""
+    pools = np.unique(pools, return_inverse=True)[1]
+    values = _limit_values(values, expected, pools[labels])
+    sums, totals, counts = (np.bincount(labels, column) for column in (values, expected, None))
+    errors = values / (sums / totals)[labels] - expected
+    squares, error_squares = np.bincount(labels, expected * expected), np.bincount(labels, errors * errors)
+    scatters = counts * error_squares / squares
+    pooled = (np.bincount(pools, scatters)[pools] + deviations * deviations) / (
+        np.bincount(pools, counts - 1)[pools] + 1
+    )
+    dispersions = (scatters + _POOLED_ROW_COUNT * pooled) / (counts - 1 + _POOLED_ROW_COUNT)
+    return sums.astype(np.float64), dispersions * squares / (totals * totals) + _MIN_DEVIATION * _MIN_DEVIATION
+
+
+def _limit_values(values: Floats, expected: Floats, labels: Array) -> Floats:
+    """Return `values`, less what an isolated row exceeds the others with its label by."""
+    ratios, counts = values / expected, np.bincount(labels)
+    ranks = np.minimum(np.maximum(counts * _TAIL_SHARE, MIN_BILL_COUNT - 1).astype(np.intp), counts // 2)
+    tail_rows = np.lexsort((ratios, labels))[np.cumsum(counts) - 1 - ranks]
+    return np.asarray(np.minimum(values, _MAX_TAIL_RATIO * ratios[tail_rows][labels] * expected))
