@@ -6,8 +6,8 @@
 
 **Cause.** Three different foldings.
 
-**Fix.** `canonicalize_label` serves all of them. See [the options](label-spellings.md). In a log, a placeholder in any case now counts as no label.
+**Fix.** `canonicalize_label` serves all of them. See [the options](label-spellings.md). In a log, a placeholder in any case now counts as no label. The first fix also dropped its digest, and a tester showed that a client named `NAT` could then not be erased.
 
-**Cost.** Clients read their logs again once. A client named `Nan`, `Na` or `Nat` counts as missing.
+**Cost.** Clients read their logs again once. A client named `Nan` or `Na` counts as missing.
 
 **Test.** `tests/unit/formats/test_label_spellings.py` and `test_no_field_names_a_forbidden_recipient`.

@@ -18,4 +18,15 @@ The lists are the parameters and tool types of `openai` 3.80 and `anthropic` 2.2
 - **Regions and MCP servers matter only under `allowed_providers`.** They keep the model.
 - **The check is part of each attempt's selection of models,** so a reload or a block applies to a request that is waiting.
 
-An unrestricted request pays one lookup of its client's providers. A restricted one also has its `tools` decoded.
+## Cost
+
+CPU µs to decode a chat request, profile it and select its models, as the best of 15 runs of 300 on a busy AMD EPYC. Equal code varied by up to 3 µs at 1 KB.
+
+| Request | Before | After |
+|---|---|---|
+| 1 KB | 15 | 12 |
+| 1 KB, restricted | 16 | 15 |
+| 34 KB | 47 | 50 |
+| 34 KB and 20 tools, restricted | 134 | 178 |
+
+A restricted request has its `tools` decoded. Searching the prompt once for a misplaced label and again for a tool call's tag took 75 µs at 34 KB, so both now contain one word.

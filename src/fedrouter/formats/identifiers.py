@@ -25,8 +25,8 @@ NULL_SPELLINGS = ("", "\\N", "NULL", "null", "None", "NaN", "nan", "NaT", "NA", 
 _UNTYPED_SEEDS: dict[IdentifierKind, int] = {"client": 1, "matter": 2}
 # No UTF-8 text has the byte 0xFF, so no two kinds hash the same bytes.
 _KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xffclient ", "matter": b"\xffmatter "}
-# JavaScript writes "undefined" for a missing value.
-_PLACEHOLDERS = frozenset(spelling.casefold() for spelling in (*NULL_SPELLINGS, "undefined"))
+# JavaScript writes "undefined" for a missing value. "Nat" is a name, so "NaT" counts only in that case.
+PLACEHOLDERS = frozenset(spelling.casefold() for spelling in (*NULL_SPELLINGS, "undefined") if spelling != "NaT")
 # Only a word with one number loses zeros, so that hexadecimal IDs such as `01a1` and `1a01` stay apart.
 _LEADING_ZEROS_PATTERN = re.compile(r"(?<![^\W_])([^\W\d_]*+)0+(?=\d++[^\W\d_]*+(?![^\W_]))")
 _EXPONENT_PATTERN = re.compile(r"\d(?:\.\d{1,20})?e\+\d\d", re.ASCII)
@@ -128,9 +128,9 @@ def canonicalize_label(label: str) -> str:
 @lru_cache(maxsize=1 << 14)
 def has_label(kind: IdentifierKind, label: str | None) -> bool:
     """Return False for blank text, an empty list, and what a program writes for a missing value, such as `None`."""
-    if label is None or canonicalize_label(label) in _PLACEHOLDERS:
+    if label is None or label.strip() in NULL_SPELLINGS or canonicalize_label(label) in PLACEHOLDERS:
         return False
-    return not _PLACEHOLDERS.issuperset(map(canonicalize_label, split_label(label, kind)))
+    return not PLACEHOLDERS.issuperset(map(canonicalize_label, split_label(label, kind)))
 
 
 @lru_cache(maxsize=1 << 14)

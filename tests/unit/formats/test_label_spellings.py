@@ -88,6 +88,14 @@ def test_stored_digests_keep_matching(label):
 
 @pytest.mark.parametrize("change_case", [str.lower, str.upper, str.title])
 def test_placeholder_in_any_case_is_no_label(change_case):
-    for label in map(change_case, (*NULL_SPELLINGS, "undefined", " none ")):
-        assert not has_label("client", label) and not len(read_log_labels(label).by_kind["client"].rows)
+    for label in ("NaT", *map(change_case, {*NULL_SPELLINGS, "undefined", " none "} - {"NaT"})):
+        assert not has_label("client", label)
+        assert read_log_labels(label).by_kind["client"].find_unlabeled_rows("client", 1).all()
+    assert has_label("client", change_case("Nat"))
     assert has_label("client", change_case("None; Acme"))
+
+
+@pytest.mark.parametrize("label", ["NAT", "Nan", "Na"])
+def test_name_that_resembles_a_placeholder_can_be_erased(label):
+    digests = create_erasure_entry({"client": [label]}).get_digests("client")
+    assert len(read_log_labels(label).by_kind["client"].find_rows(digests))

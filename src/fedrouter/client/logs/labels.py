@@ -16,8 +16,8 @@ from fedrouter.client.logs.presets import PRESETS
 from fedrouter.client.logs.scalars import encode_labels
 from fedrouter.formats.identifiers import (
     NULL_SPELLINGS,
+    PLACEHOLDERS,
     IdentifierKind,
-    has_label,
     hash_identifier,
     is_own_key,
     list_possible_labels,
@@ -43,6 +43,11 @@ class Labels(NamedTuple):
 
     def find_rows(self, hashes: Iterable[int]) -> NDArray[np.intp]:
         return np.unique(self.rows[np.isin(self.hashes, np.fromiter(hashes, np.uint64))])
+
+    def find_unlabeled_rows(self, kind: IdentifierKind, row_count: int) -> NDArray[np.bool_]:
+        """A placeholder such as `none` is no label. It still has its hash, because an erasure can name it."""
+        placeholders = np.array([hash_identifier(kind, text) for text in PLACEHOLDERS], np.uint64)
+        return np.isin(np.arange(row_count), self.rows[~np.isin(self.hashes, placeholders)], invert=True)
 
     def split_first(self, row_count: int) -> "tuple[NDArray[np.uint64], Labels]":
         """Return the first hash of each row, or 0, and the other pairs."""
@@ -184,8 +189,7 @@ def _create_cell_hasher(role: str, erased_digests: frozenset[int]) -> Callable[[
         labels = list(filter(normalize_label, list_possible_labels(text)))
         possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
         for label in filter(normalize_label, split_label(text, role)) if role in LABEL_KINDS else ():
-            if has_label(kinds[0], label):
-                certain.append(hash_identifier(kinds[0], label))
+            certain.append(hash_identifier(kinds[0], label))
             if erased_digests:
                 certain.extend(erased_digests.intersection(list_stored_digests(kinds[0], label)).difference(certain))
         return possible.tobytes(), certain.tobytes()

@@ -58,5 +58,5 @@ class ReleaseFilter:
     def _mark_unlabeled_rows(self, labels: RowLabels, problems: NDArray[np.uint8], problem: Problem) -> None:
         """Mark the rows that lack a kind of label of which `[exclude]` has entries, and have no erased label."""
         for kind in self._exclusions.get_labels():
-            is_unlabeled = np.bincount(labels.by_kind[kind].rows, minlength=len(problems)) == 0
+            is_unlabeled = labels.by_kind[kind].find_unlabeled_rows(kind, len(problems))
             mark_rows(problems, is_unlabeled & ~self.find_erased_rows(labels, None, len(problems)), problem)

@@ -13,7 +13,7 @@ from fedrouter.formats.repeated_keys import RepeatedKeyCheck
 from fedrouter.http.server.messages import HttpError, RequestHead
 from fedrouter.integrations.gateway.settings import AUTO_MODEL
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
-from fedrouter.integrations.rules.call_tags import TAG_START, remove_tags
+from fedrouter.integrations.rules.call_tags import remove_tags
 from fedrouter.integrations.rules.labels import LABEL_HEADERS, add_header_labels, select_label
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
 from fedrouter.integrations.rules.request_fields import refuse_upstream_fallbacks
@@ -33,7 +33,7 @@ from fedrouter.router.serving.request_decoding import decode_json
 # A request that fills a context of a million tokens with short messages has fewer.
 MAX_VALUE_COUNT = 500_000
 
-_TAG_START = TAG_START.encode()
+_FIELD_NAME_BYTES = FIELD_NAME.encode()
 _JsonObject = dict[str, msgspec.Raw]
 _FIELD_TYPES: dict[str, Any] = dict.fromkeys((*INSPECTED_FIELDS, *CONTAINER_FIELDS, FIELD_NAME), Any) | {
     "model": str | None,
@@ -149,7 +149,8 @@ def decode_request(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         request = _decode_fields(api, header_lines, body)
     else:
         request = _add_prompt(api, header_lines, body_without_prompt, prompt)
-    if _TAG_START in body and prompt:
+    if _FIELD_NAME_BYTES in bytes(prompt):  # One search finds both a misplaced object and a tag.
+        refuse_forwarded_options(request.fields[name])
         request.document[name] = msgspec.Raw(remove_tags(bytes(prompt)))
     return request
 
@@ -167,8 +168,6 @@ def _add_prompt(api: Api, header_lines: bytes, body_without_prompt: bytes, promp
     request = (_decode_cached_fields if is_cached else _decode_fields)(api, header_lines, body_without_prompt)
     document, fields = request.document.copy(), request.fields.copy()
     document[name], fields[name] = prompt, _decode_field(name, prompt)
-    if _has_field_name(prompt):
-        refuse_forwarded_options(fields[name])
     return ModelRequest(api, document, fields, header_lines, request.model, request.is_stream, request.options)
 
 
@@ -191,7 +190,7 @@ def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
     }
     options, fields = read_options(all_fields), remove_options(all_fields)
     for name, value in fields.items() if has_field_name else ():
-        if _has_field_name(document[name]):
+        if _QUOTED_FIELD_NAME in bytes(document[name]):
             refuse_forwarded_options(_decode_field(name, value) if isinstance(value, msgspec.Raw) else value)
     document = {name: document[name] if value is all_fields[name] else value for name, value in fields.items()}
     if not fields.get("model"):
@@ -207,10 +206,6 @@ def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
 
 
 _decode_cached_fields = functools.lru_cache(_MAX_CACHED_PARAMETERS_COUNT)(_decode_fields)
-
-
-def _has_field_name(content: msgspec.Raw) -> bool:
-    return _QUOTED_FIELD_NAME in bytes(content)
 
 
 def _decode_field(name: str, content: msgspec.Raw) -> Any:

@@ -9,14 +9,15 @@ from collections.abc import Iterable
 import msgspec
 
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
+from fedrouter.integrations.rules.restrictions import FIELD_NAME
 from fedrouter.integrations.rules.shared_map import compute_key
 
-TAG_START = "_fdr"
-_TAG_PATTERN = re.compile(rf"{TAG_START}([0-9a-f]{{8}})\Z")
-_TAG_SIZE = len(TAG_START) + 8
+_TAG_START = f"_{FIELD_NAME}"
+_TAG_PATTERN = re.compile(rf"{_TAG_START}([0-9a-f]{{8}})\Z")
+_TAG_SIZE = len(_TAG_START) + 8
 # Inside a JSON string, the quotes of such a member are escaped.
 _TAGGED_MEMBER_PATTERN = re.compile(
-    rb'("(?:id|call_id|tool_call_id|tool_use_id)"\s*:\s*"[^"]*?)%b[0-9a-f]{8}"' % TAG_START.encode()
+    rb'("(?:id|call_id|tool_call_id|tool_use_id)"\s*:\s*"[^"]*?)%b[0-9a-f]{8}"' % _TAG_START.encode()
 )
 
 
@@ -32,7 +33,7 @@ def split_tag(identifier: str) -> tuple[str, int | None]:
 
 def add_tags(api: Api, content: bytes, call_ids: Iterable[str], model: str) -> bytes:
     """`content` is a reply or a part of a stream."""
-    name, tag = b"call_id" if api is RESPONSES_API else b"id", f"{TAG_START}{compute_model_hash(model):08x}".encode()
+    name, tag = b"call_id" if api is RESPONSES_API else b"id", f"{_TAG_START}{compute_model_hash(model):08x}".encode()
     if not (encoded_ids := {msgspec.json.encode(call_id) for call_id in call_ids}):
         return content
     return re.sub(
