@@ -116,6 +116,16 @@ def test_earlier_rows_that_a_change_cannot_explain_keep_their_preference(blend_t
     assert_allclose(get_shifts(blend_table(rows, change_table(TABLE, model_changes=(change,)))), expected, atol=0.01)
 
 
+def test_earlier_rows_that_are_kept_do_not_undo_a_loss_in_some_topics(blend_table):
+    change = ModelChange(model="a", metric="quality", since_version=7, detected_version=8, size=-0.3, query_share=0.2)
+    rows = create_rows([-0.8, 0, 0], row_count=12_000)
+    is_changed = (embeddings := np.stack(rows.embedding))[:, 0] > np.quantile(embeddings[:, 0], 0.85)
+    rows["quality"] = rows.quality.mask(is_changed & (rows.model == "a"), 1.0)
+    data = blend_table(rows, change_table(TABLE, model_changes=(change,))).data
+    blended, shared = (compute_estimates(entry, embeddings[is_changed]).quality[:, 0].mean() for entry in (data, TABLE))
+    assert blended < shared
+
+
 def test_unrouted_rows_count_after_a_change_by_their_timestamps(blend_table):
     time_ms = 1_790_000_000_000
     versions = {"since_version": time_ms, "detected_version": time_ms + 1}

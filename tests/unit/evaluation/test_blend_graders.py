@@ -49,7 +49,7 @@ def compute_shifts(blend):
 @pytest.mark.parametrize("seed", range(3))
 def test_small_inverted_log_is_reported_and_once_declared_causes_no_preference(blend_rows, caplog, tmp_path, seed):
     blend_rows(create_rows(1000, seed, is_binary=True).eval("quality = 1 - quality"))
-    assert "row_count=1000 rows that are the opposite" in caplog.text
+    assert "row_count=1000 rows without a table_version" in caplog.text and "reverse score_range" in caplog.text
     (tmp_path / "log.toml").write_text("score_range = [1, 0]")
     blend = create_blend(open_log(tmp_path / "log.parquet", tmp_path / "log.toml"), RoutingTable(TABLE))
     assert_allclose(compute_shifts(blend), 0, atol=0.05)
@@ -87,20 +87,20 @@ def test_faulty_feedback_beside_a_real_log_causes_no_preference(blend_rows, expr
 
 def test_inverted_feedback_beside_a_real_log_is_reported(blend_rows, caplog):
     blend_rows(create_rows(2000), create_rows(4000, seed=1).assign(table_version=7).eval("quality = 1 - quality"))
-    assert "row_count=4000 rows that are the opposite" in caplog.text
+    assert "row_count=4000 rows with a table_version" in caplog.text and "reverse score_range" not in caplog.text
 
 
 def test_inverted_log_beside_real_feedback_is_reported(blend_rows, caplog):
     log, feedback = create_rows(4000).eval("quality = 1 - quality"), create_rows(400, seed=1).assign(table_version=7)
     blend_rows(log, feedback)
-    assert "row_count=4000 rows that are the opposite" in caplog.text
+    assert "row_count=4000 rows without a table_version" in caplog.text
 
 
 def test_little_feedback_of_the_same_inverted_grader_is_reported_with_the_log(blend_rows, caplog):
     log, feedback = create_rows(1000, is_binary=True), create_rows(200, seed=1).query("model == 'd'")
     parts = (rows.eval("quality = 1 - quality") for rows in (log, feedback.assign(table_version=7)))
     blend_rows(*parts)
-    assert "row_count=1050 rows that are the opposite" in caplog.text
+    assert "row_count=1000 rows without a" in caplog.text and "row_count=50 rows with a" in caplog.text
 
 
 @pytest.mark.parametrize("failing_models", [["d"], ["c", "d"]])

@@ -57,3 +57,17 @@ def test_worker_with_another_blend_file_keeps_its_blend_at_a_new_table(publisher
     assert worker.load_table(5).blend_digest == blend.digest
     TableLoader(settings).prepare_table(publisher.tables[9])
     assert worker.load_table(9).blend_digest == blend.digest
+
+
+def test_worker_that_knows_the_directory_by_another_path_gets_a_new_blend(publisher, settings, tmp_path):
+    (tmp_path / "link").symlink_to(settings.data_directory)
+    follower, worker = (
+        TableLoader(settings),
+        TableLoader(dataclasses.replace(settings, data_directory=tmp_path / "link")),
+    )
+    follower.prepare_table(publisher.tables[9])
+    assert not worker.load_table(9).blend_digest and not worker.has_new_blend(9)
+    (blend := create_blend(publisher.tables[9])).save(settings.get_blend_path())
+    follower.refresh_blend(9)
+    assert worker.has_new_blend(9)
+    assert worker.load_table(9).blend_digest == blend.digest and not worker.has_new_blend(9)

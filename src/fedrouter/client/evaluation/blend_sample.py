@@ -15,7 +15,7 @@ from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails, select_grades
-from fedrouter.policy.table.blend.posterior import compute_prior, count_inverted_rows, fit_posterior
+from fedrouter.policy.table.blend.posterior import compute_prior, find_inverted_rows, fit_posterior
 from fedrouter.policy.table.blend.predictions import predict_rows
 from fedrouter.policy.table.routing_table import RoutingTable
 
@@ -58,11 +58,16 @@ def create_blend(
 def _warn_of_faulty_scores(table: RoutingTable, blend: Blend) -> None:
     _, grades = select_grades(table.data, blend, predict_rows(table.data, blend))
     posterior = fit_posterior(prior := compute_prior(table.data), grades)
-    if inverted_count := count_inverted_rows(prior, grades):
-        logger.warning(
-            "the blend follows row_count=%d rows that are the opposite of the table's estimates; if their grader gives "
-            "good answers low scores, correct it, or reverse score_range", inverted_count,
-        )  # fmt: skip
+    is_inverted = find_inverted_rows(prior, grades)
+    for is_routed, source, advice in (
+        (False, "without", "reverse score_range"),
+        (True, "with", "correct it, and delete its feedback, to which score_range does not apply"),
+    ):
+        if count := np.count_nonzero(is_inverted & (grades.is_routed == is_routed)):
+            logger.warning(
+                "the blend follows row_count=%d rows %s a table_version that are the opposite of the table's "
+                "estimates; if their grader gives good answers low scores, %s", count, source, advice,
+            )  # fmt: skip
     if count := np.count_nonzero(posterior.precisions == 0):
         logger.warning("the blend takes the scores of row_count=%d rows for placeholders, as they hardly vary", count)
 

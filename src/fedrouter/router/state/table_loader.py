@@ -56,9 +56,10 @@ class TableLoader:
         self._store = TableStore(settings.data_directory, settings.credentials.public_key, copy_path)
         self._prepared_directory = settings.data_directory / "prepared"
         self.embedders = EmbedderStore(settings)
-        self._loaded_path = self._prepared_path = ""
+        self._loaded_source = self._prepared_path = ""
         self._loaded_table: RoutingTable | None = None
         self._unstored_blend: Blend | None = None
+        self._path_digest = compute_digest(os.fsencode(self._blend_path.absolute()))[:16]
         self.set_prices(settings.prices)
         self._load_stored_table = functools.lru_cache(8)(self._fetch_stored_table)
         self._load_served_table = functools.lru_cache(8)(
@@ -68,9 +69,7 @@ class TableLoader:
     def set_prices(self, prices: Iterable[ModelSpec]) -> None:
         """They replace those of the blend, and enter its digest and its stored copy, so their decisions replay."""
         self._prices = {model.name: model for model in prices}
-        # Processes of one node can differ in both, and must not take each other's prepared tables.
-        settings = os.fsencode(self._blend_path.absolute()), self._prices
-        self._settings_digest = compute_digest(msgspec.json.encode(settings))[:16]
+        self._price_digest = compute_digest(msgspec.json.encode(self._prices))[:16]
 
     def prepare_table(self, table: RoutingTable) -> None:
         """Make `load_table` fast for a verified table, and fetch its embedder."""
@@ -106,24 +105,23 @@ class TableLoader:
 
     def has_new_blend(self, version: int) -> bool:
         """Return whether the follower has prepared another file for `version` than `load_table` used last."""
-        path = self._get_prepared_path(version)
-        return path != self._loaded_path and os.path.exists(path)
+        return (path := self._find_prepared_path(version)) is not None and _get_source(path) != self._loaded_source
 
     def load_table(self, version: int) -> RoutingTable:
         """If the blend file has changed since the follower prepared `version`, a running worker takes that result.
 
         Blending would stall its decisions for a second, and the follower is about to prepare the new blend.
         """
-        path = self._get_prepared_path(version)
+        path = self._find_prepared_path(version) or self._get_prepared_path(version)
         if self._loaded_table is not None and not os.path.exists(path):
             with contextlib.suppress(OSError):
-                paths = self._prepared_directory.glob(f"[!.]*-{self._settings_digest}-{version}")
+                paths = self._prepared_directory.glob(f"[!.]*-{self._price_digest}-{self._path_digest}-{version}")
                 path = str(max(paths, key=os.path.getmtime, default=path))
         if (table := _read_prepared_table(path, version)) is None:
             path = self._get_prepared_path(version)
             table = self._store.load_table(version)[0]
             table = _blend_table(table, self._read_blend(table))
-        self._loaded_path, self._loaded_table = path, table
+        self._loaded_source, self._loaded_table = _get_source(path), table
         return table
 
     def find_table(self, version: int, blend_prefix: bytes) -> RoutingTable | None:
@@ -167,8 +165,15 @@ class TableLoader:
         return None
 
     def _get_prepared_path(self, version: int) -> str:
-        signature = get_file_signature(self._blend_path) or "shared"
-        return f"{self._prepared_directory}/{signature}-{self._settings_digest}-{version}"
+        """The name records the blend file and the prices, and the path by which its writer knew that file."""
+        prefix = f"{get_file_signature(self._blend_path) or 'shared'}-{self._price_digest}"
+        return f"{self._prepared_directory}/{prefix}-{self._path_digest}-{version}"
+
+    def _find_prepared_path(self, version: int) -> str | None:
+        """Return the result for today's blend file and prices, by whichever path the follower knows that file."""
+        if os.path.exists(path := self._get_prepared_path(version)):
+            return path
+        return max(map(str, self._prepared_directory.glob(_get_source(path))), default=None)
 
     def _read_blend(self, table: RoutingTable | None) -> Blend | None:
         """Also create or repair the copy that a replay needs after the file is replaced. Keep an erased copy."""
@@ -196,6 +201,12 @@ class TableLoader:
                 blend.save(path)
             path.touch()
             self._unstored_blend = None
+
+
+def _get_source(prepared_path: str) -> str:
+    """Return a pattern for the names of all prepared files with the same blend file, prices and version."""
+    prefix, _, version = os.path.basename(prepared_path).rsplit("-", 2)
+    return f"{prefix}-*-{version}"
 
 
 def _blend_table(table: RoutingTable, blend: Blend | None) -> RoutingTable:

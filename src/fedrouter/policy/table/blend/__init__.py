@@ -15,7 +15,7 @@ from threadpoolctl import threadpool_limits
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.table import EXTENDED_FORMAT_VERSION, TableData
 from fedrouter.policy.table.blend.costs import correct_costs
-from fedrouter.policy.table.blend.outdated_grades import find_valid_grades
+from fedrouter.policy.table.blend.outdated_grades import find_current_grades, find_valid_grades
 from fedrouter.policy.table.blend.posterior import Grades, compute_prior, fit_posterior
 from fedrouter.policy.table.blend.predictions import Predictions, predict_rows
 from fedrouter.policy.table.blend.rows import Blend, BlendHeader, RowDetails, load_blend
@@ -45,9 +45,13 @@ def _apply_grades(blend: Blend, table: TableData, rows: Predictions, grades: Gra
     posterior = fit_posterior(compute_prior(table), grades)
     if not posterior.row_counts.any():
         return TableData(table.header, arrays)
-    arrays = add_preferences(arrays, posterior, blend.queries[rows.blend_rows], rows.table_rows)
+    is_current = find_current_grades(table, rows, blend.get_details().select_rows(rows.blend_rows))
+    current = posterior._replace(
+        gradients=posterior.gradients * is_current, precisions=posterior.precisions * is_current
+    )
+    arrays = add_preferences(arrays, current, blend.queries[rows.blend_rows], rows.table_rows)
     region_counts = np.zeros(arrays.quality_margins.shape, np.intp)
-    np.add.at(region_counts, (rows.table_rows, rows.models), posterior.precisions > 0)
+    np.add.at(region_counts, (rows.table_rows, rows.models), current.precisions > 0)
     table, routed_count = TableData(table.header, arrays), int(grades.is_routed.sum())
     return add_uncertainty(table, blend, posterior, region_counts, routed_count, period_row_count)
 

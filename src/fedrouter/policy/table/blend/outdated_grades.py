@@ -12,22 +12,30 @@ from fedrouter.policy.table.blend.rows import RowDetails
 _PRIOR_ROW_COUNT = 20
 
 
+def find_current_grades(table: TableData, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
+    """Return the rows that follow every change in their model's quality. Only they say how it varies by topic."""
+    min_versions = {model.name: 0 for model in table.header.models}
+    for change in table.header.model_changes:
+        if change.metric == "quality" and change.model in min_versions:
+            min_versions[change.model] = max(min_versions[change.model], change.since_version)
+    # A version is the time of its publication, so it also dates a row that no table routed.
+    row_versions = np.where(details.table_versions > 0, details.table_versions, details.times_ms)
+    return np.asarray(row_versions >= np.fromiter(min_versions.values(), np.uint64)[rows.models])
+
+
 def find_valid_grades(table: TableData, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
     """Return the rows that follow every change of their model, and the earlier ones that no change explains.
 
     A table does not say in which topics a model changed. But a loss can only make earlier rows look better than later
-    ones, and a gain only worse. If they differ the other way, they show a preference, and at most understate it.
+    ones, and a gain only worse. If they differ the other way, their mean shows a preference, and understates it.
     """
+    if (is_current := find_current_grades(table, rows, details)).all():
+        return is_current
     indices = {model.name: index for index, model in enumerate(table.header.models)}
-    min_versions, (has_loss, has_gain) = np.zeros(len(indices), np.uint64), np.zeros((2, len(indices)), np.bool_)
+    has_loss, has_gain = np.zeros((2, len(indices)), np.bool_)
     for change in table.header.model_changes:
-        if change.metric == "quality" and (index := indices.get(change.model)) is not None:
-            min_versions[index] = max(int(min_versions[index]), change.since_version)
-            (has_loss if change.size < 0 else has_gain)[index] = True
-    # A version is the time of its publication, so it also dates a row that no table routed.
-    row_versions = np.where(details.table_versions > 0, details.table_versions, details.times_ms)
-    if (is_current := row_versions >= min_versions[rows.models]).all():
-        return np.asarray(is_current)
+        if change.metric == "quality" and change.model in indices:
+            (has_loss if change.size < 0 else has_gain)[indices[change.model]] = True
     errors, sources = rows.observed_quality - rows.predicted_quality, (details.table_versions > 0).astype(np.intp)
     errors = errors - _compute_means(sources, errors, ~(has_loss | has_gain)[rows.models], 2)[sources]
     earlier, later = (_compute_means(rows.models, errors, mask, len(indices)) for mask in (~is_current, is_current))

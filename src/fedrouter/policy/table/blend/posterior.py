@@ -123,12 +123,13 @@ def fit_posterior(prior: Prior, grades: Grades) -> Posterior:
     return fit._replace(means=means, covariance=covariance, models=tried[columns])
 
 
-def count_inverted_rows(prior: Prior, grades: Grades) -> int:
-    """Return the size of the sources that fit far better when reversed. Models that fail look the same."""
+def find_inverted_rows(prior: Prior, grades: Grades) -> NDArray[np.bool_]:
+    """Return the rows of the sources that fit far better when reversed. Models that fail look the same."""
     tried, columns = np.unique(grades.models, return_inverse=True)
     precision, grades = invert_blockwise(prior.covariance[np.ix_(tried, tried)]), grades._replace(models=columns)
     *_, log_likelihood, norms = _fit_grades(precision, prior.leniency_variance, grades)
-    tail_indices, sources, row_count = _DEGREES_OF_FREEDOM + np.array([len(tried), 1]), _list_sources(grades), 0
+    tail_indices, sources = _DEGREES_OF_FREEDOM + np.array([len(tried), 1]), _list_sources(grades)
+    inverted_rows = np.zeros_like(grades.is_routed)
     max_density = log_likelihood - math.fsum(tail_indices * [math.log1p(x / _DEGREES_OF_FREEDOM) for x in norms]) / 2
     for is_inverted in [np.ones_like(grades.is_routed), *sources][: 2 * len(sources) - 1]:
         if _compute_covariance(grades.scores[is_inverted], grades.predicted_quality[is_inverted]) < 0:
@@ -136,8 +137,8 @@ def count_inverted_rows(prior: Prior, grades: Grades) -> int:
             candidate = _fit_grades(precision, prior.leniency_variance, grades._replace(scores=scores))
             # This hypothesis has normal priors: the firm must otherwise look ordinary.
             if (density := candidate.log_likelihood - sum(candidate.norms) / 2 - _INVERSION_PENALTY) > max_density:
-                row_count, max_density = int(is_inverted.sum()), density
-    return row_count
+                inverted_rows, max_density = is_inverted, density
+    return inverted_rows
 
 
 def shift_quality(quality: Floats, shifts: Floats) -> Floats:
