@@ -36,6 +36,9 @@ def test_connection_reaches_the_server_that_libpq_selects(postgres_server, tmp_p
     [
         ("postgresql://user:secret@db.example/name?pgbouncer=true", 'the parameter "pgbouncer"'),
         ("postgresql://user:12/3?secret=4@db.example/name", "not of the form"),
+        ("postgresql://user:P@secret@127.0.0.1:1/name", "write @ as %40"),
+        ("postgresql://user@team:secret@127.0.0.1:1/name", "write @ as %40"),
+        ("postgresql://localhost:secret/rest@127.0.0.1:1/name", "/ as %2F"),
         ("postgresql://user:secret@a.example,b.example/name?hostaddr=192.0.2.1", "hostaddr_count=1"),
     ],
 )

@@ -105,6 +105,9 @@ class Deadline:
 
 
 def _parse_url(url: str, url_name: str) -> dict[str, str]:
+    # libpq ends the credentials at the first @ or /, and would quote the password's rest as a host or a port.
+    if re.match(r"postgres(ql)?://(?=.*:.*@)([^@/]*@)?+[^?]*@", url):
+        raise InvalidInputError(f"{url_name} is ambiguous; in a user name or a password, write @ as %40 and / as %2F")
     try:
         return {name: str(value) for name, value in conninfo_to_dict(url).items()}
     except psycopg.Error as error:
