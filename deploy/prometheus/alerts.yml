@@ -33,7 +33,7 @@ groups:
         expr: max(fedrouter_coordinator_round_state{state="held"}) == 1
         labels: {severity: critical}
         annotations:
-          summary: "Most models' results changed at once, so the table is held. `fedrouter admin round show` gives the reason; then run `round approve` or `round reject`."
+          summary: "Most models' results changed at once, so the table is held. `fedrouter admin round show` gives the reason; then run `round approve`, or after a fault `round reject --discard-periods`."
       - alert: RoundBelowCoverage
         expr: >-
           max(fedrouter_coordinator_round_state{state="open"}) == 1

@@ -7,6 +7,7 @@ import typer
 
 from fedrouter.cli.admin_context import create_admin_client, create_publishing_client, format_reply, print_reply
 from fedrouter.cli.output import JsonOption, print_result
+from fedrouter.coordinator.rounds.advice import describe_next_step
 from fedrouter.errors import RetryLaterError
 from fedrouter.formats.admin_messages import (
     DEFAULT_DEADLINE_SECONDS,
@@ -31,8 +32,8 @@ def _print_report(report: RoundReport, as_json: bool) -> None:
         if len(fields[key]) > PRINTED_FIRM_COUNT:
             notes.append(f"The largest {PRINTED_FIRM_COUNT} of {len(fields[key])} {key} are shown; --json has all.")
             fields[key] = fields[key][:PRINTED_FIRM_COUNT]
-    if report.state == "held":
-        notes.append("The previous table stays in force. Run `round approve` or `round reject`.")
+    if next_step := describe_next_step(report):
+        notes.append(next_step)
     print_result(report, as_json, "\n".join([format_reply(fields), *notes]))
 
 

@@ -10,12 +10,13 @@ from playwright.sync_api import sync_playwright
 
 from fedrouter.coordinator.console.listing import filter_entries
 from fedrouter.coordinator.settings import initialize_coordinator
-from fedrouter.coordinator.store import builds, members, rounds, tables
+from fedrouter.coordinator.store import builds, members, retention, rounds, tables
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.table import ModelChange, TableData
 from fedrouter.http.transport import CoordinatorConnection
-from tests.support.cluster import wait_until
+from tests.support.cluster import run_command, wait_until
 from tests.support.coordinator import (
     MODELS,
     StoreDriver,
@@ -283,3 +284,46 @@ def test_round_that_a_republish_ended_names_the_new_table(tls_coordinator, phone
 def test_page_past_the_end_shows_the_last_page(coordinator, section):
     first, last = (coordinator.http.get(f"/console{section}?page={page}", auth=coordinator.login) for page in (1, 9))
     assert last.text.count("<td") == first.text.count("<td") > 1
+
+
+def test_held_and_refused_rounds_name_the_command_that_ends_the_incident(tls_coordinator, phone):
+    coordinator, driver = tls_coordinator, tls_coordinator.driver
+    driver.add_firms(x=100)
+    version = publish_table(driver)
+    driver.run(builds.hold_round, round_id := driver.seal_full_round(), "quality fell", {})
+    arguments = "admin", "--credentials", coordinator.credentials_path, "round", "close"
+    texts = [read_page(phone, coordinator, path) for path in ("", f"/rounds/{round_id}")]
+    for text in (*texts, run_command(*arguments, expected_status=75).stdout):
+        assert "fedrouter admin round reject --discard-periods" in text
+
+    coordinator.admin.reject_round(discard_periods=True)
+    assert f"omit discarded periods: the rows from table {version} until" in read_page(phone, coordinator, "")
+    read_page(phone, coordinator, "/tables")
+    assert phone.locator("tr", has_text="period discarded").get_by_role("link").first.inner_text() == str(version)
+
+    driver.open_round(3600)
+    for text in (run_command(*arguments, expected_status=1).stdout, read_page(phone, coordinator, "")):
+        assert "firm set-weight" in text and "fedrouter admin round open" in text
+
+
+def test_reused_uploads_replaced_tokens_and_prices_are_labeled(tls_coordinator, phone):
+    coordinator, driver, admin = tls_coordinator, tls_coordinator.driver, tls_coordinator.admin
+    driver.add_firms(x=800, y=100)
+    first_round_id = driver.publish_round().round_id
+    driver.upload("x", round_id := driver.open_round(3600))
+    driver.seal_round()
+    reused_uploads = driver.run(procedure("read")(retention.list_reusable_uploads), round_id)
+    driver.run(builds.publish_round, round_id, create_table_data(), {}, None, reused_uploads)
+    assert f"reuses its upload to round {first_round_id}" in read_page(phone, coordinator, f"/rounds/{round_id}")
+
+    with CoordinatorConnection(admin.add_node("gateway")) as connection:
+        connection.send_request("POST", "/v1/tables/poll", create_poll(connection, "node-1"))
+    wait_until(admin.list_nodes)
+    admin.replace_token(admin.create_credentials("node", "gateway"))
+    assert "Replaced token, expires in 7 d" in read_page(phone, coordinator, "/nodes")
+    assert "Nodes that still use a replaced token: 1." in read_page(phone, coordinator, "")
+
+    versions = [admin.set_model_price("a", 0.5).table_version for _ in range(3)]
+    assert "set-price a, to 0.5 times its first price" in read_page(phone, coordinator, f"/tables/{versions[-1]}")
+    labels = phone.locator("option").all_inner_texts()
+    assert len(set(labels)) == len(labels) and labels[0].endswith(str(versions[-2]))

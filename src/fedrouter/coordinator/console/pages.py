@@ -1,5 +1,6 @@
 """The console's pages. Each loads its data in a store thread and renders a template with escaping on."""
 
+import re
 from collections.abc import Callable, Mapping
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -10,6 +11,7 @@ import msgspec
 
 from fedrouter.coordinator.console import charts
 from fedrouter.coordinator.console.listing import PAGE_SIZE, Listing, filter_entries, normalize_name, select_page
+from fedrouter.coordinator.rounds.advice import describe_next_step
 from fedrouter.coordinator.rounds.rules import format_coverage
 from fedrouter.coordinator.store.federation import get_status
 from fedrouter.coordinator.store.members import list_firms
@@ -62,8 +64,11 @@ _environment = jinja2.Environment(
     trim_blocks=True,
     lstrip_blocks=True,
 )
-_environment.globals.update(charts=charts, min_coverage_percent=MIN_COVERAGE_PERCENT)
+_environment.globals.update(
+    charts=charts, describe_next_step=describe_next_step, min_coverage_percent=MIN_COVERAGE_PERCENT
+)
 _environment.filters.update(
+    cause=lambda cause: re.sub(r"^(set-price \S+) (\S+)$", r"\1, to \2 times its first price", cause),
     count="{:,}".format,
     coverage=format_coverage,
     date=lambda time_ms: f"{datetime.fromtimestamp(time_ms / 1000, UTC):%Y-%m-%d}",

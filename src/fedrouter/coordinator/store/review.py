@@ -35,7 +35,9 @@ def approve_round(transaction: Transaction, request: RoundSelector) -> RoundRepo
     """Have a held round built again and published, with the present pool and prices and without revoked firms."""
     row = _require_held_round(transaction, request.round_id)
     if (reason := find_refusal_reason(list_active_participants(transaction, row.round_id))) is not None:
-        raise ConflictError(f"without the revoked firms' uploads, {reason}; run `round reject`")
+        raise ConflictError(
+            f"without the revoked firms' uploads, {reason}; run `round reject`, after a fault with --discard-periods"
+        )
     log_commands(transaction, [commands.ApproveRound(row.round_id)])
     change_state(transaction, row, "sealed", approved_by=transaction.operator, build_lease_ms=0, build_claim_count=0)
     return get_round(transaction, RoundSelector(row.round_id))
