@@ -17,7 +17,7 @@ _INTERVAL_MS, _ROUNDS_PER_DAY = 300_000, 288
 
 
 def run_round(driver: StoreDriver) -> None:
-    driver.now_ms += _INTERVAL_MS
+    driver.advance_time(_INTERVAL_MS)
     driver.publish_round()
     while driver.run(retention.delete_expired_uploads):
         pass

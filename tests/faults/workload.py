@@ -65,10 +65,13 @@ _UNSCALED_FIRM_COUNT = 100
 
 
 def _set_price(admin, *arguments, **keywords):
-    """Confirm a price that seems to precede the last round, as it does after a clock step."""
+    """State the time that a coordinator asks for after a clock step, and confirm one that precedes the last round."""
     try:
         admin.set_model_price(*arguments, **keywords)
     except ConflictError as error:
+        if error.code == "ambiguous_time" and "effective_time_ms" not in keywords:
+            _set_price(admin, *arguments, **keywords, effective_time_ms=int(1000 * time.time()))
+            return
         if error.code != "ambiguous_price" or "--confirm" not in str(error):
             raise
         admin.set_model_price(*arguments, **keywords, confirm=True)

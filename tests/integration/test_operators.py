@@ -20,7 +20,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.signatures import compute_digest, generate_private_key
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
-from tests.support.coordinator import find_free_port, run_coordinator
+from tests.support.coordinator import authorize, find_free_port, run_coordinator
 
 
 @pytest.fixture
@@ -56,7 +56,8 @@ def test_history_names_each_operator_also_after_a_restore(coordinator, tmp_path)
     coordinator.process.wait()
     with run_coordinator(tmp_path / "backup") as restored:
         restored.admin.recover()
-        assert [(entry.operator, entry.command) for entry in restored.admin.list_history(4)] == expected
+        history = [(entry.operator, entry.command) for entry in restored.admin.list_history(5)]
+        assert history == [("admin", "recover refused_round_id=null"), *expected]
         assert run_admin(root, "operator list") == [
             {"name": "ada", "state": "revoked"},
             {"name": "admin", "state": "active"},
@@ -138,3 +139,76 @@ def test_request_without_a_token_returns_only_signed_revocations_of_valid_tokens
     assert return_revocation(digest, generate_private_key()) == ("active", False)
     assert return_revocation("1" * 64, private_key) == ("active", False)
     assert return_revocation(digest, private_key) == ("revoked", True)
+
+
+def test_history_names_the_operator_of_each_action_on_a_round(coordinator, tmp_path):
+    root, ada = coordinator.credentials_path, tmp_path / "ada.json"
+    coordinator.admin.add_firm("x", 100)
+    run_admin(root, f"operator add ada --output {ada}")
+    for command in (
+        "round open",
+        "round cancel",
+        "model retire b",
+        "round open",
+        "round close",
+        "round delete-uploads",
+    ):
+        run_admin(ada, command, int(command == "round close"))
+    expected = ["delete-uploads", "close-round", "open-round", "retire-model", "cancel-round", "open-round"]
+    history = run_admin(root, "history --limit 6")
+    assert [(entry["operator"], entry["command"].split()[0]) for entry in history] == [
+        ("ada", name) for name in expected
+    ]
+
+
+@pytest.mark.parametrize("is_in_backup", [True, False])
+def test_repeated_request_has_no_second_effect_after_a_restore(coordinator, tmp_path, is_in_backup):
+    def send_price(target):
+        path, headers = "/v1/admin/models/set-price?request_id=nightly", authorize(target.admin.credentials)
+        return target.http.post(path, json={"name": "a", "factor": 2}, headers=headers).raise_for_status().json()
+
+    back_up_coordinator(coordinator.directory, tmp_path / "earlier")
+    reply = send_price(coordinator)
+    coordinator.admin.set_model_price("a", 0.75)
+    back_up_coordinator(coordinator.directory, tmp_path / "backup")
+    coordinator.process.kill()
+    coordinator.process.wait()
+    with run_coordinator(tmp_path / ("backup" if is_in_backup else "earlier")) as restored:
+        restored.admin.recover()
+        assert (send_price(restored) == reply, restored.admin.list_models()[0].price_factor) == (is_in_backup, 0.75)
+
+
+def test_members_keep_a_url_that_a_restored_store_has_lost(coordinator, tmp_path):
+    """Each member runs in a new process, which knows only its credential and its directory."""
+    root, port, firm = coordinator.credentials_path, find_free_port(), coordinator.admin.add_firm("x", 100)
+    firm.save(tmp_path / "x.json")
+    coordinator.run_round([firm])
+    back_up_coordinator(coordinator.directory, tmp_path / "backup")
+    create_rows(600, models=("a", "b", "c")).write_parquet(tmp_path / "log.parquet")
+    upload = "client", "upload", tmp_path / "log.parquet", "--credentials", tmp_path / "x.json"
+    upload += "--state-directory", tmp_path / "x", "--retry-seconds", 3
+    url, change_path = f"http://127.0.0.1:{port}", tmp_path / "node" / "changes.json"
+
+    def run_node_until(condition):
+        arguments = "router", "serve", "--credentials", tmp_path / "x.json", "--data-directory", tmp_path / "node"
+        command = [*FEDROUTER_COMMAND, *map(str, arguments), f"--port={find_free_port()}", "--workers=1"]
+        with subprocess.Popen(command, stdout=subprocess.DEVNULL) as process:
+            try:
+                wait_until(condition)
+            finally:
+                process.terminate()
+
+    with run_second_coordinator(coordinator.directory, port):
+        run_admin(root, f"url add {url}")
+        run_admin(root, "round open")
+        run_command(*upload)
+        run_node_until(lambda: url in str(load_change_log(change_path)))
+    coordinator.process.kill()
+    with run_second_coordinator(tmp_path / "backup", port):
+        run_node_until(lambda: url not in str(load_change_log(change_path)))
+        run_command(*upload, expected_status=75)
+        assert url not in str(load_change_log(tmp_path / "x" / "changes.json"))
+        run_admin(root, "recover")
+        run_admin(root, "round open")
+        run_command(*upload)
+        run_node_until(lambda: url in str(load_change_log(change_path)))

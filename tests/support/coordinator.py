@@ -10,7 +10,8 @@ import msgspec
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
 from fedrouter.coordinator.admin_client import AdminClient, compute_token_digest
 from fedrouter.coordinator.settings import initialize_coordinator, load_settings, open_store
-from fedrouter.coordinator.store import builds, members, rounds, tables, uploads
+from fedrouter.coordinator.store import builds, members, retention, rounds, tables, uploads
+from fedrouter.coordinator.store.transactions import procedure
 from fedrouter.errors import FedRouterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.changes import ChangeLog
@@ -45,6 +46,12 @@ class StoreDriver:
         self.store.database.begin_transaction = lambda lock, _: begin_transaction(lock, TRANSACTION_TIMEOUT_SECONDS)
         self.run = self.store.run
         self.public_key = derive_public_key(self.store.private_key)
+
+    def advance_time(self, duration_ms):
+        """Let time pass under a running coordinator. A change of `now_ms` alone is a clock step."""
+        self.now_ms += duration_ms
+        uptime_ms = self.run(procedure("read")(lambda transaction: transaction.state.uptime_ms))
+        self.run(retention.record_uptime, uptime_ms, uptime_ms + duration_ms)
 
     def add_firms(self, **weights):
         entries = [api.NewMember("firm", name, get_caller(name).token_digest, weights[name]) for name in weights]

@@ -30,10 +30,9 @@ from fedrouter.cli.output import (
 )
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.errors import FedRouterError, InvalidInputError, convert_os_errors
-from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import MIN_CELL_SIZE, MIN_CENTROID_SIZE
-from fedrouter.http.transport import record_url_commands
+from fedrouter.http.transport import load_change_file
 from fedrouter.logging_setup import configure_logging
 
 # The status 1 of `upload` means that nothing was sent.
@@ -249,7 +248,7 @@ def run_client(
     )  # fmt: skip
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         signal.signal(signal_number, request_stop)
-    record_url_commands(load_credentials(credentials).public_key, load_change_log(state_directory / "changes.json"))
+    load_change_file(state_directory / "changes.json", load_credentials(credentials).public_key)
     with erasure_sender.send_periodically(poll_seconds):
         round_ids = join_rounds(credentials, upload, stop_event, poll_seconds, max_rounds, refresher.refresh_blend)
     print_result({"round_ids": round_ids}, as_json)

@@ -14,14 +14,18 @@ from fedrouter.coordinator.embedder_choice import read_embedder_files
 from fedrouter.errors import AuthenticationError, ConflictError, FedRouterError, RetryLaterError
 from fedrouter.formats import admin_messages as api
 from fedrouter.formats.admin_messages import MemberRole, Operation, ReplyT, RequestT
-from fedrouter.formats.changes import load_change_log
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.embedder import EmbedderSpec
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory
 from fedrouter.formats.messages import PUBLIC_KEY_HEADER_NAME
 from fedrouter.formats.signatures import compute_digest, count_rotations
-from fedrouter.http.transport import DEFAULT_RETRY_SECONDS, CoordinatorConnection, parse_coordinator_url
+from fedrouter.http.transport import (
+    DEFAULT_RETRY_SECONDS,
+    CoordinatorConnection,
+    load_change_file,
+    parse_coordinator_url,
+)
 
 CLOSE_TIMEOUT_SECONDS = 3600.0
 FILE_TIMEOUT_SECONDS = 120.0
@@ -53,7 +57,7 @@ class AdminClient:
     def __init__(self, credentials: Credentials, retry_seconds: float = DEFAULT_RETRY_SECONDS) -> None:
         self.credentials, self._retry_seconds = credentials, retry_seconds
         self._connection = CoordinatorConnection(credentials, retry_seconds)
-        self._connection.update_urls(load_change_log(self._get_change_path()))
+        load_change_file(self._get_change_path(), credentials.public_key)
 
     def _get_change_path(self) -> Path:
         directory = Path(os.environ.get("XDG_STATE_HOME") or os.path.expanduser("~/.local/state"), "fedrouter")
@@ -135,7 +139,22 @@ class AdminClient:
         self.credentials = msgspec.structs.replace(self.credentials, key_chain=key_chain)
 
     def create_credentials(self, role: MemberRole, name: str, firm: str | None = None) -> Credentials:
-        """Return a credential with a new token, which is valid once it is passed to `enrol_members`."""
+        """Return a credential with a new token, which is valid once it is passed to `enrol_members`.
+
+        A node's `firm` defaults to the one that it is enrolled with.
+        """
+        return self.add_enrolled_firm(self.generate_credentials(role, name, firm))
+
+    def add_enrolled_firm(self, credentials: Credentials) -> Credentials:
+        """Return a node's credential with its firm, by which another firm's store refuses it."""
+        if credentials.role != "node" or credentials.firm is not None:
+            return credentials
+        self.return_changes()
+        firm = self.call(api.GET_NODE_FIRM, api.MemberName("node", credentials.name)).firm
+        return msgspec.structs.replace(credentials, firm=firm)
+
+    def generate_credentials(self, role: MemberRole, name: str, firm: str | None) -> Credentials:
+        """Do the part of `create_credentials` that needs no coordinator."""
         fields = {"role": role, "name": name, "coordinator_urls": tuple(self._connection.list_urls())}
         return msgspec.structs.replace(self.credentials, **fields, token=generate_token(), firm=firm)
 

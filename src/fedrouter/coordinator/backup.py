@@ -34,6 +34,8 @@ _SMALL_TABLES = (
     schema.nodes,
     schema.node_blocks,
     schema.table_origins,
+    schema.round_actions,
+    schema.admin_requests,
 )
 
 

@@ -241,10 +241,17 @@ class TableDistributor:
                 await self.flush_polls()
 
     async def _exchange_blocks(self, snapshot: Snapshot, caller: Caller, node: NodeState) -> Blocks:
-        """Store the node's later blocks. Return all blocks if the node lacks one."""
-        stored = snapshot.blocks.get((caller.name, node.node_id), {})
-        if (blocks := merge_blocks(stored, node.blocks)) != stored:
-            blocks = await self._follower.run_procedure(store_blocks, caller.name, node.node_id, node.blocks)
+        """Store the node's later blocks. Return all blocks if the node lacks one.
+
+        A replaced token lifts nothing, and its blocks have their own copy, which no other token gets.
+        """
+        owner, offered = caller.name, node.blocks
+        if caller.expires_ms is not None:
+            owner, offered = caller.token_digest, {name: block for name, block in offered.items() if block.is_blocked}
+        stored = snapshot.blocks.get((owner, node.node_id), {})
+        if merge_blocks(stored, offered) != stored:
+            stored = await self._follower.run_procedure(store_blocks, owner, node.node_id, offered)
+        blocks = merge_blocks(snapshot.blocks.get((caller.name, node.node_id), {}), stored, node.blocks)
         return {} if blocks == node.blocks else blocks
 
     async def _needs_table(self, snapshot: Snapshot, proof: TableProof, is_available: bool) -> bool:

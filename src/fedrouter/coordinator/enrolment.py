@@ -29,8 +29,13 @@ def enrol_members(
 ) -> Enrolment:
     """Enrol members given as name -> (credentials path, sample weight). Nodes may belong to `firm`."""
     paths = {name: path for name, (path, _) in members.items()}
-    with _lock_output(paths.values()), issue_credentials(client, role, paths, firm) as issued:
-        return client.enrol_members({credentials: members[credentials.name][1] for credentials in issued}, firm)
+    with _lock_output(paths.values()):
+        with issue_credentials(client, role, paths, firm) as issued:
+            enrolment = client.enrol_members({entry: members[entry.name][1] for entry in issued}, firm)
+        # A reused file may name no firm, or another one.
+        outdated = [entry for entry in issued if firm not in (None, entry.firm)]
+        _save_credentials({paths[entry.name]: msgspec.structs.replace(entry, firm=firm) for entry in outdated})
+    return enrolment
 
 
 def replace_member_token(client: AdminClient, role: MemberRole, name: str, path: Path, grace_seconds: float) -> None:
@@ -94,7 +99,7 @@ def issue_credentials(
             if identity != (role, name, client.credentials.public_key):
                 raise ConflictError(f"{path} holds another credential than that of {role}={name!r}")
         else:
-            credentials = new_files[path] = client.create_credentials(role, name, firm)
+            credentials = new_files[path] = client.generate_credentials(role, name, firm)
         issued[path] = credentials
     if len({str(path).casefold() for path in paths.values()}) < len(paths):
         raise InvalidInputError("two names differ only in letter case, so their credential files could collide")
@@ -102,11 +107,11 @@ def issue_credentials(
     try:
         client.update_key_chain()
         key_chain = client.credentials.key_chain
-        updated_files = {
-            path: msgspec.structs.replace(entry, key_chain=key_chain)
-            for path, entry in issued.items()
-            if key_chain != entry.key_chain and key_chain.startswith(entry.key_chain)
-        }
+        updated_files = {}
+        for path, entry in issued.items():
+            new_chain = key_chain if key_chain.startswith(entry.key_chain) else entry.key_chain
+            if (updated := client.add_enrolled_firm(msgspec.structs.replace(entry, key_chain=new_chain))) != entry:
+                updated_files[path] = updated
         _save_credentials(updated_files)
         try:
             yield list((issued | updated_files).values())

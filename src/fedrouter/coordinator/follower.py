@@ -15,6 +15,7 @@ from pathlib import Path
 from typing import ParamSpec, TypeVar
 
 from fedrouter.coordinator.catch_up import CATCH_UP_SECONDS, CatchUp
+from fedrouter.coordinator.clocks import ReferenceClocks
 from fedrouter.coordinator.rounds.rules import is_unfinished
 from fedrouter.coordinator.settings import Settings, finish_key_rotation, open_store
 from fedrouter.coordinator.store.federation import Snapshot, read_snapshot, start_coordinator
@@ -57,6 +58,7 @@ class StoreFollower:
         public_key = derive_public_key(self.store.private_key)
         self._floor = open_second_floor(create_volatile_directory(), directory, public_key)
         self._latest_proof = self._floor.read_proof()
+        self.reference_clocks = ReferenceClocks(self._floor.path.with_suffix(".boot-time"))
         self.first_read_time = self._catch_up_time = math.inf
         self._catch_up = CatchUp(self.store, self._floor, is_local=settings.database_url is None)
         self._is_caught_up = False

@@ -200,6 +200,12 @@ class Member(msgspec.Struct, frozen=True):
     is_outdated: bool = False
 
 
+class NodeFirm(msgspec.Struct, frozen=True):
+    """`firm` is null if the credential names none, was removed or is not enrolled."""
+
+    firm: str | None
+
+
 class Enrolment(msgspec.Struct, frozen=True):
     """`existing_count` members were already active with the same token. Only their weights were set."""
 
@@ -381,7 +387,7 @@ class FederationReport(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class HistoryEntry(msgspec.Struct, frozen=True):
-    """One command of the change log. `operator` is empty if the entry predates operators' names."""
+    """A command of the change log, or an action on a round. `operator` is empty if it predates operators' names."""
 
     version: int
     time_ms: int
@@ -451,4 +457,5 @@ LIST_TABLES = Operation("tables/list", Page, list[TableRecord])
 REPUBLISH_TABLE = Operation("tables/republish", TableSelector, TableRecord)
 REFIT_TABLE = Operation("tables/refit", Request, TableRecord)
 ROLL_BACK_TABLE = Operation("tables/rollback", Rollback, TableRecord)
+GET_NODE_FIRM = Operation("nodes/get-firm", MemberName, NodeFirm)
 LIST_NODES = Operation("nodes/list", Request, list[NodeRecord])

@@ -5,7 +5,7 @@ Members keep copies, so that a restored store can adopt what it lost. Only an op
 """
 
 import itertools
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -18,6 +18,7 @@ from fedrouter.formats.signatures import compute_digest, sign_message, verify_si
 # These changes name firms and make tokens valid, so only an operator may read or return them.
 MEMBER_KEY_PREFIX = "member "
 COMMAND_KEY_PREFIXES = "command ", f"{MEMBER_KEY_PREFIX}command "
+MAX_CHANGE_LOG_SIZE = 32 << 20  # In one request.
 
 
 class Change(msgspec.Struct, frozen=True, order=True, forbid_unknown_fields=True):
@@ -55,6 +56,20 @@ class ChangeLog(msgspec.Struct, frozen=True):
 
     def save(self, path: Path) -> None:
         write_file_atomically(path, msgspec.json.encode(self))
+
+
+def split_changes(changes: Iterable[Change], max_size: int) -> Iterator[ChangeLog]:
+    """Yield `changes` in logs of about `max_size` bytes. Revocations come before anything that makes a token valid."""
+    batch, batch_size = list[Change](), 0
+    for change in sorted(changes, key=lambda change: (change.key.startswith(MEMBER_KEY_PREFIX), change)):
+        size = len(msgspec.json.encode(change))
+        if batch and batch_size + size > max_size:
+            yield ChangeLog(tuple(sorted(batch)))
+            batch, batch_size = [], 0
+        batch.append(change)
+        batch_size += size
+    if batch:
+        yield ChangeLog(tuple(sorted(batch)))
 
 
 def load_change_log(path: Path) -> ChangeLog:

@@ -190,22 +190,25 @@ Command = (
 
 
 class Entry(msgspec.Struct, frozen=True, omit_defaults=True):
-    """The value of a change. `index` orders the commands of one version."""
+    """The value of a change. `index` orders the commands of one version. `request_digest` names their request."""
 
     command: Command
     operator: str = ""
     time_ms: int = 0
     index: int = 0
+    request_digest: str = ""
 
 
 _DECODER = msgspec.json.Decoder(Entry)
 
 
-def sign_commands(commands: Iterable[Command], version: int, operator: str, time_ms: int, key: str) -> list[Change]:
+def sign_commands(
+    commands: Iterable[Command], version: int, operator: str, time_ms: int, key: str, request_digest: str = ""
+) -> list[Change]:
     """Return one change per command. Its key has a digest, so that two stores' entries of one version both count."""
     changes = []
     for index, command in enumerate(commands):
-        value = msgspec.json.encode(Entry(command, operator, time_ms, index))
+        value = msgspec.json.encode(Entry(command, operator, time_ms, index, request_digest))
         prefix = MEMBER_KEY_PREFIX if isinstance(command, MemberCommand) else ""
         changes.append(Change(version, f"{prefix}command {compute_digest(value)[:16]}", value.decode()).sign(key))
     return changes

@@ -24,7 +24,7 @@ import httpx
 import msgspec
 
 from fedrouter.errors import FedRouterError, InvalidInputError, RetryLaterError, create_remote_error
-from fedrouter.formats.changes import Change, ChangeLog, load_change_log
+from fedrouter.formats.changes import MAX_CHANGE_LOG_SIZE, Change, ChangeLog, load_change_log, split_changes
 from fedrouter.formats.commands import (
     MAX_RETURNED_REVOCATION_COUNT,
     SetUrl,
@@ -33,8 +33,9 @@ from fedrouter.formats.commands import (
     read_url_commands,
 )
 from fedrouter.formats.credentials import Credentials
+from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import inherit_owner, lock_directory
-from fedrouter.formats.messages import HEARTBEAT_SECONDS, PROTOCOL_HEADERS, ErrorReply, TablePoll
+from fedrouter.formats.messages import HEARTBEAT_SECONDS, PROTOCOL_HEADERS, TIME_HEADER_NAME, ErrorReply, TablePoll
 
 ReplyT = TypeVar("ReplyT")
 
@@ -51,6 +52,10 @@ SILENCE_BACKOFF_SECONDS = 60.0
 # After one to two times this, a connection tries its first URL again, so that a restarted coordinator gets its share.
 FAILBACK_SECONDS = 120.0
 RETURN_INTERVAL_SECONDS = 60.0
+# A coordinator verifies and adopts this many bytes of changes well within DEFAULT_TIMEOUT_SECONDS.
+CHANGE_BATCH_SIZE = MAX_CHANGE_LOG_SIZE // 8
+
+_LOST_URLS_SUFFIX = ".urls.json"
 
 # By public key: the URL commands that this process has seen. They apply to all of its connections.
 _url_commands: dict[str, dict[Change, SetUrl]] = {}
@@ -107,6 +112,24 @@ def parse_coordinator_url(text: str) -> str:
 def record_url_commands(public_key: str, log: ChangeLog) -> None:
     if url_commands := read_url_commands(log.changes, public_key):
         _url_commands[public_key] = _url_commands.get(public_key, {}) | url_commands
+
+
+def load_change_file(path: Path, public_key: str) -> ChangeLog:
+    """Return a member's copy of the change log, and apply its URL commands to this process's connections."""
+    record_url_commands(public_key, load_change_log(path.with_suffix(_LOST_URLS_SUFFIX)))
+    record_url_commands(public_key, log := load_change_log(path))
+    return log
+
+
+def save_change_file(path: Path, public_key: str, log: ChangeLog) -> None:
+    """Replace a member's copy. URL commands that `log` lacks stay beside it, because only an operator returns them."""
+    urls_path = path.with_suffix(_LOST_URLS_SUFFIX)
+    load_change_file(path, public_key)
+    if lost_changes := _url_commands.get(public_key, {}).keys() - set(log.changes):
+        ChangeLog(tuple(sorted(lost_changes))).save(urls_path)
+    log.save(path)
+    if not lost_changes:
+        urls_path.unlink(missing_ok=True)
 
 
 def decode_error_reply(http_status: int, body: bytes) -> FedRouterError:
@@ -304,7 +327,7 @@ class CoordinatorConnection:
                         method,
                         url + path,
                         content=content,
-                        headers=headers,
+                        headers=headers | {TIME_HEADER_NAME: str(get_time_ms())},
                         params=parameters,
                         timeout=timeout,
                         extensions={"trace": extend_handshake_timeout},
@@ -378,11 +401,23 @@ class CoordinatorConnection:
         return self.send_request("GET", f"/v1/files/{digest}").content
 
     def exchange_changes(self, log: ChangeLog, retry_seconds: float = 0) -> ChangeLog:
-        """Give the coordinator a copy of the change log, and return the current log."""
+        """Give the coordinator a copy of the change log, and return the current log.
+
+        Of a copy above CHANGE_BATCH_SIZE, only what the coordinator lacks is sent, in batches.
+        """
+
+        def send_changes(batch: ChangeLog) -> ChangeLog:
+            return decode_reply(self.send_request("POST", "/v1/changes", batch, retry_seconds=retry_seconds), ChangeLog)
+
         self.update_urls(log)
-        log = decode_reply(self.send_request("POST", "/v1/changes", log, retry_seconds=retry_seconds), ChangeLog)
-        self.update_urls(log)
-        return log
+        if len(msgspec.json.encode(log)) <= CHANGE_BATCH_SIZE:
+            current_log = send_changes(log)
+        else:
+            current_log = send_changes(ChangeLog())
+            for batch in split_changes(set(log.changes).difference(current_log.changes), CHANGE_BATCH_SIZE):
+                current_log = send_changes(batch)
+        self.update_urls(current_log)
+        return current_log
 
     def return_revocations(self, log: ChangeLog) -> None:
         """Offer the latest revocations to a coordinator that refuses the token, which a restore may have lost."""
@@ -396,14 +431,14 @@ class CoordinatorConnection:
 
     def update_change_file(self, path: Path, retry_seconds: float = 0) -> None:
         """Call `exchange_changes` with the copy in `path`, and bring that copy up to date."""
-        old_log = load_change_log(path)
+        old_log = load_change_file(path, self.credentials.public_key)
         while (log := self.exchange_changes(old_log, retry_seconds)) != old_log:
             # The caller may hold the lock of `path.parent` for its own output.
             (lock_path := path.with_name(f".{path.name}.lock")).touch(mode=0o600)
             inherit_owner(lock_path)
             with lock_directory(lock_path):
                 if (stored_log := load_change_log(path)) == old_log:
-                    log.save(path)
+                    save_change_file(path, self.credentials.public_key, log)
                     return
             # Another process has saved its reply meanwhile, which may be the later one.
             old_log = stored_log

@@ -31,7 +31,7 @@ def use_short_history(driver, monkeypatch):
 def run_rounds(driver, count, interval_ms=12 * HOUR_MS):
     """Firm `y` is absent, and is represented for as long as its upload is kept."""
     for _ in range(count):
-        driver.now_ms += interval_ms
+        driver.advance_time(interval_ms)
         driver.upload("x", round_id := driver.open_round())
         driver.seal_round()
         reused_uploads = driver.run(builds.read_build_input, round_id).reusable_uploads

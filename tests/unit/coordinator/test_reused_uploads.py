@@ -41,7 +41,7 @@ def build_round(driver, *names, **settings):
 @pytest.mark.parametrize(("interval_ms", "expected_count"), [(0.7 * DAY_MS, 5), (7 * DAY_MS, 3)])
 def test_upload_is_reused_for_four_days_or_three_rounds(driver, first_round_id, interval_ms, expected_count):
     for expected in [{"z": first_round_id}] * expected_count + [{}]:
-        driver.now_ms += int(interval_ms)
+        driver.advance_time(int(interval_ms))
         assert build_round(driver, "x", "y") == expected
     assert driver.list_stored_uploads(first_round_id, "x", "y", "z") == []
 
@@ -88,7 +88,7 @@ def test_exactly_the_latest_retained_upload_of_each_absent_active_firm_is_reusab
     driver.add_firms(**dict.fromkeys(sorted(active_names), 100))
     latest_uploads, discarded_ids, reuse_count = {}, set(), 0
     for index in range(25):
-        driver.now_ms += rng.choice([1000, DAY_MS // 2, 3 * DAY_MS])
+        driver.advance_time(rng.choice([1000, DAY_MS // 2, 3 * DAY_MS]))
         round_id = driver.open_round()
         for name in rng.sample(sorted(active_names), rng.randrange(len(active_names))):
             driver.upload(name, round_id)

@@ -32,7 +32,7 @@ def test_deleted_upload_stays_neither_in_the_database_nor_in_the_wal(driver, cau
         driver.run(federation.change_settings, api.SettingsChange(retained_round_count=1))
         driver.open_round()
         driver.seal_round()
-        driver.now_ms += retention.LATEST_UPLOAD_RETENTION_MS
+        driver.advance_time(retention.LATEST_UPLOAD_RETENTION_MS)
         assert driver.run(retention.delete_expired_uploads) == 1
     assert not is_on_disk(driver, content)
 

@@ -218,12 +218,15 @@ def test_rejected_admin_request_stays_rejected(driver, round_id):
 
 def test_node_inventory_keeps_the_latest_poll(driver):
     driver.add_firms(x=100)
+    driver.run(
+        nodes.record_polls, [nodes.NodePoll("x", "expired", "id", get_caller("x").token_digest, None, driver.now_ms)]
+    )
+    driver.advance_time(nodes.NODE_RETENTION_MS + 1)
     old, new, now_ms = driver.publish_round().version, driver.publish_round().version, driver.now_ms
     for name, version, time_ms in [
         ("a", new, now_ms),
         ("b", old, now_ms),
         ("c", None, now_ms - 200_000),
-        ("expired", None, 0),
         ("a", old, now_ms - 1),
     ]:
         driver.run(

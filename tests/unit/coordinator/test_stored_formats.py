@@ -13,7 +13,17 @@ import pytest
 
 from fedrouter.coordinator.backup import restore_coordinator
 from fedrouter.coordinator.rounds.build_worker import finish_round
-from fedrouter.coordinator.store import builds, federation, members, migrations, retention, review, tables, uploads
+from fedrouter.coordinator.store import (
+    builds,
+    federation,
+    members,
+    migrations,
+    nodes,
+    retention,
+    review,
+    tables,
+    uploads,
+)
 from fedrouter.coordinator.store.change_log import list_history, read_admin_change_log, read_changes
 from fedrouter.coordinator.store.recovery import adopt_changes, adopt_table, recover_store
 from fedrouter.coordinator.store.rounds import cancel_round
@@ -83,7 +93,7 @@ def test_migrated_store_keeps_its_rounds_until_the_operator_limits_the_history(t
     driver.seal_round()
     driver.run(builds.publish_round, round_id, table, {})
     driver.run(federation.change_settings, SettingsChange(retained_round_count=0))
-    driver.now_ms += 100 * 86_400_000
+    driver.advance_time(100 * 86_400_000)
     while driver.run(retention.delete_expired_uploads):
         pass
     assert driver.run(retention.find_history_start) is None
@@ -331,3 +341,32 @@ def test_lost_price_that_a_backdated_one_has_replaced_stays_replaced(tmp_path, o
     change = Change(last.effective_time_ms - 500, "model a price", value).sign(driver.store.private_key)
     driver.run(adopt_changes, [change])
     assert driver.run(federation.get_status, Request()).models[0].price_changes == (first, last)
+
+
+@procedure("exclusive")
+def revert_to_revision_0003(transaction):
+    for statement in (
+        "ALTER TABLE participants DROP COLUMN token_digest",
+        "ALTER TABLE node_polls DROP COLUMN poll_uptime_ms",
+        "ALTER TABLE rounds DROP COLUMN finished_uptime_ms",
+        "DROP TABLE round_actions",
+        "UPDATE alembic_version SET version_num = '0003'",
+    ):
+        transaction.connection.exec_driver_sql(statement)
+
+
+def test_store_of_release_0_4_keeps_the_age_of_its_uploads(tmp_path, open_driver, database_url):
+    """The upload of `old` is 3 days old, and the others are new. `leaked` was revoked and enrolled again."""
+    directory = unpack_store(tmp_path / "source", "store-0003.sqlite.xz")
+    if database_url is not None:
+        restore_coordinator(directory, directory := tmp_path / "copy", database_url)
+    driver = open_driver(directory)
+    if database_url is not None:
+        driver.run(revert_to_revision_0003)
+    driver.run(federation.open_federation)
+    round_id = driver.get_round().round_id
+    for expected in (["old", "recent"], ["recent"], ["recent"], ["recent"], []):
+        assert [entry.firm_id for entry in driver.run(builds.read_build_input, round_id).reusable_uploads] == expected
+        driver.advance_time(86_400_000)
+    driver.run(nodes.delete_expired_nodes)
+    assert (len(driver.list_tables()), len(driver.run(nodes.list_nodes, Request()))) == (3, 1)

@@ -10,7 +10,7 @@ from typing import Any
 from fastapi import Request, Response
 
 from fedrouter.coordinator.api.endpoints import Endpoint
-from fedrouter.coordinator.api.requests import create_json_response, decode_message, read_body
+from fedrouter.coordinator.api.requests import create_json_response, decode_message, get_sender_time_ms, read_body
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store import (
     change_log,
@@ -26,6 +26,7 @@ from fedrouter.coordinator.store import (
     tables,
 )
 from fedrouter.coordinator.store.members import Caller
+from fedrouter.coordinator.store.repeated_requests import skip_if_adopted
 from fedrouter.coordinator.store.transactions import Procedure
 from fedrouter.errors import InvalidInputError, RetryLaterError
 from fedrouter.formats import admin_messages as api
@@ -69,6 +70,7 @@ _PROCEDURES: dict[api.Operation[Any, Any], Procedure[[Any], Any]] = {
     api.REFIT_TABLE: review.request_refit,
     api.ROLL_BACK_TABLE: review.roll_back_table,
     api.LIST_NODES: nodes.list_nodes,
+    api.GET_NODE_FIRM: members.get_node_firm,
 }
 
 logger = logging.getLogger(__name__)
@@ -100,13 +102,14 @@ def _create_endpoint(
         request_id = request.query_params.get("request_id", secrets.token_hex(16))
         if not re.fullmatch(r"[\w-]{1,64}", request_id, re.ASCII):
             raise InvalidInputError("request_id must be 1 to 64 letters, digits, underscores or hyphens")
+        offsets = follower.reference_clocks.measure_offsets(get_sender_time_ms(request))
         snapshot = await follower.confirm_caller(caller)
         # A change of a restored store's outdated state would outrank the lost changes that nodes are about to return.
         if operation is api.RECOVER or snapshot.state.restore_alarm is not None:
             await follower.wait_for_catch_up()
-        reply = await follower.call(
-            lambda: follower.store.run_once(f"{operation.name} {request_id}", target, message, caller.name)
-        )
+        request_key = f"{operation.name} {request_id}"
+        change = skip_if_adopted(target, operation.reply_type, request_key)
+        reply = await follower.call(lambda: follower.store.run_once(request_key, change, message, caller.name, offsets))
         fields = {"member_count": len(message.members)} if isinstance(message, api.NewMembers) else {"request": message}
         logger.info(
             "admin_operation",

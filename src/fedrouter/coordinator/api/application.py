@@ -1,6 +1,5 @@
 """Assembles the endpoints, the console and the probes into a FastAPI application."""
 
-import asyncio
 import logging
 import time
 from collections.abc import Awaitable, Callable
@@ -16,12 +15,12 @@ from fedrouter.coordinator.api.console_routes import add_console_routes
 from fedrouter.coordinator.api.endpoints import Endpoint, create_openapi_document
 from fedrouter.coordinator.api.member_api import MemberApi
 from fedrouter.coordinator.api.requests import (
-    TooManyRequestsError,
     authenticate_token,
     create_json_response,
     decode_message,
     get_bearer_token,
     read_body,
+    redact_store_error,
 )
 from fedrouter.coordinator.api.upload_slots import UploadSlots
 from fedrouter.coordinator.distribution import TableDistributor
@@ -56,7 +55,6 @@ def create_application(
     member_api = MemberApi(follower, distributor, committer, upload_slots, body_timeout_seconds)
     endpoints = member_api.endpoints + create_admin_endpoints(follower, body_timeout_seconds)
     public_key = derive_public_key(follower.store.private_key)
-    revocation_slots = asyncio.Semaphore(MAX_REVOCATION_REQUEST_COUNT)
     get_document = cache(lambda: create_openapi_document(endpoints))
 
     async def get_health(request: Request) -> Response:
@@ -64,13 +62,11 @@ def create_application(
 
     async def return_revocations(request: Request) -> Response:
         try:
-            if revocation_slots.locked():
-                raise TooManyRequestsError(f"{MAX_REVOCATION_REQUEST_COUNT} requests without a token are in progress")
-            async with revocation_slots:
+            with upload_slots.hold_anonymous_slot(MAX_REVOCATION_REQUEST_COUNT):
                 body = await read_body(request, MAX_REVOCATIONS_SIZE, body_timeout_seconds)
                 await distributor.adopt_revocations(decode_message(body, ChangeLog))
         except Exception as error:
-            return _create_error_response(_convert_error(error))
+            return _create_error_response(redact_store_error(_convert_error(error), follower, ""))
         return Response(status_code=204)
 
     async def get_readiness(request: Request) -> Response:
@@ -101,7 +97,7 @@ def _create_handler(
     endpoint: Endpoint, follower: StoreFollower, member_api: MemberApi, metrics: CoordinatorMetrics
 ) -> Handler:
     async def handle_request(request: Request) -> Response:
-        start_time, caller, code = time.monotonic(), None, "ok"
+        start_time, token, caller, code = time.monotonic(), "", None, "ok"
         try:
             token = get_bearer_token(request)
             if not endpoint.serves_catch_up:
@@ -122,7 +118,7 @@ def _create_handler(
             if caller is not None and error.http_status != 503:
                 fields = {"route": endpoint.path, "member": caller.name, "code": code, "error": str(error)}
                 logger.warning("request_refused", extra=fields)
-            return _create_error_response(error)
+            return _create_error_response(redact_store_error(error, follower, token))
         finally:
             metrics.record_request(endpoint.path, code, time.monotonic() - start_time)
 

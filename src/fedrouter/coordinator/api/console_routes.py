@@ -8,7 +8,7 @@ from functools import partial
 from fastapi import FastAPI, Request, Response
 from fastapi.responses import HTMLResponse, RedirectResponse
 
-from fedrouter.coordinator.api.requests import authenticate_token, get_basic_password
+from fedrouter.coordinator.api.requests import authenticate_token, get_basic_password, redact_store_error
 from fedrouter.coordinator.console.pages import Console, render_error
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.errors import AuthenticationError, AuthorizationError, FedRouterError
@@ -33,14 +33,17 @@ def add_console_routes(application: FastAPI, follower: StoreFollower) -> None:
     console = Console(follower.store)
 
     async def serve_page(route: str, request: Request) -> Response:
+        token = ""
         try:
-            await authenticate_token(follower, get_basic_password(request), ["admin"])
+            token = get_basic_password(request)
+            await authenticate_token(follower, token, ["admin"])
             values = {**request.query_params, **request.path_params}
             return HTMLResponse(await follower.call(partial(console.render_page, route, values)), headers=_HEADERS)
         except (AuthenticationError, AuthorizationError):
             return HTMLResponse(render_error(_LOGIN_MESSAGE), 401, _HEADERS | _CHALLENGE)
         except FedRouterError as error:
-            return HTMLResponse(render_error(str(error)), error.http_status, _HEADERS)
+            message = str(redact_store_error(error, follower, token))
+            return HTMLResponse(render_error(message), error.http_status, _HEADERS)
 
     async def redirect_to_console(request: Request) -> Response:
         return RedirectResponse("/console")

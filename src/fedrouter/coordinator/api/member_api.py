@@ -25,7 +25,7 @@ from fedrouter.coordinator.store import uploads
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.recovery import check_proof
 from fedrouter.errors import InvalidInputError, RetryLaterError
-from fedrouter.formats.changes import ChangeLog
+from fedrouter.formats.changes import MAX_CHANGE_LOG_SIZE, ChangeLog
 from fedrouter.formats.credentials import Role
 from fedrouter.formats.messages import (
     POLL_STREAM_MEDIA_TYPE,
@@ -47,7 +47,6 @@ from fedrouter.formats.summary import MAX_SUMMARY_SIZE, has_current_version
 from fedrouter.formats.table import MAX_TABLE_SIZE
 
 MAX_MESSAGE_SIZE = 64 << 10
-MAX_CHANGE_LOG_SIZE = 32 << 20
 _MAX_POLL_SIZE = 1 << 20  # For the longest list of blocks.
 _POLL_PATH = "/v1/tables/poll"
 _CLIENT_PATHS = "/v1/federation", "/v1/ledger", "/v1/rounds/"

@@ -17,16 +17,18 @@ from fedrouter.coordinator.admin_client import compute_token_digest
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.store.members import Caller
 from fedrouter.coordinator.store.state import RestoreDetectedError
+from fedrouter.database.interface import StoreUnavailableError
 from fedrouter.errors import (
     AuthenticationError,
     AuthorizationError,
+    FedRouterError,
     InputTooLargeError,
     InvalidInputError,
     RetryLaterError,
 )
 from fedrouter.formats.credentials import Role
 from fedrouter.formats.federation import ModelName, Name, NonNegativeInteger, get_time_ms
-from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION
+from fedrouter.formats.messages import PROTOCOL_HEADER_NAME, PROTOCOL_VERSION, TIME_HEADER_NAME
 
 MessageT = TypeVar("MessageT")
 
@@ -58,6 +60,21 @@ def get_protocol_version(request: Request, default: int) -> int:
     if not re.fullmatch(r"[0-9]{1,9}", value):
         raise InvalidInputError(f"the header {PROTOCOL_HEADER_NAME} is not an integer, expected {PROTOCOL_VERSION}")
     return int(value)
+
+
+def get_sender_time_ms(request: Request) -> int | None:
+    if (value := request.headers.get(TIME_HEADER_NAME)) is not None and not re.fullmatch(r"[0-9]{1,15}", value):
+        raise InvalidInputError(f"the header {TIME_HEADER_NAME} is not an integer, expected Unix milliseconds")
+    return None if value is None else int(value)
+
+
+def redact_store_error(error: FedRouterError, follower: StoreFollower, token: str) -> FedRouterError:
+    """The database's message can quote its address, so it is only for a token that was last seen as an operator's."""
+    if isinstance(error, StoreUnavailableError):
+        caller = follower.snapshot and follower.snapshot.callers.get(compute_token_digest(token))
+        if not (caller and caller.role == "admin"):
+            return StoreUnavailableError("the coordinator cannot use its store; its log has the cause")
+    return error
 
 
 def create_upgrade_error(protocol_version: int) -> UpgradeRequiredError:

@@ -10,6 +10,7 @@ from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 
+from fedrouter.coordinator.clocks import UptimeTimer
 from fedrouter.coordinator.follower import StoreFollower
 from fedrouter.coordinator.rounds.rules import (
     BUILD_LEASE_MS,
@@ -23,7 +24,12 @@ from fedrouter.coordinator.store.builds import claim_build, record_build_failure
 from fedrouter.coordinator.store.embedders import publish_filtered_table
 from fedrouter.coordinator.store.federation import Snapshot
 from fedrouter.coordinator.store.nodes import delete_expired_nodes
-from fedrouter.coordinator.store.retention import delete_expired_uploads, delete_old_rounds, find_history_start
+from fedrouter.coordinator.store.retention import (
+    delete_expired_uploads,
+    delete_old_rounds,
+    find_history_start,
+    record_uptime,
+)
 from fedrouter.coordinator.store.rounds import advance_round, record_remaining_time
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.embedder import is_text_space
@@ -138,10 +144,12 @@ class RoundScheduler:
 
 async def enforce_retention(follower: StoreFollower) -> None:
     """Delete what has expired when a round ends or the retention changes, in batches that let uploads interleave."""
-    loop, applied_key, next_time = asyncio.get_running_loop(), None, 0.0
+    loop, applied_key, next_time, timer = asyncio.get_running_loop(), None, 0.0, UptimeTimer()
     while True:
         with suppress(RetryLaterError):
             snapshot = await follower.wait_for_read(is_urgent=False)
+            if uptime_ms := timer.measure_uptime_ms(snapshot.state.uptime_ms, time.monotonic()):
+                await follower.run_procedure(record_uptime, snapshot.state.uptime_ms, uptime_ms)
             progress = snapshot.progress
             key = (progress and (progress.round_id, is_unfinished(progress.state)), snapshot.state.retained_round_count)
             if key == applied_key and loop.time() < next_time:

@@ -16,11 +16,13 @@ from fedrouter.coordinator.commands import (
     replay_commands,
 )
 from fedrouter.coordinator.prices import list_price_corrections
+from fedrouter.coordinator.store.round_actions import list_actions
 from fedrouter.coordinator.store.rounds import find_unfinished_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import (
     changes,
     former_tokens,
     members,
+    node_blocks,
     nodes,
     participants,
     rounds,
@@ -75,7 +77,9 @@ def log_baseline(transaction: Transaction, baseline: Sequence[Command], time_ms:
 
 
 def insert_commands(transaction: Transaction, new_commands: Sequence[Command], version: int, time_ms: int) -> None:
-    signed = commands.sign_commands(new_commands, version, transaction.operator, time_ms, transaction.private_key)
+    signed = commands.sign_commands(
+        new_commands, version, transaction.operator, time_ms, transaction.private_key, transaction.request_digest
+    )
     insert_changes(transaction, signed, None)
 
 
@@ -102,6 +106,7 @@ def _write_federation(
         defaults = {"ledger_sequence": 0, "ledger_digest": "", "protocol_version": PROTOCOL_VERSION}
         _write_records(transaction, members, old.members, new.members, defaults | {"is_ledger_restored": is_restored})
         _write_records(transaction, former_tokens, old.former_tokens, new.former_tokens, {})
+        _delete_inherited_blocks(transaction, old, new)
     removed = [
         key for key, member in new.members.items() if member.state == "removed" and member != old.members.get(key)
     ]
@@ -117,6 +122,20 @@ def _write_federation(
     }
     if end_versions := end_versions | {name: None for role, name in removed if role == "firm"}:
         _delete_uploads(transaction, end_versions)
+
+
+def _delete_inherited_blocks(transaction: Transaction, old: Federation, new: Federation) -> None:
+    """A name that was removed, or has moved to another firm, keeps no blocks. A running node sends its own again."""
+    owners = [
+        owner
+        for key, member in new.members.items()
+        if (previous := old.members.get(key, member)) != member and member.role != "admin"
+        if "removed" in (previous.state, member.state) or previous.firm not in (None, member.firm)
+        for owner in (member.name, *new.digests[key])
+    ]
+    if owners:
+        transaction.execute(delete(node_blocks).where(node_blocks.c.member_name.in_(owners)))
+        transaction.update_state(block_revision=generate_revision())
 
 
 def _discard_mispriced_uploads(transaction: Transaction, old: FederationState, new: FederationState) -> None:
@@ -185,8 +204,11 @@ def _write_records(
 
 @procedure("read", LONG_TIMEOUT_SECONDS)
 def list_history(transaction: Transaction, request: Page) -> list[HistoryEntry]:
-    """List the commands of the change log with their operators, latest first."""
-    return describe_commands(transaction, decode_commands(read_changes(transaction))[::-1][: request.limit])
+    """List the commands of the change log and the actions on rounds, with their operators, latest first."""
+    entries = describe_commands(transaction, decode_commands(read_changes(transaction))[::-1][: request.limit])
+    # The sort is stable, and an action follows the commands of its version.
+    entries = sorted([*list_actions(transaction, request.limit), *entries], key=lambda entry: -entry.version)
+    return entries[: request.limit]
 
 
 def describe_commands(transaction: Transaction, log: Sequence[LoggedCommand]) -> list[HistoryEntry]:

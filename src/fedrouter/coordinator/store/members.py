@@ -20,6 +20,7 @@ from fedrouter.formats.admin_messages import (
     MemberName,
     NewMembers,
     NewToken,
+    NodeFirm,
     Request,
     WeightChange,
 )
@@ -116,6 +117,13 @@ def list_firms(transaction: Transaction, request: Request) -> list[Member]:
 def list_operators(transaction: Transaction, request: Request) -> list[Member]:
     """List the active and revoked operators."""
     return _select_members(transaction, (members.c.role == "admin") & (members.c.state != "removed"))
+
+
+@procedure("read")
+def get_node_firm(transaction: Transaction, request: MemberName) -> NodeFirm:
+    """Get the firm that a node credential belongs to."""
+    query = select(members.c.firm).where(match_member(request.role, request.name), members.c.state != "removed")
+    return NodeFirm(transaction.execute(query).scalar())
 
 
 @procedure("exclusive", LONG_TIMEOUT_SECONDS)

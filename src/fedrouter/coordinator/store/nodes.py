@@ -31,11 +31,12 @@ RefusalTimes = Mapping[tuple[str, str], int]
 # SQLite and PostgreSQL share this syntax, for which SQLAlchemy has only dialect-specific constructs.
 _UPSERT_NODE = text(
     "INSERT INTO node_polls "
-    "(member_name, node_name, node_id, token_digest, table_version, last_poll_ms, protocol_version) "
-    "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms, :protocol_version) "
+    "(member_name, node_name, node_id, token_digest, table_version, last_poll_ms, protocol_version, poll_uptime_ms) "
+    "VALUES (:member_name, :node_name, :node_id, :token_digest, :table_version, :last_poll_ms, :protocol_version, "
+    ":uptime_ms) "
     "ON CONFLICT (member_name, node_name, node_id) DO UPDATE SET token_digest = excluded.token_digest, "
     "table_version = excluded.table_version, last_poll_ms = excluded.last_poll_ms, "
-    "protocol_version = excluded.protocol_version "
+    "protocol_version = excluded.protocol_version, poll_uptime_ms = excluded.poll_uptime_ms "
     "WHERE node_polls.last_poll_ms <= excluded.last_poll_ms OR node_polls.last_poll_ms > :max_poll_ms"
 )
 
@@ -56,9 +57,10 @@ def record_polls(
 ) -> None:
     refused_polls = _attribute_refusals(transaction, refusal_times_ms) if refusal_times_ms else []
     if polls_by_node := {poll[:3]: poll for poll in (*refused_polls, *polls)}:
-        limit = {"max_poll_ms": transaction.now_ms + MAX_CLOCK_SKEW_MS}  # A later time comes from a wrong clock.
+        # A poll after `max_poll_ms` comes from a wrong clock.
+        times = {"max_poll_ms": transaction.now_ms + MAX_CLOCK_SKEW_MS, "uptime_ms": transaction.state.uptime_ms}
         # Sorted keys make concurrent coordinators lock rows in the same order.
-        transaction.execute(_UPSERT_NODE, [poll._asdict() | limit for poll in sorted(polls_by_node.values())])
+        transaction.execute(_UPSERT_NODE, [poll._asdict() | times for poll in sorted(polls_by_node.values())])
 
 
 @procedure("shared")
@@ -140,7 +142,7 @@ def store_blocks(transaction: Transaction, member_name: str, node_id: str, block
 
 @procedure("shared")
 def delete_expired_nodes(transaction: Transaction) -> None:
-    transaction.execute(delete(nodes).where(nodes.c.last_poll_ms < transaction.now_ms - NODE_RETENTION_MS))
+    transaction.execute(delete(nodes).where(nodes.c.poll_uptime_ms < transaction.state.uptime_ms - NODE_RETENTION_MS))
 
 
 @procedure("read")

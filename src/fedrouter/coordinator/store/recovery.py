@@ -19,6 +19,7 @@ from fedrouter.coordinator.store.change_log import (
 from fedrouter.coordinator.store.migrations.earlier_stores import estimate_origin
 from fedrouter.coordinator.store.nodes import list_accepted_polls, list_nodes, match_polls_since
 from fedrouter.coordinator.store.origins import find_latest_estimates, read_origin
+from fedrouter.coordinator.store.round_actions import record_action
 from fedrouter.coordinator.store.rounds import find_round, refuse_unfinished_round
 from fedrouter.coordinator.store.schema import changes, embedder_files, members, participants, routing_tables
 from fedrouter.coordinator.store.state import ROUND_FIELDS, RestoreDetectedError
@@ -264,6 +265,7 @@ def recover_store(transaction: Transaction, request: Request) -> Recovery:
     transaction.execute(update(members).values(is_ledger_restored=True))
     round_id = refuse_unfinished_round(transaction, "the store was restored, so acknowledged uploads may be missing")
     version = _republish_latest_estimates(transaction)
+    record_action(transaction, f"recover refused_round_id={round_id or 'null'}")
     return Recovery(alarm, round_id, version, adopted, unverified, _list_incomplete_embedders(transaction, version))
 
 

@@ -3,14 +3,17 @@
 All uploads of the last `retained_round_count` finished rounds are kept. Unless that is 0, each firm's latest upload is
 also kept for LATEST_UPLOAD_RETENTION_MS, so that an absence over a long weekend is covered at any cadence.
 Rounds and tables are kept for `history_days`, and the last MIN_HISTORY_ROUND_COUNT rounds for longer.
+These times count the coordinators' uptime, so that no step of a wall clock deletes anything.
 """
 
 from sqlalchemy import ColumnElement, delete, exists, func, select, tuple_
 
-from fedrouter.coordinator.store.rounds import find_round, require_round
+from fedrouter.coordinator.store.round_actions import record_action
+from fedrouter.coordinator.store.rounds import HAS_REVOKED_TOKEN, find_round, require_round
 from fedrouter.coordinator.store.schema import (
     members,
     participants,
+    round_actions,
     rounds,
     routing_tables,
     table_origins,
@@ -39,7 +42,7 @@ def _match_retained_uploads(transaction: Transaction) -> ColumnElement[bool]:
     finished, round_count = rounds.alias().c, transaction.state.retained_round_count
     expired_ids = select(finished.round_id).where(finished.finished_ms.is_not(None)).order_by(finished.round_id.desc())
     is_recent = rounds.c.round_id > func.coalesce(expired_ids.offset(round_count).limit(1).scalar_subquery(), 0)
-    is_young = rounds.c.finished_ms > transaction.now_ms - LATEST_UPLOAD_RETENTION_MS
+    is_young = rounds.c.finished_uptime_ms > transaction.state.uptime_ms - LATEST_UPLOAD_RETENTION_MS
     return is_recent | (is_young & _IS_LATEST) if round_count else is_recent
 
 
@@ -57,6 +60,7 @@ def list_reusable_uploads(transaction: Transaction, round_id: int) -> list[Reuse
         .where(
             rounds.c.round_id.between(transaction.state.recovered_identifier + 1, round_id - 1),
             ~rounds.c.is_discarded,
+            ~HAS_REVOKED_TOKEN,
             _IS_LATEST,
             _match_retained_uploads(transaction),
             firm_id.in_(select(members.c.name).filter_by(role="firm", state="active")),
@@ -77,7 +81,15 @@ def delete_uploads(transaction: Transaction, request: RoundSelector) -> DeletedU
         )
     finished_ids = select(rounds.c.round_id).where(rounds.c.finished_ms > 0, rounds.c.round_id <= latest.round_id)
     result = transaction.execute(delete(upload_contents).where(upload_contents.c.round_id.in_(finished_ids)))
+    record_action(transaction, f"delete-uploads round_id={latest.round_id} deleted_upload_count={result.rowcount}")
     return DeletedUploads(result.rowcount)
+
+
+@procedure("exclusive")
+def record_uptime(transaction: Transaction, previous_ms: int, uptime_ms: int) -> None:
+    """Replace `previous_ms`, unless another coordinator has."""
+    if transaction.state.uptime_ms == previous_ms:
+        transaction.update_state(uptime_ms=uptime_ms)
 
 
 @procedure("shared")
@@ -91,12 +103,12 @@ def delete_expired_uploads(transaction: Transaction) -> int:
 @procedure("read")
 def find_history_start(transaction: Transaction) -> int | None:
     """Return the ID of the first round that must stay, if the store has an earlier one."""
-    round_id, cutoff_ms = rounds.c.round_id, transaction.now_ms - transaction.state.history_days * 86_400_000
+    round_id, cutoff_ms = rounds.c.round_id, transaction.state.uptime_ms - transaction.state.history_days * 86_400_000
     queries = (
         select(round_id).order_by(round_id.desc()).offset(MIN_HISTORY_ROUND_COUNT - 1),
         # The table of the last round before the cutoff was still in force then.
         select(round_id)
-        .where(rounds.c.finished_ms < cutoff_ms, rounds.c.state == "published")
+        .where(rounds.c.finished_uptime_ms < cutoff_ms, rounds.c.state == "published")
         .order_by(round_id.desc()),
     )
     start = min(transaction.execute(query.limit(1)).scalar() or 0 for query in queries)
@@ -128,5 +140,5 @@ def delete_old_rounds(transaction: Transaction) -> None:
     transaction.execute(
         delete(participants).where(earlier.round_id < end, earlier.upload_digest.is_(None) | has_later_upload)
     )
-    for column in (rounds.c.round_id, routing_tables.c.version, table_origins.c.version):
+    for column in (rounds.c.round_id, routing_tables.c.version, table_origins.c.version, round_actions.c.version):
         transaction.execute(delete(column.table).where(column < end))

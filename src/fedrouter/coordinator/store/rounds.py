@@ -3,12 +3,13 @@
 from typing import Any
 
 import msgspec
-from sqlalchemy import BigInteger, Row, case, func, insert, literal, select, update
+from sqlalchemy import BigInteger, Row, case, exists, func, insert, literal, select, update
 
 from fedrouter.coordinator.model_report import list_changed_models
 from fedrouter.coordinator.rounds import rules as round_logic
 from fedrouter.coordinator.rounds.rules import RoundAction, RoundAge, RoundProgress
-from fedrouter.coordinator.store.schema import members, participants, rounds, routing_tables
+from fedrouter.coordinator.store.round_actions import record_action
+from fedrouter.coordinator.store.schema import former_tokens, members, participants, rounds, routing_tables
 from fedrouter.coordinator.store.transactions import LONG_TIMEOUT_SECONDS, Transaction, encode_json, procedure
 from fedrouter.errors import ConflictError, NotFoundError
 from fedrouter.formats.admin_messages import (
@@ -29,6 +30,13 @@ from fedrouter.formats.table import decode_table
 RoundRow = Row[*tuple[Any, ...]]
 
 _IS_ACTIVE_FIRM = (members.c.role == "firm") & (members.c.state == "active")
+# A condition on `participants`: the upload's token was revoked, or replaced without a grace period.
+HAS_REVOKED_TOKEN = exists().where(
+    former_tokens.c.expires_ms == 0,
+    former_tokens.c.role == "firm",
+    former_tokens.c.name == participants.c.firm_id,
+    participants.c.token_digest.is_(None) | (participants.c.token_digest == former_tokens.c.token_digest),
+)
 _SELECT_LATEST = select(rounds).order_by(rounds.c.round_id.desc()).limit(1)
 
 
@@ -86,7 +94,7 @@ def get_progress(transaction: Transaction) -> RoundProgress | None:
 def change_state(transaction: Transaction, row: RoundRow, new_state: RoundState, **changes: Any) -> None:
     round_logic.check_transition(row.round_id, row.state, new_state)
     if not round_logic.is_unfinished(new_state):
-        changes["finished_ms"] = transaction.now_ms
+        changes |= {"finished_ms": transaction.now_ms, "finished_uptime_ms": transaction.state.uptime_ms}
         # However a held round ends, no operator has approved its uploads.
         if row.state == "held":
             changes["is_discarded"] = True
@@ -130,6 +138,7 @@ def open_round(transaction: Transaction, request: NewRound) -> RoundReport:
     firms = select(literal(round_id), members.c.name, members.c.sample_weight, literal(0)).where(_IS_ACTIVE_FIRM)
     columns = ["round_id", "firm_id", "registered_weight", "credited_weight"]
     transaction.execute(insert(participants).from_select(columns, firms))
+    record_action(transaction, f"open-round round_id={round_id}")
     return get_round(transaction, RoundSelector(round_id))
 
 
@@ -151,6 +160,7 @@ def seal_round(transaction: Transaction, request: RoundSelector) -> RoundReport:
         transaction.state.check_alarm()
     if row.state == "open":
         change_state(transaction, row, "sealed")
+        record_action(transaction, f"close-round round_id={row.round_id}")
         reason = round_logic.find_refusal_reason(list_participants(transaction, row.round_id))
         if reason is not None:
             refuse_unfinished_round(transaction, reason)
@@ -162,6 +172,7 @@ def cancel_round(transaction: Transaction, request: RoundSelector) -> RoundRepor
     """Refuse an unfinished round whatever its coverage. No later round reuses its uploads."""
     row = require_round(transaction, request.round_id)
     change_state(transaction, row, "refused", refusal_reason="cancelled by the operator", is_discarded=True)
+    record_action(transaction, f"cancel-round round_id={row.round_id}")
     return get_round(transaction, RoundSelector(row.round_id))
 
 
@@ -183,8 +194,10 @@ def list_participants(transaction: Transaction, round_id: int) -> list[Participa
 
 
 def list_active_participants(transaction: Transaction, round_id: int) -> list[Participant]:
-    """Return the participants as if the firms that are no longer active had not uploaded."""
-    active_ids = set(transaction.execute(select(members.c.name).where(_IS_ACTIVE_FIRM)).scalars())
+    """Return the participants without the uploads of inactive firms and of revoked tokens."""
+    query = select(participants.c.firm_id).join(members, _IS_ACTIVE_FIRM & (members.c.name == participants.c.firm_id))
+    query = query.where(participants.c.round_id == round_id, ~HAS_REVOKED_TOKEN)
+    active_ids = set(transaction.execute(query).scalars())
     return [
         entry if entry.firm_id in active_ids else Participant(entry.firm_id, entry.registered_weight, 0, None)
         for entry in list_participants(transaction, round_id)

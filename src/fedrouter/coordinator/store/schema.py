@@ -4,7 +4,7 @@ from sqlalchemy import BigInteger, Boolean, Column, Index, Integer, LargeBinary,
 
 from fedrouter.database.interface import define_barrier_table
 
-REVISION = "0003"
+REVISION = "0004"
 
 metadata = MetaData()
 
@@ -76,6 +76,7 @@ rounds = Table(
     Column("build_claim_count", Integer, nullable=False),
     Column("build_failure_count", Integer, nullable=False),
     Column("is_discarded", Boolean, nullable=False, server_default=false()),  # No later round reuses its uploads.
+    Column("finished_uptime_ms", BigInteger),  # The state's `uptime_ms` at `finished_ms`.
 )
 
 # One row per firm registered when the round opened. The rows with an `upload_digest` are the round's manifest.
@@ -88,7 +89,19 @@ participants = Table(
     Column("credited_weight", BigInteger, nullable=False),
     Column("upload_digest", Text),
     Column("reused_round_id", BigInteger),  # The round whose upload represents an absent firm in this one's table.
+    Column("token_digest", Text),  # Of the token that made the upload. Revision 0003 did not record it.
     Index("participants_by_firm", "firm_id", "round_id"),
+)
+
+# `version` is the highest identifier at the time of the action.
+round_actions = Table(
+    "round_actions",
+    metadata,
+    Column("sequence", BigInteger, primary_key=True, autoincrement=False),
+    Column("version", BigInteger, nullable=False),
+    Column("time_ms", BigInteger, nullable=False),
+    Column("operator", Text, nullable=False),
+    Column("command", Text, nullable=False),
 )
 
 upload_contents = Table(
@@ -135,9 +148,10 @@ nodes = Table(
     Column("table_version", BigInteger),
     Column("last_poll_ms", BigInteger, nullable=False),
     Column("protocol_version", Integer, nullable=False),
+    Column("poll_uptime_ms", BigInteger, nullable=False, server_default="0"),
 )
 
-# The JSON of each node's Blocks, if it has any.
+# The JSON of each node's Blocks, if it has any. For a replaced token, `member_name` is its digest.
 node_blocks = Table(
     "node_blocks",
     metadata,

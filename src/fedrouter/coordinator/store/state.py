@@ -49,6 +49,7 @@ class FederationState(msgspec.Struct, frozen=True, kw_only=True):
     history_start: int = 0  # Earlier rounds and tables are deleted, so their proofs raise no alarm either.
     removal_round_id: int = 0  # Tables of rounds up to this one may hold a removed firm's evidence.
     created_ms: int = 0
+    uptime_ms: int = 0  # For how long any coordinator has run, by monotonic clocks. Retention counts this time.
     started_ms: int = 0  # The latest start of a coordinator, which no restore of the store can follow unnoticed.
     recovered_ms: int = 0
     # When the latest wait for the nodes began, and the time of the last poll before that.

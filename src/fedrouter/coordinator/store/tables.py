@@ -167,11 +167,13 @@ def _bound_backdated_costs(
         source = raise_free_costs(source, [model for model, _ in known_prices])
         return scale_costs(source, compute_scales(known_prices, pool))
     models = {model.name: model for model in pool}
-    if not any(list_price_corrections(old, models.get(old.name, old), origin.sealed_ms) for old in old_pool):
+    # The seal precedes this transaction, whatever the clock said then.
+    sealed_ms = min(origin.sealed_ms, transaction.now_ms)
+    if not any(list_price_corrections(old, models.get(old.name, old), sealed_ms) for old in old_pool):
         return source
     # Each scale refers to the build's first table, so an entry that was corrected since has no effect.
     first_pool = read_table_data(transaction, find_first_version(transaction, origin)).header.models
-    known_prices = [(model, origin.sealed_ms) for model in first_pool]
+    known_prices = [(model, sealed_ms) for model in first_pool]
     scales = compute_scales(known_prices, pool), compute_scales(known_prices, old_pool)
     return scale_costs(source, list(map(operator.truediv, *scales)))
 
@@ -194,7 +196,8 @@ def find_late_price_warning(transaction: Transaction, old: ModelSpec) -> str | N
         subject, end_ms = "the table in force", read_origin(transaction, table.header.version).sealed_ms
     else:
         return None
-    min_ratio, max_ratio = compute_ratio_range(old, transaction.state.get_known_models()[old.name], end_ms)
+    new = transaction.state.get_known_models()[old.name]
+    min_ratio, max_ratio = compute_ratio_range(old, new, min(end_ms, transaction.now_ms))
     if min_ratio == max_ratio:
         return None
     return (
@@ -337,7 +340,15 @@ def set_family(transaction: Transaction, request: NewFamily) -> PoolChange:
 
 
 def _change_price(transaction: Transaction, model: ModelSpec, request: NewPrice) -> ModelSpec:
-    (new_model,) = parse_model_pool([change_price(model, request, transaction.now_ms)])
+    """Clients restate their costs from the time of a price on, so an undated one needs a confirmed clock."""
+    if request.effective_time_ms is not None:
+        # A stated time is in the future only if the operator's clock says so too.
+        now_ms = transaction.now_ms + max(0, transaction.clock_offsets.operator_ms)
+    else:
+        if change_price(model, request, transaction.now_ms).price_changes != model.price_changes:
+            transaction.confirm_time()
+        now_ms = transaction.now_ms
+    (new_model,) = parse_model_pool([change_price(model, request, now_ms)])
     return new_model
 
 

@@ -11,6 +11,7 @@ import msgspec
 from sqlalchemy import Connection, delete, func, insert, select, update
 from sqlalchemy.exc import ProgrammingError
 
+from fedrouter.coordinator.clocks import ClockOffsets
 from fedrouter.coordinator.store import schema
 from fedrouter.coordinator.store.state import FederationState
 from fedrouter.database.interface import LONG_TIMEOUT_SECONDS as LONG_TIMEOUT_SECONDS
@@ -52,6 +53,13 @@ class Transaction:
         self.private_key = private_key
         self.now_ms = now_ms
         self.operator = LOCAL_OPERATOR
+        self.request_digest = ""
+        self.clock_offsets = ClockOffsets()
+
+    def confirm_time(self) -> None:
+        """Correct `now_ms` if the other clocks agree that it is wrong. Raise ConflictError if the time is uncertain."""
+        self.now_ms += self.clock_offsets.find_correction_ms()
+        self.clock_offsets = ClockOffsets()
 
     @cached_property
     def state(self) -> FederationState:
@@ -169,7 +177,12 @@ class Store:
         raise rejection
 
     def run_once(
-        self, request_id: str, target: Procedure[[Any], Any], request: object, operator: str = LOCAL_OPERATOR
+        self,
+        request_id: str,
+        target: Procedure[[Any], Any],
+        request: object,
+        operator: str = LOCAL_OPERATOR,
+        clock_offsets: ClockOffsets | None = None,
     ) -> bytes:
         """Return the JSON reply of an exclusive procedure, which runs only if `request_id` is new.
 
@@ -178,7 +191,7 @@ class Store:
         requests = schema.admin_requests
 
         def run_or_replay(transaction: Transaction) -> str:
-            transaction.operator = operator
+            transaction.operator, transaction.clock_offsets = operator, clock_offsets or ClockOffsets()
             reply = transaction.execute(select(requests.c.reply).where(requests.c.request_id == request_id)).scalar()
             if reply is None:
                 try:

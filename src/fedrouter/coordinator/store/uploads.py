@@ -228,6 +228,7 @@ def _accept_uploads(transaction: Transaction, uploads: Sequence[Upload]) -> list
                 "round": key[0],
                 "firm": key[1],
                 "upload_digest": accepted[key].digest,
+                "token_digest": accepted[key].caller.token_digest,
                 "credited_weight": known[key].credited_weight,
             }
             for key in keys

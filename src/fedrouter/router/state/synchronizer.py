@@ -10,14 +10,14 @@ from email.utils import parsedate_to_datetime
 import httpx
 
 from fedrouter.errors import FedRouterError, InvalidTableError, RetryLaterError
-from fedrouter.formats.changes import ChangeLog, load_change_log
+from fedrouter.formats.changes import ChangeLog
 from fedrouter.formats.federation import EmbeddingSpace, get_time_ms
 from fedrouter.formats.messages import Blocks, FederationStatus, NodeState, PollReply, TablePoll
 from fedrouter.formats.poll_header import encode_poll_header
 from fedrouter.formats.proofs import TableProof
 from fedrouter.formats.signatures import compute_digest
 from fedrouter.http.poll_reply import decode_poll_reply
-from fedrouter.http.transport import CoordinatorConnection
+from fedrouter.http.transport import CoordinatorConnection, load_change_file, save_change_file
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.policy.table_delta import apply_table_delta
 from fedrouter.router.settings import NodeSettings, get_default_name
@@ -96,7 +96,7 @@ class Synchronizer:
             for path in self._table_copy_path.parent.glob(f".{self._table_copy_path.name}.*.tmp"):  # Left by a crash.
                 with suppress(OSError):
                     path.unlink()
-            self._set_change_log(load_change_log(self._change_path))
+            self._set_change_log(load_change_file(self._change_path, self.connection.credentials.public_key))
             (first, second), versions = (floor.read_proof() for floor in self._floors), self.store.list_versions()
             active_version, is_copied = self._state.get_word(ACTIVE_VERSION), self._state.is_floor_directory_copied()
             third = self._volatile_floor.read_proof() if self._volatile_floor else None
@@ -352,7 +352,7 @@ class Synchronizer:
     def _save_change_log(self, log: ChangeLog) -> None:
         # A full disk must not keep a starting node from having its table confirmed.
         with self._lock_changes(), suppress(OSError):
-            log.save(self._change_path)
+            save_change_file(self._change_path, self.connection.credentials.public_key, log)
         self._set_change_log(log)
 
     def _set_change_log(self, log: ChangeLog) -> None:

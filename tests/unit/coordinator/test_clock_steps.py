@@ -1,0 +1,120 @@
+"""No single step of a wall clock deletes data or misdates a price."""
+
+import random
+import time
+from contextlib import closing
+
+import pytest
+
+from fedrouter.coordinator import clocks
+from fedrouter.coordinator.store import builds, federation, nodes, price_review, retention
+from fedrouter.errors import ConflictError
+from fedrouter.formats import admin_messages as api
+from fedrouter.formats.federation import get_time_ms
+from tests.faults.processes import create_trigger_environment
+from tests.support.cluster import wait_until
+from tests.support.coordinator import StoreDriver, run_coordinator
+from tests.support.samples import create_table_data
+
+DAY_MS = 86_400_000
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_clock_step_deletes_no_upload_round_or_node(driver, monkeypatch, seed):
+    monkeypatch.setattr(retention, "MIN_HISTORY_ROUND_COUNT", 1)
+    rng, offset_ms = random.Random(seed), 0
+    driver.add_firms(x=800, y=100)
+    driver.run(federation.change_settings, api.SettingsChange(retained_round_count=1, history_days=4))
+    first_round_id = driver.publish_round().round_id
+    driver.run(nodes.record_polls, [nodes.NodePoll("y", "node", "id", "digest", None, driver.now_ms)])
+    for day in range(1, 10):
+        step_ms = rng.choice([0, -50 * DAY_MS, 5 * DAY_MS, 50 * DAY_MS]) - offset_ms
+        driver.now_ms, offset_ms = driver.now_ms + step_ms, offset_ms + step_ms
+        driver.advance_time(DAY_MS)
+        driver.upload("x", round_id := driver.open_round())
+        driver.seal_round()
+        assert len(driver.run(builds.read_build_input, round_id).reusable_uploads) == (day < 4)
+        driver.run(builds.publish_round, round_id, create_table_data(), {})
+        while driver.run(retention.delete_expired_uploads):
+            pass
+        while driver.run(retention.find_history_start):
+            driver.run(retention.delete_old_rounds)
+        driver.run(nodes.delete_expired_nodes)
+        assert len(driver.list_stored_uploads(first_round_id, "y")) == (day < 4)
+        assert len(driver.list_tables()) == min(day + 1, 6)
+        assert len(driver.run(nodes.list_nodes, api.Request())) == (day <= 7)
+
+
+def test_uptime_counts_once_with_several_coordinators(driver):
+    timers = clocks.UptimeTimer(), clocks.UptimeTimer()
+    for seconds in range(0, 700, 7):
+        stored_ms = driver.run(federation.read_snapshot, None).state.uptime_ms
+        assert 0.85 * 1000 * seconds - clocks.UPTIME_INTERVAL_MS <= stored_ms <= 1000 * seconds
+        for timer in timers:
+            if uptime_ms := timer.measure_uptime_ms(stored_ms, seconds):
+                driver.run(retention.record_uptime, stored_ms, uptime_ms)
+
+
+def test_price_applies_after_a_round_that_was_sealed_with_a_fast_clock(driver):
+    driver.add_firms(x=100)
+    driver.now_ms += 2 * DAY_MS
+    version = driver.publish_round().version
+    driver.now_ms -= 2 * DAY_MS
+    old_costs = driver.read_table(version)[0].compute_current_costs()[0][-1]
+    for factor in (0.5, 0.25):
+        driver.now_ms += 1000
+        version = driver.run(price_review.set_price, api.NewPrice("a", factor)).table_version
+        assert driver.read_table(version)[0].compute_current_costs()[0][-1] == pytest.approx(old_costs * [factor, 1, 1])
+
+
+@pytest.fixture
+def set_clock_offset(tmp_path, monkeypatch):
+    """Return a function that shifts the wall clock of the coordinators that the test starts."""
+    for name, value in create_trigger_environment(tmp_path / "clocks").items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("FEDROUTER_TEST_CLOCKS_ONLY", "1")
+    monkeypatch.setenv("FEDROUTER_TEST_PROCESS_NAME", "coordinator")
+
+    def set_offset(offset_ms):
+        (path := tmp_path / "clocks" / "new").symlink_to(str(offset_ms // 1000))
+        path.replace(path.with_name("coordinator.clock"))
+
+    return set_offset
+
+
+def check_price_is_dated_now(admin, factor, is_dated=False):
+    start_ms = get_time_ms()
+    change = admin.set_model_price("a", factor, start_ms if is_dated else None).models[0].price_changes[-1]
+    assert change.factor == factor and abs(change.effective_time_ms - start_ms) < clocks.MAX_CLOCK_DIFFERENCE_MS
+
+
+@pytest.mark.parametrize("offset_ms", [2 * DAY_MS, -2 * DAY_MS])
+def test_price_has_the_true_time_although_the_coordinators_clock_has_stepped(tmp_path, set_clock_offset, offset_ms):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        set_clock_offset(offset_ms)
+        check_price_is_dated_now(coordinator.admin, 0.5)
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        check_price_is_dated_now(coordinator.admin, 0.8)
+        check_price_is_dated_now(coordinator.admin, 0.9, is_dated=True)
+
+
+@pytest.mark.parametrize("is_same_machine", [False, True])
+def test_undated_price_is_refused_if_the_operators_clock_has_stepped(
+    tmp_path, set_clock_offset, monkeypatch, is_same_machine
+):
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        set_clock_offset(2 * DAY_MS * is_same_machine)
+        monkeypatch.setattr("fedrouter.http.transport.get_time_ms", lambda: get_time_ms() + 2 * DAY_MS)
+        with pytest.raises(ConflictError, match="--since") as error:
+            coordinator.admin.set_model_price("a", 0.5)
+        assert (error.value.code, coordinator.admin.list_models()[0].price_factor) == ("ambiguous_time", 1)
+        check_price_is_dated_now(coordinator.admin, 0.5, is_dated=True)
+
+
+def test_running_coordinator_records_its_uptime(tmp_path, monkeypatch):
+    (tmp_path / "sitecustomize.py").write_text("import fedrouter.coordinator.clocks as c; c.UPTIME_INTERVAL_MS = 100")
+    monkeypatch.setenv("PYTHONPATH", str(tmp_path))
+    start_time = time.monotonic()
+    with run_coordinator(tmp_path / "coordinator"), closing((driver := StoreDriver(tmp_path / "coordinator")).store):
+        wait_until(lambda: driver.run(federation.read_snapshot, None).state.uptime_ms > 500)
+        assert driver.run(federation.read_snapshot, None).state.uptime_ms < 1000 * (time.monotonic() - start_time)
