@@ -2,7 +2,7 @@
 
 import random
 import time
-from contextlib import closing
+from contextlib import closing, suppress
 
 import pytest
 
@@ -118,3 +118,21 @@ def test_running_coordinator_records_its_uptime(tmp_path, monkeypatch):
     with run_coordinator(tmp_path / "coordinator"), closing((driver := StoreDriver(tmp_path / "coordinator")).store):
         wait_until(lambda: driver.run(federation.read_snapshot, None).state.uptime_ms > 500)
         assert driver.run(federation.read_snapshot, None).state.uptime_ms < 1000 * (time.monotonic() - start_time)
+
+
+@pytest.mark.xfail(strict=True, reason="every clock that the command can ask agrees")
+def test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock(tmp_path, set_clock_offset, monkeypatch):
+    set_clock_offset(2 * DAY_MS)
+    monkeypatch.setattr("fedrouter.http.transport.get_time_ms", lambda: get_time_ms() + 2 * DAY_MS)
+    with run_coordinator(tmp_path / "coordinator") as coordinator, suppress(ConflictError):
+        check_price_is_dated_now(coordinator.admin, 0.5)
+
+
+@pytest.mark.xfail(strict=True, reason="the seal has only the wall clock's time")
+def test_late_price_is_refused_after_a_round_that_was_sealed_with_a_slow_clock(driver):
+    driver.add_firms(x=100)
+    driver.now_ms -= 2 * DAY_MS
+    driver.publish_round()
+    driver.now_ms += 2 * DAY_MS
+    with pytest.raises(ConflictError, match="may already hold this price"):
+        driver.run(price_review.set_price, api.NewPrice("a", 0.5, driver.now_ms - DAY_MS))

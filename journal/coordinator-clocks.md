@@ -1,0 +1,40 @@
+# Which clock the coordinator believes
+
+One step of the wall clock deleted uploads ([bug](bug-clock-step-deletes-uploads.md)) or misdated a price
+([bug](bug-stepped-clock-misdates-price.md)). Only the chosen options were built.
+
+## Retention
+
+| Option | Why not |
+|---|---|
+| Delete only what has looked expired for some hours | A step that lasts longer still deletes |
+| Use PostgreSQL's clock | It can step too, and SQLite has none |
+| **Count uptime** | Chosen |
+
+The store has `uptime_ms`. A coordinator that has seen one value for 60 s on its monotonic clock adds that time, by
+compare-and-set, so several coordinators count it once. A round records the value at its end, and a node at its poll. The
+difference never exceeds the true age.
+
+Downtime does not count. After a reboot, "stopped for 5 days" and "stopped for a minute, with a clock 5 days ahead" leave the same
+bytes, and only the first may delete. Keeping is reversible, by `round delete-uploads`.
+
+## The time of an undated price
+
+| Option | Why not |
+|---|---|
+| Later, move a price that lies in the future to the present | A clock that steps back would move correct prices into the past |
+| Always use the operator's clock, or the earlier of the two | Either is wrong for some single step |
+| Refuse whenever the two clocks differ | It misses a step of a machine that runs both, and refuses cases that a third clock decides |
+| **Require that the boot clock confirms the operator's** | Chosen |
+
+Each request has the sender's time in `fedrouter-time-ms`. The coordinator has two references that no step moves: the wall clock at
+its own start, and at the first start since the boot, each advanced by `CLOCK_BOOTTIME`.
+
+| History | Result |
+|---|---|
+| The coordinator's clock steps, with or without a restart | The operator's time dates the price |
+| The operator's clock steps, or that of a machine that runs both | `ambiguous_time`; `--since` resolves it |
+| The coordinator boots with a wrong clock, which is or is not corrected later | `ambiguous_time`, until a restart under the right clock |
+| One machine runs both, and the coordinator starts while its clock is wrong | Not detected: every clock that the command could ask agrees. `test_price_is_not_misdated_by_one_machine_that_started_with_a_wrong_clock` is expected to fail |
+
+The tolerance is 5 minutes, which is above a request's timeout and small against the rows of a round.
