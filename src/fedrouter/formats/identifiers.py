@@ -28,7 +28,7 @@ _KIND_PREFIXES: dict[IdentifierKind, bytes] = {"query_id": b"", "client": b"\xff
 # JavaScript writes "undefined" for a missing value. "Nat" is a name, so "NaT" counts only in that case.
 PLACEHOLDERS = frozenset(spelling.casefold() for spelling in (*NULL_SPELLINGS, "undefined") if spelling != "NaT")
 # Only a word with one number loses zeros, so that hexadecimal IDs such as `01a1` and `1a01` stay apart.
-_LEADING_ZEROS_PATTERN = re.compile(r"(?<![^\W_])([^\W\d_]*+)0+(?=\d++[^\W\d_]*+(?![^\W_]))")
+_LEADING_ZEROS_PATTERN = re.compile(r"(?<![^\W_])([^\W\d_]*+)(?=\d++[^\W\d_]*+(?![^\W_]))0+(?=\d)")
 _EXPONENT_PATTERN = re.compile(r"\d(?:\.\d{1,20})?e\+\d\d", re.ASCII)
 # A string in JSON or Python, and the two ways in which a spreadsheet keeps a number as text.
 _QUOTED_PATTERN = re.compile(r"""=?("(?:[^"\\]|\\.)*+")|('(?:[^'\\]|\\.)*+')|'(\d[^']*)""", re.DOTALL)

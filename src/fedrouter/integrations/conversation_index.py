@@ -96,13 +96,16 @@ class ConversationIndex:
     def is_cut_off(self) -> bool:
         return self._store.is_shared and self._usage.start_syncing().is_offline
 
-    async def find_owners(self, keys: Collection[int], required_keys: Collection[int]) -> dict[int, int]:
-        """Return the owner of each known key of an ID, or raise RetryLaterError if the store cannot be read.
+    async def find_owners(
+        self, keys: Collection[int], required_keys: Collection[int], may_wait: bool
+    ) -> dict[int, int]:
+        """Return the owner of each known key of an ID. With `may_wait`, raise RetryLaterError if the store stays down.
 
         Another gateway may still be sending one of `required_keys` to the store.
         """
         owners = {key: entry[0] for key in keys if (entry := self._entries.get_entry(key ^ _OWNER_KEY_MASK))}
-        if not (missing_keys := {_to_signed(key): key for key in keys if key not in owners}):
+        missing_keys = {_to_signed(key): key for key in keys if key not in owners}
+        if not missing_keys or (self.is_cut_off() and not may_wait):
             return owners
         writer, start_time = self._usage.start_syncing(), time.monotonic()
         deadline = (self._online_time if writer.is_offline else start_time) + EXCHANGE_TIMEOUT_SECONDS
@@ -116,6 +119,8 @@ class ConversationIndex:
                 is_final = not self._store.is_shared or now >= max(start_time + _RECOVERY_SECONDS, self._recovery_time)
                 if is_final or all(map(owners.__contains__, required_keys)):
                     return owners
+            if not may_wait:
+                return owners
             if time.monotonic() >= deadline:
                 raise RetryLaterError("the firm store, which knows whose stored conversation this is, cannot be read")
             await asyncio.sleep(_RETRY_SECONDS)

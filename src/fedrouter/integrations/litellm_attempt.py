@@ -31,6 +31,8 @@ from fedrouter.integrations.text_router import TextRouter
 # LiteLLM retries this status, and starts no cooldown for it.
 _RETRIED_STATUS = 409
 _MAX_CAUSE_COUNT = 16
+# Unlike a hedge, a cancellation loses a slow answer, so the model must have answered nobody for this long.
+MIN_HANG_SECONDS = 60.0
 
 
 class PendingAttempt:
@@ -43,6 +45,7 @@ class PendingAttempt:
     # `is_retried` means that `model_group` was asked again after this attempt.
     model_group, is_retried = "", False
     litellm_router: Any = None
+    timeout_seconds = 0.0  # If the call states one.
     _error_event = b""
     fallbacks: Sequence[Any] = ()
     # That of the innermost call, if LiteLLM translates the request.
@@ -65,10 +68,12 @@ class PendingAttempt:
         self.is_cached |= bool((getattr(call_log, "caching_details", None) or {}).get("cache_hit"))
 
     def is_hanging(self) -> bool:
-        owner = self.owner
+        owner, call, now = self.owner, self.attempt.call, self.owner.clock.get_time()
         owner.record_stalls()
-        is_waiting = self.is_sent and not (self.has_ended or self.has_content)
-        return is_waiting and self.attempt.call.needs_hedge(owner.get_failing_endpoints(), 0, owner.clock.get_time())
+        if not self.is_sent or self.has_ended or self.has_content:
+            return False
+        is_silent = now - max(call.start_time, call.latency.last_answer_time) >= MIN_HANG_SECONDS
+        return is_silent and call.needs_hedge(owner.get_failing_endpoints(), self.timeout_seconds, now)
 
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:

@@ -386,6 +386,8 @@ class RoutingPlugin(CustomLogger):
             return changes
         pending.is_sent, call_log, decision = True, fields["litellm_logging_obj"], pending.attempt.decision
         pending.call_log = weakref.ref(call_log)
+        if isinstance(timeout_seconds := fields.get("timeout"), int | float):
+            pending.timeout_seconds = timeout_seconds
         # Nothing reports a stream that its caller drops, but LiteLLM then releases this object.
         loop = asyncio.get_running_loop()
         weakref.finalize(call_log, schedule_call, loop, self._release_attempt, decision.decision_id)

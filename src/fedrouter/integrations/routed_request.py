@@ -1,6 +1,5 @@
 """One request through its attempts."""
 
-import contextlib
 import functools
 import itertools
 import math
@@ -126,13 +125,15 @@ class RoutedRequest(ModelChoice):
             self._owner.conversations,
         )
         if self.caller.key:
-            owners = await index.find_owners((*stored_keys, *claimed_keys), stored_keys)
+            # A history with reasoning items must not depend on the store.
+            owners = await index.find_owners(
+                (*stored_keys, *claimed_keys), stored_keys, self.profile.has_provider_state()
+            )
             if not (owners.keys() >= set(stored_keys) and {0, self._turn_owner}.issuperset(owners.values())):
                 message = "the request refers to a stored response, item or conversation that this key did not create"
                 raise NotFoundError(message, "previous_response_not_found")
         elif (key := self.profile.key) in claimed_keys:
-            with contextlib.suppress(FedRouterError):
-                self._turn_owner = (await index.find_owners([key], ())).get(key, self._turn_owner)
+            self._turn_owner = (await index.find_owners([key], (), may_wait=False)).get(key, self._turn_owner)
 
     def count_attempts(self) -> int:
         """Only a content filter's refusal counts. After any other, the next model may be capable of the request."""

@@ -905,4 +905,5 @@ def test_calls_to_a_hanging_model_are_answered_before_their_timeout(
     router, _ = create_router()
     assert runner.run(call_router()) == services.models[0]
     upstream.handlers[services.models[0]] = reply_with_events(threading.Event())
-    assert runner.run(call_together()) == [services.models[1]] * 4
+    with mock.patch("fedrouter.integrations.litellm_attempt.MIN_HANG_SECONDS", 3):
+        assert runner.run(call_together()) == [services.models[1]] * 4

@@ -10,7 +10,7 @@ import pytest
 
 from tests.integration.gateway.test_judge import count_outcomes, encode_reply
 from tests.support.cluster import run_command, wait_until
-from tests.support.firm_store import stop_database
+from tests.support.firm_store import run_statement, stop_database
 from tests.support.gateway import create_completion
 from tests.support.mock_upstream import reply_with_error, reply_with_events
 
@@ -72,3 +72,12 @@ def test_erasure_of_a_decision_takes_its_requests_failed_attempt(
         options = f"--store-url={postgres_database_url}", "--unattributed=keep", "--json"
         report = json.loads(run_command("client", "erase", f"--query-id={decision_id}", *options).stdout)
     assert report["audit_record_count"] == 2
+
+
+@pytest.mark.xfail(strict=True, reason="a turn has no label, so it stays until it expires")
+def test_erasure_removes_the_hash_of_a_prompt(start_gateway, services, postgres_server):
+    store_url = postgres_server.create_database()
+    with start_gateway({services.models[0]: {"base_url": services.upstream.url}}, store_url=store_url) as gateway:
+        create_completion(gateway, routing={"client": "Roe"})
+        run_command("client", "erase", "--client=Roe", "--unattributed=keep", f"--store-url={store_url}", "--json")
+        assert run_statement(store_url, "SELECT count(*) FROM conversation_turns") == [(0,)]

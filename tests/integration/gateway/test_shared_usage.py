@@ -276,3 +276,20 @@ def test_tool_call_of_a_gateway_without_the_store_names_its_model(
         assert fetch_model(second, CHAT_API, messages) == model
     assert fetch_model(second, CHAT_API, messages) == model
     assert upstream.requests[-1][1].count(b'"call_abcdefgh"') == 2
+
+
+def test_key_continues_on_another_gateway_and_needs_no_store_to_send_its_history(
+    start_gateways, upstream, postgres_server, store_url
+):
+    def send_request(gateway, **fields):
+        return gateway.http.post("/v1/responses", json={"model": "auto", "input": "Go on."} | fields, headers=headers)
+
+    first, second = start_gateways()
+    key = json.loads(run_command("gateway", "key", "add", "--user=ann", "--store-url", store_url, "--json").stdout)
+    headers = {"authorization": f"Bearer {key['key']}"}
+    response_ids = [wait_until(lambda: send_request(entry).json().get("id")) for entry in (first, second)]  # noqa: B023
+    assert send_request(second, previous_response_id=response_ids[0]).is_success
+    history = [{"type": "reasoning", "id": "rs_abcdefghij"}, {"role": "user", "content": "Go on."}]
+    with stop_database(postgres_server, store_url):
+        assert send_request(second, previous_response_id=response_ids[1]).is_success
+        assert send_request(second, input=history).is_success

@@ -328,7 +328,7 @@ class CompletionService:
         upstream, decision, cause = call.upstream, call.attempt.decision, "error event"
         events, identifiers = upstream.events, upstream.answer.identifiers
         recorded_count, error_kind, call_ids = None, ErrorKind.PROVIDER, upstream.answer.call_ids
-        checked_ids, tagged_ids = set[str](), list[str]()
+        checked_count, checked_ids, tagged_ids = 0, set[str](), list[str]()
         self._streams[call] = self._calls.pop(call, None)
         self._router.usage.start_answer(call.attempt.estimate)
         try:
@@ -337,7 +337,8 @@ class CompletionService:
                 if recorded_count != len(identifiers):
                     call.exchange.routing.record_turn(call.attempt, identifiers[recorded_count:])
                     recorded_count = len(identifiers)
-                    if new_ids := [call_id for call_id in call_ids if call_id not in checked_ids]:
+                    new_ids, checked_count = list(set(call_ids[checked_count:]) - checked_ids), len(call_ids)
+                    if new_ids:
                         checked_ids.update(new_ids)
                         await self._router.conversations.share_turns()
                         tagged_ids += self._select_tagged_ids(new_ids)
