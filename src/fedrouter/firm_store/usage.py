@@ -300,6 +300,7 @@ def is_any_writer_behind(connection: Connection, start_time: int | None) -> tupl
     """Return `start_time`, by default the store's time, and whether a record from before it may still arrive."""
     start_time = start_time or connection.execute(select(STORE_TIME)).scalar_one()
     is_awaited = ~writers.c.is_closed & (writers.c.heartbeat_time > STORE_TIME - _MAX_AWAITED_SECONDS)
+    is_awaited &= writers.c.end_time.is_(None)
     statement = select(writers).where(is_awaited & (writers.c.complete_time <= start_time)).limit(1)
     return start_time, connection.execute(statement).first() is not None
 
@@ -391,6 +392,19 @@ def list_gaps(connection: Connection, month: str, is_unbounded: bool = False) ->
         if is_unbounded
         or (get_month(min(gap_time, now)) <= month and (end_time is None or month <= get_month(end_time)))
     ]
+
+
+@TOPIC.procedure("shared")
+def add_loss(connection: Connection, writer_id: str, node: str, sequence: int, default_time: float) -> None:
+    """List a gap from a writer's last complete heartbeat, or else from `default_time`, until now.
+
+    `sequence` tells apart the losses of one writer.
+    """
+    now = connection.execute(select(STORE_TIME)).scalar_one()
+    row = connection.execute(select(writers).where(writers.c.writer_id == writer_id)).first()
+    start_time = min((row and row.complete_time) or int(default_time), now - SILENCE_SECONDS - 1)
+    values = f"{writer_id}-lost-{sequence}", node or (row.node if row else ""), 0, start_time, start_time, False, now
+    connection.execute(create_insert(connection, writers).values(values).on_conflict_do_nothing())
 
 
 @TOPIC.procedure("shared")

@@ -21,9 +21,9 @@ from fedrouter.integrations.usage.reading import find_records, list_gaps, list_t
 from fedrouter.integrations.usage.recorder import UsageRecorder
 from fedrouter.integrations.usage.report import create_report
 from tests.support.cluster import wait_until
-from tests.support.firm_store import run_statement
+from tests.support.firm_store import run_statement, save_store_backup
 from tests.support.routing import fail_writing
-from tests.support.usage import age_heartbeats, commit_records, create_record, stop_store, write_records
+from tests.support.usage import commit_records, create_record, stop_store, write_records
 
 ONLY_POSTGRES = pytest.mark.parametrize(
     "store_url", [pytest.param("postgres", marks=pytest.mark.replicated)], indirect=True
@@ -142,7 +142,6 @@ def test_entries_that_neither_the_memory_nor_a_disk_holds_are_a_gap(recorder, fi
         asyncio.run(recorder.wait_until_logged())
     commit_records(recorder)
     recorder.close()
-    age_heartbeats(firm_store)
     assert [gap.node for gap in list_gaps(firm_store, None, get_month(time.time()))] == ["node"]
 
 
@@ -174,3 +173,27 @@ def test_join_counts_each_record_once_and_is_a_gap_until_then(firm_store, store_
     assert (report.total.cost, report.gaps) == (sum(range(200)), [])
     assert firm_store.run(usage.get_spend, month) == {"firm": sum(range(200))}
     assert len(firm_store.run(usage.list_records, "", 1000)) == 200
+
+
+@ONLY_POSTGRES
+@pytest.mark.parametrize(
+    "is_resent", [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="Writers keep no sent record"))]
+)
+def test_usage_that_a_restored_store_has_lost_is_a_gap_or_sent_again(recorder, firm_store, store_url, is_resent):
+    def record_call(index):
+        recorder.append_record(create_record(f"d-{index}", 2.0**index))
+        asyncio.run(recorder.wait_until_logged())
+        commit_records(recorder)
+
+    record_call(0)
+    restore_store, month = save_store_backup(store_url), get_month(time.time())
+    record_call(1)
+    wait_until(lambda: not list_gaps(firm_store, None, month))
+    with stop_store(firm_store):
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        restore_store()
+    record_call(2)
+    if is_resent:
+        assert sum_month(firm_store, "cost") == 7
+    else:
+        assert "node" in [gap.node for gap in list_gaps(firm_store, None, month) if "lost" in gap.writer_id]

@@ -32,3 +32,12 @@ def test_process_and_block_are_refused_beside_a_release_without_the_lock(publish
             with pytest.raises(ConflictError, match="another release"):
                 action()
     assert change_blocked_models(tmp_path / "data", added_models=["b"]) == ["b"]
+
+
+def test_earlier_release_cannot_start_in_a_directory_of_this_one(publisher, open_router, tmp_path):
+    publisher.publish_table(5)
+    (tmp_path / "data").mkdir()
+    open_private_file(path := tmp_path / "data/state.lock").close()  # The first step of each release up to 0.4.
+    open_router()
+    with pytest.raises(IsADirectoryError):
+        open_private_file(path)

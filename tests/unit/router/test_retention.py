@@ -219,3 +219,11 @@ def test_store_keeps_the_records_of_a_node_with_a_slow_clock_and_no_coordinator(
         node.uploader.upload_segments()
     statement = f"SELECT expiry_ms / 1000 FROM audit_segments WHERE name = '{segment.get_name()}'"
     assert run_statement(postgres_database_url, statement)[0][0] > time.time() + 9 * DAY_SECONDS
+
+
+def test_restarts_repeat_no_label_set(publisher, open_router, tmp_path):
+    publisher.publish_table(1)
+    for client in ("Acme; Beta", "Acme; Beta", "Acme; Gamma", "Acme; Beta"):
+        with open_router() as router:
+            router.route(create_embeddings(1)[0], client=client)
+    assert len((tmp_path / "data/audit/label-sets.1").read_bytes().strip().splitlines()) == 2

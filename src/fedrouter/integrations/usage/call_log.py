@@ -2,7 +2,7 @@
 
 Each writer has one file of JSON lines in the data directory's `usage/`, and a second in memory-backed storage while the
 disk is full or stalled. It locks them for as long as it lives, so unlocked files are a dead writer's. An empty marker
-file exists while the store lists the writer as open.
+file exists while the store lists the writer as open, and another while the disk lacks entries.
 """
 
 import asyncio
@@ -12,6 +12,7 @@ import fcntl
 import itertools
 import math
 import os
+import shutil
 import threading
 from collections.abc import Iterator, Sequence
 from io import FileIO
@@ -30,7 +31,8 @@ from fedrouter.router.storage.record_log import TIMEOUT_TICK_COUNT, RecordLog
 
 DIRECTORY_NAME = "usage"
 LOG_SUFFIX = ".v2.log"
-_MARKER_SUFFIX = ".open"
+_MARKER_SUFFIX, _OVERFLOW_SUFFIX, _RESERVE_SUFFIX = ".open", ".overflow", ".reserve"
+_RESERVE_SIZE = 8 << 20
 _MAX_VOLATILE_SIZE = 128 << 20
 
 
@@ -56,6 +58,23 @@ class _LogFile:
         self._path, self._is_volatile = path, is_volatile
         self._file: FileIO | None = None
         self._size = self.last_sequence = 0
+
+    @property
+    def is_open(self) -> bool:
+        return self._file is not None
+
+    def move_to_reserve(self, reserve_path: Path) -> None:
+        """Continue in that file, whose blocks are allocated. This needs no free space."""
+        with contextlib.ExitStack() as stack:
+            file = stack.enter_context(FileIO(reserve_path, "r+"))
+            fcntl.flock(file, fcntl.LOCK_EX)
+            write_content(file, 0, memoryview(os.pread(self._file.fileno(), self._size, 0) if self._file else b""))
+            flush_file(file)
+            reserve_path.replace(self._path)
+            stack.pop_all()
+        self.close()
+        self._file = file
+        sync_directory(self._path.parent)
 
     def append_entries(self, entries: Sequence[LogEntry]) -> None:
         if self._file is None:
@@ -104,10 +123,17 @@ class _LogFile:
 class CallLog:
     """The caller serializes its calls, and gives the entries increasing sequence numbers. No method raises.
 
-    `durable_sequence` is that of the last entry which a power loss cannot take.
+    `durable_sequence` is that of the last entry which a power loss cannot take. With `has_reserve`, the log allocates
+    space in advance, for a store on the same disk, which fills with it.
     """
 
-    def __init__(self, data_directory: Path, writer_id: str) -> None:
+    def __init__(self, data_directory: Path, writer_id: str, has_reserve: bool = False) -> None:
+        self._overflow_path, self._reserve_path = (
+            get_marker_path(data_directory, writer_id).with_suffix(suffix)
+            for suffix in (_OVERFLOW_SUFFIX, _RESERVE_SUFFIX)
+        )
+        self._needs_reserve, self._has_overflow = has_reserve, False
+        self._is_reserve_enabled = has_reserve
         disk_path, *volatile_paths = (path / f"{writer_id}{LOG_SUFFIX}" for path in list_directories(data_directory))
         self._disk_file = _LogFile(disk_path)
         self._volatile_file = _LogFile(volatile_paths[0], is_volatile=True) if volatile_paths else None
@@ -162,6 +188,9 @@ class CallLog:
     def close(self, should_delete: bool) -> None:
         self.submit_entries()
         self._log.close()
+        for path in (self._reserve_path, *[self._overflow_path] * should_delete):
+            with contextlib.suppress(OSError):
+                path.unlink()
         for file in filter(None, (self._disk_file, self._volatile_file)):
             with contextlib.suppress(OSError):
                 file.delete() if should_delete else file.close()
@@ -179,14 +208,19 @@ class CallLog:
     def _write_group(self, items: list[list[_Item]]) -> None:
         snapshot, entries = _split_group(items)
         try:
-            if snapshot:
-                self._disk_file.replace_entries(snapshot + entries)
-                if self.lost_sequence <= snapshot[-1].sequence:
-                    self.lost_sequence = math.inf
-            else:
-                self._disk_file.append_entries(entries)
+            try:
+                self._write_disk_file(snapshot, entries)
+            except OSError:
+                if not self._is_reserve_enabled:
+                    raise
+                self.needs_snapshot, snapshot = True, []
+                self._write_reserve([item for item in itertools.chain(*items) if not isinstance(item, list)])
         except OSError:
-            self._write_volatile_file(items)
+            if self._write_volatile_file(items) or self._disk_file.is_open:
+                with contextlib.suppress(OSError):  # An empty file needs no free block.
+                    open_private_file(self._overflow_path).close()
+                    self._has_overflow = True
+                    sync_directory(self._overflow_path.parent)
             raise
         finally:
             for _ in items:
@@ -197,12 +231,41 @@ class CallLog:
                 if file.last_sequence <= snapshot[-1].sequence:
                     file.delete()
 
+    def _write_disk_file(self, snapshot: list[LogEntry], entries: list[LogEntry]) -> None:
+        if not snapshot:
+            self._disk_file.append_entries(entries)
+        else:
+            self._disk_file.replace_entries(snapshot + entries)
+            if self.lost_sequence <= snapshot[-1].sequence:
+                self.lost_sequence = math.inf
+            if self._has_overflow:
+                self._overflow_path.unlink(missing_ok=True)
+                self._has_overflow = False
+        if self._needs_reserve and snapshot:
+            self._allocate_reserve()
+
+    def _allocate_reserve(self) -> None:
+        """It takes none of the last space on a disk."""
+        with contextlib.suppress(OSError):
+            if shutil.disk_usage(self._reserve_path.parent).free > 4 * _RESERVE_SIZE:
+                with open_private_file(self._reserve_path) as file:
+                    os.posix_fallocate(file.fileno(), 0, _RESERVE_SIZE)
+                self._needs_reserve = False
+
+    def _write_reserve(self, entries: list[LogEntry]) -> None:
+        """Call this after the disk has refused a write. The earlier entries stay, because a snapshot needs space."""
+        if not self._needs_reserve:
+            self._needs_reserve = True
+            self._disk_file.move_to_reserve(self._reserve_path)
+        if entries:
+            self._disk_file.append_entries(entries)
+
     def _report_stall(self, is_stalled: bool) -> None:
         if is_stalled:
             self._write_volatile_file(list(self._queue.copy()))
 
-    def _write_volatile_file(self, items: list[list[_Item]]) -> None:
-        """Memory-backed storage cannot stall, so any thread may write there."""
+    def _write_volatile_file(self, items: list[list[_Item]]) -> bool:
+        """Return whether it succeeded. Memory-backed storage cannot stall, so any thread may write there."""
         snapshot, entries = _split_group(items)
         self.needs_snapshot = True
         with self._volatile_mutex:
@@ -212,8 +275,9 @@ class CallLog:
                         file.replace_entries(snapshot + entries)
                     elif snapshot or entries:
                         file.append_entries(snapshot + entries)
-                    return
+                    return True
             self.lost_sequence = min([self.lost_sequence, *(entry.sequence for entry in entries[:1])])
+        return False
 
 
 def _split_group(items: list[list[_Item]]) -> tuple[list[LogEntry], list[LogEntry]]:
@@ -237,6 +301,13 @@ class WriterFiles:
         # A file without a link was replaced after it was opened.
         self.is_dead = all(try_lock_file(file, fcntl.LOCK_SH) and os.fstat(file.fileno()).st_nlink for file in files)
 
+    def get_loss_time(self) -> float | None:
+        """Return when a dead writer's disk filled up, if a reboot has since taken the entries that it lacks."""
+        if self.is_dead and all(Path(file.name).parent == self.marker_path.parent for file in self._files):
+            with contextlib.suppress(FileNotFoundError):
+                return self.marker_path.with_suffix(_OVERFLOW_SUFFIX).stat().st_mtime
+        return None
+
     def read_entries(self) -> Iterator[LogEntry]:
         """Yield the finished entries, and then the open calls. Some of those may have ended in the other file."""
         open_entries: dict[str, LogEntry] = {}
@@ -254,6 +325,8 @@ class WriterFiles:
         yield from open_entries.values()
 
     def delete_files(self) -> None:
+        for suffix in (_OVERFLOW_SUFFIX, _RESERVE_SUFFIX):
+            self.marker_path.with_suffix(suffix).unlink(missing_ok=True)
         for file in self._files:
             Path(file.name).unlink(missing_ok=True)
 
@@ -284,7 +357,10 @@ def list_directories(data_directory: Path) -> list[Path]:
 @contextlib.contextmanager
 def open_logs(data_directory: Path | None) -> Iterator[list[WriterFiles]]:
     """Open the logs before a read of the store: whatever has left them by then is in the store."""
-    files_by_writer = collections.defaultdict(list)
+    files_by_writer = collections.defaultdict[str, list[FileIO]](list)
+    # A running writer has a file for as long as it has this marker, so that is listed first.
+    for path in (data_directory / DIRECTORY_NAME).glob(f"*{_OVERFLOW_SUFFIX}") if data_directory else ():
+        files_by_writer[path.stem] = []
     with contextlib.ExitStack() as stack:
         # A snapshot reaches the disk before the volatile file is deleted, so that is opened first.
         for directory in reversed(list_directories(data_directory) if data_directory else []):

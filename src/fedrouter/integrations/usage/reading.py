@@ -7,7 +7,7 @@ from pathlib import Path
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.usage_totals import UsageTotal
-from fedrouter.formats.usage import UsageRecord
+from fedrouter.formats.usage import UsageRecord, get_month
 from fedrouter.integrations.usage.bounds import bound_record
 from fedrouter.integrations.usage.call_log import open_logs
 from fedrouter.integrations.usage.joining import list_joining_gaps, move_lone_usage, open_lone_store
@@ -37,10 +37,13 @@ def list_totals(store: FirmStore, data_directory: Path | None, periods: Collecti
 
 
 def list_gaps(store: FirmStore, data_directory: Path | None, month: str, is_unbounded: bool = False) -> list[usage.Gap]:
-    """A writer whose log is in `data_directory` is none."""
+    """A writer whose whole log is in `data_directory` is none."""
     with open_logs(data_directory) as logs:
-        local_ids = {files.writer_id for files in logs}
-    gaps = [gap for gap in store.run(usage.list_gaps, month, is_unbounded) if gap.writer_id not in local_ids]
+        loss_times = {files.writer_id: files.get_loss_time() for files in logs}
+    gaps = [gap for gap in store.run(usage.list_gaps, month, is_unbounded) if gap.writer_id not in loss_times]
+    for writer_id, loss_time in loss_times.items():
+        if loss_time is not None and (is_unbounded or get_month(loss_time) <= month):
+            gaps.append(usage.Gap(writer_id, "", int(loss_time), 0.0))
     return gaps + list_joining_gaps(store, data_directory)
 
 

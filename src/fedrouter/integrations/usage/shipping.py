@@ -55,6 +55,8 @@ def ship_log(store: FirmStore, files: WriterFiles) -> None:
         writer_id, records, turns = create_batch(files.writer_id, batch)
         # Release 0.4 logged any value.
         add_batch(store, usage.Batch(writer_id, list(map(bound_record, records)), list(map(bound_turn, turns))))
+    if (loss_time := files.get_loss_time()) is not None:
+        store.run(usage.add_loss, files.writer_id, "", 0, loss_time)
     if files.is_dead:
         files.marker_path.unlink(missing_ok=True)
         if files.last_sequence >= sequence:

@@ -50,7 +50,7 @@ class Writer:
         self.may_lease = self.is_offline = False
         # A call that the store lacks must show as a gap. A lone store's report reads the logs instead.
         self.may_call, self._is_registered = not store.is_shared or has_open_writer(data_directory), False
-        self._log = CallLog(data_directory, self.writer_id)
+        self._log = CallLog(data_directory, self.writer_id, has_reserve=not store.is_shared)
         self._log.append_entry([LogEntry(0)])
         self._pending_entries = collections.deque[LogEntry]()
         # These depend on a prompt, so they stay off this machine's disk.
@@ -58,7 +58,8 @@ class Writer:
         self._sequence = self._shipped_sequence = 0
         self._dropped_sequence = 0  # The last entry that only the log has, or 0.
         self._is_renewal_due = self._has_renewal_failed = False
-        self._heartbeat_time = -math.inf
+        self._heartbeat_time, self._start_time = -math.inf, get_time()
+        self._confirmed_sequence, self._has_batch_failed = 0, False  # Of the last heartbeat.
         self._snapshot_state: object = None
         # A reply that ends before a shared store has its turn lets the conversation change its model. So it outwaits
         # both attempts of a commit, and a store that is only slow does not pass for a failed one.
@@ -189,6 +190,8 @@ class Writer:
     def _ship_entries(self) -> None:
         if not self._is_registered:
             self._register_writer()
+        if self._has_batch_failed or time.monotonic() > self._heartbeat_time + 2 * _HEARTBEAT_SECONDS:
+            self._check_restore()
         is_complete = False
         while not is_complete:
             if self._dropped_sequence:
@@ -216,7 +219,15 @@ class Writer:
                 self._remove_pending_entries(entries[-1].sequence if entries else 0)
                 self._shipped_sequence, self._heartbeat_time = sequence, start_time
 
+    def _check_restore(self) -> None:
+        """A store from a backup lacks entries that it had confirmed, and that the log has therefore dropped."""
+        sequence = self._confirmed_sequence
+        if sequence and self._store.run(usage.get_writer_state, self.writer_id)[0] < sequence:
+            self._store.run(usage.add_loss, self.writer_id, self._node_name, sequence, self._start_time)
+        self._has_batch_failed = False
+
     def _store_batch(self, batch: usage.Batch, sequence: int, is_complete: bool) -> None:
+        self._has_batch_failed = True
         try:
             self._store.run(usage.add_live_batch, batch, self._node_name, sequence, is_complete)
         except RejectedValueError:
@@ -224,6 +235,7 @@ class Writer:
             self._store.run(
                 usage.add_live_batch, create_batch(self.writer_id, ()), self._node_name, sequence, is_complete
             )
+        self._confirmed_sequence, self._has_batch_failed = sequence, False
 
     def _ship_own_log(self) -> None:
         with self.mutex:
@@ -234,8 +246,7 @@ class Writer:
                 if files.writer_id == self.writer_id:
                     ship_log(self._store, files)
         if self._log.lost_sequence <= dropped_sequence:
-            # No log closes this writer, so the report lists it as a gap.
-            self._store.run(usage.add_live_batch, create_batch(f"{self.writer_id}-lost", ()), self._node_name, 0, False)
+            self._store.run(usage.add_loss, self.writer_id, self._node_name, dropped_sequence, self._start_time)
         with self.mutex:
             if self._log.lost_sequence > end_sequence and not self._log.needs_snapshot:
                 self._remove_pending_entries(dropped_sequence := end_sequence)

@@ -73,6 +73,7 @@ class AuditWriter:
         self._clock_check_key: tuple[int, int] | None = None
         self._pending_label_sets, self._unwritten_label_sets = bytearray(), bytearray()
         self._written_label_sets: set[bytes] = set()
+        self._label_sets_size = 0  # Of the part of the file that has been read.
         self.note_labels = functools.lru_cache(16384)(self._note_labels)
         self.log = RecordLog("audit", self._write_group, close_files=self._close_stream, report_stall=report_stall)
         self._settings = settings
@@ -150,7 +151,7 @@ class AuditWriter:
             if self._file is not None and not os.fstat(self._file.fileno()).st_nlink:
                 self._table = None
                 self._unwritten_label_sets += b"".join([b"\n" + line for line in self._written_label_sets])
-                self._written_label_sets.clear()
+                self._written_label_sets, self._label_sets_size = set(), 0
 
     def _write_parts(self, parts: list[Array], end_sequence: int) -> None:
         """Empty `parts` with one system call, because this thread waits for the interpreter lock after each."""
@@ -182,9 +183,14 @@ class AuditWriter:
 
     def _write_label_sets(self) -> None:
         with open_private_file(f"{self._directory}/{LABEL_SETS_FILE_NAME}") as file, hold_lock(file):
-            append_content(file, file.seek(0, os.SEEK_END), bytes(self._unwritten_label_sets))
+            # Other processes' lines are not repeated, so the file grows only with new sets.
+            file.seek(self._label_sets_size)
+            self._written_label_sets.update(file.readall().splitlines())
+            lines = set(bytes(self._unwritten_label_sets).strip().splitlines()) - self._written_label_sets
+            append_content(file, file.seek(0, os.SEEK_END), b"".join([b"\n" + line for line in sorted(lines)]))
+            self._label_sets_size = file.seek(0, os.SEEK_END)
         sync_directory(self._directory)
-        self._written_label_sets.update(bytes(self._unwritten_label_sets).strip().splitlines())
+        self._written_label_sets |= lines
         self._unwritten_label_sets.clear()
 
     def _open_segment(self, table: RoutingTable, sequence: int) -> None:

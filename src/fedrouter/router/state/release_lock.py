@@ -13,6 +13,7 @@ from io import FileIO
 from pathlib import Path
 
 from fedrouter.errors import ConflictError
+from fedrouter.formats.files import create_private_directory
 from fedrouter.router.state.locks import hold_lock, is_file_locked, open_private_file
 
 STATE_FILE_NAME = "state"
@@ -33,7 +34,7 @@ def check_release(data_directory: Path) -> None:
 @contextmanager
 def lock_state_file(path: Path) -> Iterator[None]:
     """Serialize the processes that test or convert their locks on `path`, because neither is atomic."""
-    with open_private_file(path.with_name(f"{path.name}.lock")) as guard, hold_lock(guard):
+    with open_private_file(path.with_name(f"{path.name}.guard")) as guard, hold_lock(guard):
         yield
 
 
@@ -51,6 +52,11 @@ def lock_release(data_directory: Path) -> FileIO:
     _check_locks(data_directory)
     file = open_private_file(own_path := _get_lock_path(data_directory))
     fcntl.flock(file, fcntl.LOCK_SH)
+    # Every release up to 0.4 opens this as a file at its start, and would ignore later erasures and formats.
+    if not (fence_path := data_directory / f"{STATE_FILE_NAME}.lock").is_dir():
+        with suppress(OSError):  # A directory needs a free block, so the next start repeats this.
+            fence_path.unlink(missing_ok=True)
+            create_private_directory(fence_path)
     for path in set(data_directory.glob("release-*.lock")) - {own_path}:
         with suppress(OSError):
             path.unlink()
