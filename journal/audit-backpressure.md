@@ -1,6 +1,6 @@
 # Batches and the upload of audit records
 
-**Problem.** A worker routes batches at about 300,000 decisions a second, and one follower uploads the records of all workers. The promise that a lost disk takes at most 5 s of them needs
+**Problem.** A worker routes batches at 240,000 decisions a second, and one follower uploads the records of all workers. The promise that a lost disk takes at most 5 s of them needs
 the upload to keep up.
 
 | Option | Result |

@@ -10,7 +10,8 @@ gap.
 **Fix.** They move in pages of 2,000. The store keeps the import's cursor in the same transaction as each page, so any process continues it, and none counts twice. An
 unfinished import is a gap in the report.
 
-JOINNUMBERS
+On a loaded machine, `python -m benchmarks.gateway.store_join` moved 7.2 million totals, ten times the earlier limit, in 459 s with a peak of 94 MiB. The report of one month
+with 600,000 of them took 27 s and 1.4 GiB, because it holds a row for each.
 
 **Cost.** Requests with a budget on the joining node wait until its totals have moved.
 

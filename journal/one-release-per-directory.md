@@ -13,6 +13,6 @@ log that an older process ignores would have been the next case, and one that st
 Every release so far holds a shared lock on `state`. So `state` locked without this release's file locked means another release, also one that
 predates the rule. A start, `router block` and `client erase` then fail with `release_conflict`.
 
-**Limit.** Release 0.3.4 and earlier do not test the lock, so one of their processes can still join a directory that a later release is using.
+**Limit.** Release 0.3.4 and earlier do not test the lock, so [another fact](bug-earlier-release-joins-directory.md) keeps them out.
 
 **Deleted.** Writing version 1 of the block list, its marker file, and the tolerance in the index: 45 lines. Version 1 still opens.

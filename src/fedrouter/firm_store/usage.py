@@ -38,7 +38,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.firm_store import bulk, conversations, erasures
 from fedrouter.firm_store.erasure_filter import assume_erased_set, get_erased_set
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, Script, Topic, create_insert
-from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
+from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, sum_records
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import Caller, Turn, UsageRecord, get_month
@@ -341,16 +341,18 @@ def list_records(connection: Connection, after_id: str, max_count: int) -> list[
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def list_totals(
+def select_totals(
     connection: Connection, periods: Collection[str] | None, local_records: Sequence[UsageRecord] = ()
-) -> list[UsageTotal]:
-    """Add those of `local_records` that the store lacks. None selects all periods."""
+) -> tuple[list[Sequence[Any]], list[UsageTotal]]:
+    """Return the rows, and the totals of those `local_records` that the store lacks. None selects all periods.
+
+    The caller merges them, which for a large month would outlast the transaction.
+    """
     statement = select(*(totals.c[name] for name in (*KEY_NAMES, *SUM_NAMES)))
     if periods is not None:
         statement = statement.where(bulk.is_in(connection, totals.c.period, periods))
     rows, additions = sum_missing_records(connection, statement, local_records)
-    additions = [total for total in additions if periods is None or total.period in periods]
-    return merge_totals([*(UsageTotal(*row) for row in rows), *additions])
+    return rows, [total for total in additions if periods is None or total.period in periods]
 
 
 def sum_missing_records(

@@ -227,3 +227,24 @@ def test_restarts_repeat_no_label_set(publisher, open_router, tmp_path):
         with open_router() as router:
             router.route(create_embeddings(1)[0], client=client)
     assert len((tmp_path / "data/audit/label-sets.1").read_bytes().strip().splitlines()) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="The default size limit takes precedence over the retention")
+def test_default_settings_keep_two_hours_of_a_busy_node(open_node):
+    node = open_node(30)
+    for _ in range(3):
+        node.run_round(3600)
+    for segment in (segments := list_segments(node.directory))[:2]:
+        os.truncate(segment.get_path(node.directory), 3600 * 1000 * 360)  # An hour at 1,000 decisions a second.
+    DirectoryRetention(node.settings, node.state, node.tables).delete_old_files()
+    assert list_segments(node.directory) == segments
+
+
+@pytest.mark.xfail(strict=True, reason="Each deleted stream leaves its ID, so that a replay lists it as a gap")
+def test_expired_streams_leave_nothing_behind(open_node):
+    node = open_node(1)
+    node.run_round(0)
+    node.engine.close()
+    node.advance_clock(100 * DAY_SECONDS)
+    node.retention.delete_old_files()
+    assert not any(path.stat().st_size for path in node.directory.glob("audit/*"))

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from fedrouter.firm_store import usage
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
-from fedrouter.firm_store.usage_totals import UsageTotal
+from fedrouter.firm_store.usage_totals import UsageTotal, merge_totals
 from fedrouter.formats.usage import UsageRecord, get_month
 from fedrouter.integrations.usage.bounds import bound_record
 from fedrouter.integrations.usage.call_log import open_logs
@@ -33,7 +33,8 @@ def list_totals(store: FirmStore, data_directory: Path | None, periods: Collecti
     """Apart from converting the files of release 0.3, this writes nothing, so it works on a full disk."""
     for _ in migrate_records(store, data_directory) if data_directory else ():
         pass
-    return store.run(usage.list_totals, periods, read_logged_records(data_directory))
+    rows, additions = store.run(usage.select_totals, periods, read_logged_records(data_directory))
+    return merge_totals(itertools.chain(itertools.starmap(UsageTotal, rows), additions))
 
 
 def list_gaps(store: FirmStore, data_directory: Path | None, month: str, is_unbounded: bool = False) -> list[usage.Gap]:

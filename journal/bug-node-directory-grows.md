@@ -1,0 +1,15 @@
+# A node's directory grows without a bound (partly open)
+
+**Found by** a review.
+
+**How it showed.** Label sets, the IDs of deleted streams and feedback grow for as long as a node runs.
+
+**Cause.** Each process wrote every label set that it saw again. A deleted stream leaves 21 bytes, by which a replay lists it as a gap. Feedback is confirmed data, and
+stays unless it has a retention.
+
+**Fix.** A process reads what others have appended, and adds only new sets. The IDs stay, because without them a missing stream would be in no gap. The tables that audit
+records need are bounded by the retention, as [before](audit-retention.md).
+
+**Cost.** A process holds the file's distinct lines in memory.
+
+**Test.** `test_restarts_repeat_no_label_set`. `test_expired_streams_leave_nothing_behind` is expected to fail.
