@@ -69,6 +69,7 @@ def calibrate_models(
     from fedrouter.policy.table.routing_table import RoutingTable
     from fedrouter.router.settings import NodeSettings
     from fedrouter.router.state.locks import open_private_file, try_lock_file
+    from fedrouter.router.state.named_store import join_without_node
 
     if not math.isfinite(max_spend):
         raise typer.BadParameter("--max-spend must be a finite number")
@@ -80,6 +81,7 @@ def calibrate_models(
         credentials=member, data_directory=create_private_directory(data_directory), store_url=store_url,
         **msgspec.structs.asdict(settings.node),
     )  # fmt: skip
+    join_without_node(node.store, data_directory)
     with open_private_file(data_directory / "calibration.lock") as lock, CoordinatorConnection(member) as connection:
         if not try_lock_file(lock):
             raise ConflictError(f"another calibration is running on data_directory={str(data_directory)!r}")

@@ -38,7 +38,7 @@ from fedrouter.errors import NotFoundError
 from fedrouter.firm_store import bulk, conversations, erasures
 from fedrouter.firm_store.erasure_filter import assume_erased_set, get_erased_set
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, STORE_TIME, Script, Topic, create_insert
-from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, sum_records
+from fedrouter.firm_store.usage_totals import KEY_NAMES, SUM_NAMES, UsageTotal, is_month, merge_totals, sum_records
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.pricing import Prices
 from fedrouter.formats.usage import Caller, Turn, UsageRecord, get_month

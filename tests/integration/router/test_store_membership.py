@@ -15,6 +15,7 @@ from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block
 from fedrouter.router.in_process import Router
 from fedrouter.router.shared_store import follower
+from fedrouter.router.state.named_store import join_without_node
 from tests.support.cluster import run_command, wait_until
 from tests.support.firm_store import run_statement, save_store_backup
 from tests.support.routing import create_blend, fail_writing
@@ -44,6 +45,8 @@ def test_commands_refuse_a_directory_that_does_not_belong_to_their_store(firm, p
     for command in commands:
         error = firm.run_command(*command, f"--data-directory={lone_node.data_directory}", expected_status=1)["error"]
         assert "has not joined" in error["message"]
+    with FirmStore(firm.store_url) as store, pytest.raises(ConflictError, match="has not joined"):
+        join_without_node(store, lone_node.data_directory)  # As `client calibrate` does.
     with pytest.raises(ConflictError, match="in use by a process without a store URL"):
         Router(firm.publisher.credentials, lone_node.data_directory, store_url=firm.store_url)
     arguments = "gateway", "report", f"--store-url={(other_url := postgres_server.create_database())}"

@@ -4,7 +4,7 @@ from pathlib import Path
 
 from fedrouter.errors import ConflictError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
-from fedrouter.firm_store.membership import SHARED_MARKER_NAME, read_marker
+from fedrouter.firm_store.membership import SHARED_MARKER_NAME, read_marker, write_marker
 from fedrouter.router.state.release_lock import STATE_FILE_NAME
 
 
@@ -30,3 +30,11 @@ def check_membership(store: FirmStore, data_directory: Path) -> None:
             f"data_directory={str(data_directory)!r} belongs to another firm store than that of the store URL",
             "wrong_store",
         )
+
+
+def join_without_node(store: FirmStore, data_directory: Path) -> None:
+    """For a command that records usage in `data_directory`, which may be its own. Only a node joins for a node."""
+    if store.is_shared:
+        if (data_directory / STORE_FILE_NAME).exists() and not (data_directory / STATE_FILE_NAME).exists():
+            write_marker(data_directory / SHARED_MARKER_NAME, store.get_store_id())
+        check_membership(store, data_directory)
