@@ -8,6 +8,6 @@
 
 **Fix.** Only the tokens of recorded calls enter a bucket. Until then a request holds a reservation, which workers share in their reports. A request that lacks room only because of reservations waits for them. One that reaches no provider also returns its count toward `requests_per_minute`.
 
-**Cost.** Concurrent requests under a small limit can wait, for up to 60 s. A worker with open limited requests writes its report twice a second.
+**Cost.** Two limits take 7 µs of CPU a request, up from 3. Concurrent requests under a small limit can wait, for up to 60 s. A worker with open limited requests writes its report twice a second.
 
 **Test.** `tests/unit/integrations/test_token_limits.py`.

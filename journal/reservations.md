@@ -23,3 +23,15 @@ The input that a provider's own tools add, such as search results, has no bound 
 
 A bucket does take an excess back, by delaying later requests. Reserving the context would let a team with 2 million tokens a minute run one request with a file at a time.
 So a token limit reserves the estimate, and for an input of unknown size the largest count that such a request recently had under that limit. The first one reserves half of the limit, which is the most for any request. A large request thus keeps out other large ones, and no small one.
+
+## Cost
+
+CPU µs per request, as the median and range of three runs of `benchmarks.gateway.features` with 16 connections. The machine had twice as many busy processes as cores, and the differences are within its noise.
+
+| Variant | Before | After |
+|---|---|---|
+| Token | 664 (531 to 806) | 724 (642 to 738) |
+| Keys with rate limits | 856 (811 to 1,250) | 925 (858 to 1,117) |
+| Keys with budgets | 968 (875 to 995) | 914 (872 to 994) |
+
+Timed alone, a request's profile takes 4 µs before and after, and two rate limits 7 µs in place of 3.

@@ -1,7 +1,6 @@
 """One request through its attempts."""
 
 import functools
-import itertools
 import math
 import time
 from collections.abc import Mapping
@@ -13,10 +12,10 @@ from msgspec.structs import replace
 from fedrouter.embedders.base import BYTES_PER_TOKEN
 from fedrouter.errors import FedRouterError, NoEligibleModelError, NotFoundError
 from fedrouter.formats.usage import Caller, UsageRecord, create_free_record
+from fedrouter.integrations.budgeted_choice import BudgetedChoice
 from fedrouter.integrations.conversation_index import compute_owner
 from fedrouter.integrations.decision_group import embed_texts
 from fedrouter.integrations.messages import DecisionReport
-from fedrouter.integrations.model_choice import ModelChoice
 from fedrouter.integrations.rules.answers import Answer
 from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.capabilities import (
@@ -35,7 +34,7 @@ from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage, estimate_usage
 from fedrouter.integrations.usage.leases import Reservation
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError
-from fedrouter.policy.decision import Decision, apply_defaults, find_models_beyond_limit
+from fedrouter.policy.decision import Decision
 from fedrouter.router.options import DecisionReason, RouteOptions
 from fedrouter.router.queries import Outcome, Query
 
@@ -57,7 +56,7 @@ class Attempt(msgspec.Struct, frozen=True):
     endpoint: ModelEndpoint
 
 
-class RoutedRequest(ModelChoice):
+class RoutedRequest(BudgetedChoice):
     """Its user calls the providers, and reports each attempt's outcome.
 
     Each attempt is a decision of its own, from the table in force at its time. `fields` has no routing parameters.
@@ -180,6 +179,8 @@ class RoutedRequest(ModelChoice):
             except BudgetExhaustedError as error:
                 if likely_amount < math.inf:
                     raise
+                if self._options.max_quality_loss is not None:
+                    embed_texts([self])
                 likely_amount = self._restrict_to_budget(budget_error := error)
                 continue
             except BaseException as error:
@@ -335,61 +336,6 @@ class RoutedRequest(ModelChoice):
         self.records.append(record)
         await self._owner.usage.wait_until_logged()
 
-    def _restrict_to_budget(self, error: BudgetExhaustedError) -> float:
-        """Allow only the models whose reservation fits the rest of the budget, and return infinity.
-
-        Without any, allow the cheapest and return its cost for the month's longest answer, or raise `error`.
-        """
-        owner, models, turn = self._owner, self._capable_models, self.previous_turn
-        if turn and turn.model in models:
-            if len(models) > 1:
-                is_tool_exchange = self.profile.is_tool_result or self.profile.has_provider_state()
-                self._reasons |= (
-                    DecisionReason.HELD_FOR_TOOL_EXCHANGE if is_tool_exchange else DecisionReason.HELD_FOR_CACHE
-                )
-            models = (turn.model,)
-        elif (max_loss := self._options.max_quality_loss) is not None:
-            embed_texts([self])
-            limits = apply_defaults(self._options.cost_weight, max_loss)
-            beyond_names = find_models_beyond_limit(self._estimate_eligible_models(), *limits)
-            models = tuple(name for name in models if name not in beyond_names)
-        models = tuple(name for name in models if self._has_known_cost(name))
-        fitting_models = tuple(name for name in models if self._compute_reservation(name) < error.max_amount)
-        if 0 < len(fitting_models) < len(self._capable_models):
-            self._options = replace(self._options, allowed_models=fitting_models)
-            return math.inf
-        output_tokens = min(error.max_output_tokens, self.profile.max_output_tokens or error.max_output_tokens)
-        profile = replace(self.profile, max_output_tokens=output_tokens)
-        costs = {name: self._pool.compute_max_cost(name, profile) for name in models if name in owner.tariffs}
-        if min(costs.values(), default=math.inf) >= error.max_amount:
-            raise error
-        self._options = replace(self._options, allowed_models=(model := min(costs, key=costs.__getitem__),))
-        return costs[model]
-
-    def _has_known_cost(self, model: str) -> bool:
-        return model in self._pool.tariffs or model in self._owner.usage.highest_costs
-
-    def _compute_highest_reservation(self) -> tuple[float, bool]:
-        """Also return whether some model has neither prices nor an answer in this process.
-
-        The budget admits a request before its model is known, so that no decision waits, or is made in vain.
-        """
-        pool, profile, models, amount = self._pool, self.profile, self._capable_models, 0.0
-        for model in pool.get_dearest_models(models, profile):
-            amount = max(amount, pool.compute_max_cost(model, profile))
-        unpriced_models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
-        unknown_costs = [pool.mean_costs[name] for name in unpriced_models if not self._has_known_cost(name)]
-        models = unpriced_models if profile.max_output_tokens else models
-        highest_costs = map(self._owner.usage.highest_costs.get, models, itertools.repeat(0.0))
-        return max(amount, 0.0, *highest_costs, *unknown_costs), bool(unknown_costs)
-
-    def _compute_reservation(self, model: str) -> float:
-        """Return what the call can cost at most, as far as that is known before its answer."""
-        cost = self._pool.compute_max_cost(model, self.profile)
-        if self.profile.max_output_tokens and model in self._pool.tariffs:
-            return cost
-        return max(cost, self._owner.usage.highest_costs.get(model, 0.0))
-
     def _add_stored_tokens(self, profile: RequestProfile, turn: PreviousTurn) -> RequestProfile:
         """What the provider may truncate counts toward the cost as far as it fits, and excludes no model."""
         input_tokens = profile.input_tokens + turn.token_count
@@ -408,16 +354,6 @@ class RoutedRequest(ModelChoice):
         if self.profile.may_truncate and answer.usage.input_tokens is not None:
             prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, 0)
         return prompt_tokens + answer_tokens
-
-    def _estimate_call(self, model: str, decided_cost: float) -> tuple[int, float]:
-        """Return the input tokens and the expected cost, whatever sizes the caller has stated for routing."""
-        options, pool, input_tokens = self._options, self._pool, self.profile.estimated_tokens
-        if model in pool.models:  # A later attempt can have a table without it.
-            input_tokens = min(input_tokens, pool.get_context_tokens(model))
-            if input_tokens != self.profile.input_tokens or options.cached_tokens:
-                estimates = pool.table.estimate_models(self.query.embedding, input_tokens, None, options.task)
-                return input_tokens, estimates[model].cost
-        return input_tokens, decided_cost
 
     def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:
         """Without `answer`, it is the call's estimate."""

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import re
+import time
 from dataclasses import dataclass
 
 from aiohttp import web
@@ -36,7 +37,7 @@ class BillingProvider:
     """`prices` has each model's USD per million input and output tokens."""
 
     def __init__(self, prices):
-        self.prices, self.charges = prices, []
+        self.prices, self.charges, self.last_call_time = prices, [], 0.0
 
     def list_charges(self, request_id):
         return [charge for charge in self.charges if charge.request_id == request_id]
@@ -56,6 +57,7 @@ class BillingProvider:
         )
         charge = Charge(request_id.decode(), model, input_tokens, output_tokens, input_cost, input_cost + output_cost)
         self.charges.append(charge)
+        self.last_call_time = time.monotonic()
         reply, *parts = _ENCODERS[request.url.name](charge, text)
         await (response := web.StreamResponse(headers={"content-type": "application/json"})).prepare(request)
         start, end = parts if fields.get("stream") else (b" ", json.dumps(reply).encode())

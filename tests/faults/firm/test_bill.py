@@ -27,6 +27,7 @@ from tests.support.mock_upstream import run_mock_upstream
 PRICES = (1, 4), (2, 12), (5, 15), (10, 50)
 MAX_OUTPUT_TOKENS, CONTEXT_TOKENS = 1000, 50_000
 KEY_BUDGET, TEAM_BUDGET, TOKENS_PER_MINUTE = 1.0, 1.5, 60_000
+IDLE_SECONDS = 3
 GATEWAY_NAMES, CLIENTS = ("first", "second"), ("Acme", "Beta")
 KEY_OPTIONS = {
     "free": [],
@@ -118,6 +119,8 @@ class Firm:
                 for name in GATEWAY_NAMES
             ]  # fmt: skip
             yield
+            # A stop would cut short the judge's calls and those whose caller has left, which then count at estimates.
+            wait_until(lambda: time.monotonic() > self.provider.last_call_time + IDLE_SECONDS)
 
     def send_request(self, request):
         url = f"{self.gateways[request.gateway_index].url}/v1/{request.path}"

@@ -40,7 +40,7 @@ from tests.support.mock_upstream import (
     reply_with_events,
     reply_with_json,
 )
-from tests.support.usage import find_usage_record, sum_costs
+from tests.support.usage import find_usage_record, list_monthly_totals, sum_costs
 
 MESSAGES = [{"role": "user", "content": "Draft a lease"}]
 pytestmark = pytest.mark.filterwarnings("ignore:.*ReadOnly.*:UserWarning")
@@ -651,6 +651,17 @@ def test_spent_budget_stops_the_fallback_to_another_group(create_router, send_ca
     with pytest.raises(litellm.BadRequestError, match="budget_spent"):
         runner.run(router.acompletion(model="auto", messages=MESSAGES))
     assert upstream.requested_models == [services.models[0]]
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="a call without a decision has no usage record")
+def test_fallback_to_a_group_without_mapped_models_is_recorded(create_router, runner, upstream, services, node):
+    upstream.handlers = dict.fromkeys(services.models, reply_with_error(500))
+    router, plugin = create_router(num_retries=0, fallbacks=[{"auto": ["backup"]}])
+    runner.run(router.acompletion(model="auto", messages=MESSAGES))
+    plugin.close()
+    assert upstream.requested_models[-1] == "backup"
+    if not any("backup" in total.model for total in list_monthly_totals(node.data_directory)):
+        pytest.fail("no usage record names the model that answered")
 
 
 def test_calls_that_are_cancelled_after_they_stall_are_failures(create_router, runner, upstream, services, monkeypatch):

@@ -32,6 +32,7 @@ from fedrouter.integrations.rules.restrictions import read_options
 from fedrouter.integrations.shared_memory import get_map_path
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage import call_log
+from fedrouter.integrations.usage import recorder as recorder_module
 from fedrouter.router.erasure.attempts import find_other_attempts
 from fedrouter.router.erasure.records import AuditStore
 from fedrouter.router.in_process import Router
@@ -183,6 +184,25 @@ def test_conversation_that_the_rest_of_a_budget_keeps_on_its_model_has_the_reaso
     messages = [*MESSAGES, {"role": "assistant", "content": "Done"}, {"role": "user", "content": "Go on"}]
     decision = start_turn(text_router, messages)[1].decision
     assert decision.model == "a" and "held_for_cache" in decision.reasons
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a request without an output limit reserves 8,192 tokens")
+def test_concurrent_answers_of_a_record_length_stay_within_a_budget(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(0.1)
+    (answer := Answer(CHAT_API)).usage.read_usage({"prompt_tokens": 750, "completion_tokens": 40_000})
+    calls = []
+    with contextlib.suppress(RetryLaterError), mock.patch.object(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 1):
+        while True:
+            calls.append(start_turn(text_router, MESSAGES))
+    assert sum(routing.record_usage(attempt, answer).cost for routing, attempt in calls) <= 0.101
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the provider never states the count")
+def test_cancelled_call_with_digits_counts_at_the_providers_tokens(open_text_router):
+    """Some providers count a token for each digit."""
+    routing, attempt = start_turn(open_text_router(1), [{"role": "user", "content": "0123456789" * 1000}])
+    routing.end_attempt(attempt, may_be_billed=True)
+    assert routing.records[-1].input_tokens >= 10_000
 
 
 def test_new_worker_reserves_the_dearest_call_for_a_model_without_prices(open_text_router):
