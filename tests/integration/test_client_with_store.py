@@ -7,10 +7,12 @@ import pytest
 from fedrouter import RouterClient
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import NotFoundError
+from fedrouter.firm_store.clients import list_directories
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.erasures import add_erasures
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.erasure_log import create_erasure_entry
+from fedrouter.policy.table.blend import load_blend
 from tests.integration.test_client_run import run_process
 from tests.support.client_logs import create_rows
 from tests.support.cluster import run_command, wait_until
@@ -89,3 +91,49 @@ def test_blend_and_first_upload_omit_the_stores_erasures(create_cluster, postgre
     for options in ([store_option], [store_option, state_option]):
         assert run_client("blend", output_option, *options)["row_count"] == 500
         assert run_client("evaluate", *options)["row_count"] == 500
+
+
+@pytest.mark.parametrize("location", ["running", "this machine", "another machine", "retired"])
+def test_erasure_reaches_the_clients_copies_or_exits_75(create_cluster, postgres_database_url, tmp_path, location):
+    def count_copies():
+        lines = [line for path in state_directory.rglob("*.jsonl") for line in path.read_text().splitlines()]
+        return sum("Roe" in line for line in lines), len(load_blend(state_directory / "firm.blend").quality) - 400
+
+    def erase_client(*arguments, expected_status=0):
+        arguments = "client", "erase", "--client=Roe", "--unattributed=keep", store_option, *arguments, "--json"
+        return json.loads(run_command(*arguments, expected_status=expected_status).stdout)["silent_nodes"]
+
+    store_option, state_directory = f"--store-url={postgres_database_url}", tmp_path / "state"
+    cluster = create_cluster(router_arguments=[store_option])
+    create_rows(400).write_parquet(log_path := tmp_path / "log.parquet")
+    options = log_path, f"--credentials={tmp_path / 'firm.json'}", f"--state-directory={state_directory}", store_option
+    with (
+        AdminClient(load_credentials(cluster.admin_credentials)) as admin,
+        RouterClient([cluster.routers[0].url], cluster.routers[0].token) as node,
+    ):
+        admin.add_firm("firm", 400).save(tmp_path / "firm.json")
+        round_id = admin.open_round().round_id
+        run_command("client", "upload", *options)
+        admin.wait_for_round(round_id)
+        for embedding in create_rows(10, seed=1).embedding:
+            node.send_feedback(node.route(embedding, client="Roe").decision_id, quality=1.0, cost=0.003)
+        admin.open_round()
+        run_command("client", "upload", *options)
+    assert count_copies() == (10, 10)
+    if location == "running":
+        with (
+            run_process(tmp_path / "client.log", "client", "run", *options, "--poll-seconds=0.1"),
+            FirmStore(postgres_database_url, None) as store,
+        ):
+            wait_until(lambda: "blend_refreshed" in (tmp_path / "client.log").read_text())
+            store.run(add_erasures, [create_erasure_entry({"client": ["Roe"]})])
+            wait_until(lambda: store.run(list_directories)[0].erasure_count)
+    elif location == "this machine":
+        assert erase_client() == []
+    else:
+        name, state_directory = f"client:{state_directory}", state_directory.rename(tmp_path / "unreachable")
+        assert erase_client(expected_status=75) == [name]
+        if location == "retired":
+            run_command("router", "retire", name, store_option)
+        assert erase_client(*[f"--state-directory={state_directory}"] * (location != "retired")) == []
+    assert count_copies() == ((10, 10) if location == "retired" else (0, 0))

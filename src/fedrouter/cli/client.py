@@ -118,8 +118,9 @@ def upload_summary(
         cost_weight, member, store_url,
     )  # fmt: skip
     settings = _create_settings(min_centroid_size, min_cell_size, max_age_days, expired_rounds)
-    if node_urls:
-        with contextlib.suppress(FedRouterError, OSError):  # For the feedback keys. The second call reports an error.
+    # For the feedback keys, and for a judge that waits. The second call reports an error.
+    if node_urls or not store_url:
+        with contextlib.suppress(FedRouterError, OSError):
             erasure_sender.send_erasures()
     has_blend = bool(refresher.list_node_directories() or refresher.send_blend or prices or cost_weight is not None)
     with CoordinatorConnection(member, retry_seconds) as connection:

@@ -92,5 +92,6 @@ def connect_nodes(
         open_client if node_urls else None,
         credentials.public_key,
         store,
+        store_url,
     )
     return refresher, sender

@@ -12,7 +12,7 @@ import typer
 
 from fedrouter.cli.client_logs import OptionalCredentials
 from fedrouter.cli.output import JsonOption, StoreUrlOption, format_value, print_result
-from fedrouter.errors import ConflictError, InvalidInputError
+from fedrouter.errors import ConflictError, InvalidInputError, RetryLaterError
 from fedrouter.formats.credentials import load_credentials
 
 if TYPE_CHECKING:
@@ -95,6 +95,8 @@ def erase_queries(
     elif not state_directory:
         text += "\nUploads may hold these queries too: repeat this command, and add --state-directory."
     print_result(fields, as_json, text)
+    if copies and copies.silent_nodes:  # They still hold the rows.
+        raise typer.Exit(RetryLaterError.exit_status)
 
 
 def format_release(record: "ReleaseRecord") -> dict[str, Any]:

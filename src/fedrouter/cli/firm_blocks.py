@@ -5,7 +5,7 @@ from pathlib import Path
 
 from fedrouter.cli.output import print_progress
 from fedrouter.errors import InvalidInputError, NotFoundError, RetryLaterError
-from fedrouter.firm_store import controls, files
+from fedrouter.firm_store import clients, controls, files
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.messages import get_blocked_models
@@ -47,7 +47,10 @@ def remove_blocks(models: Sequence[str], data_directory: Path | None, store_url:
 
 
 def retire_nodes(names: Sequence[str], store_url: str) -> dict[str, object]:
-    open_used_store(store_url).run(controls.retire_nodes, names)
+    store = open_used_store(store_url)
+    paths = {clients.NAME_PREFIX + entry.path: entry.path for entry in store.run(clients.list_directories)}
+    store.run(controls.retire_nodes, set(names) - paths.keys())
+    store.run(clients.retire_directories, [paths[name] for name in names if name in paths])
     return {"retired_nodes": sorted(names)}
 
 

@@ -14,17 +14,18 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
+from fedrouter.cli.client_copies import wait_for_clients
 from fedrouter.cli.firm_blocks import report_silent_nodes
 from fedrouter.client.erasure.erase import ErasureReport, Identifiers, erase_rows, find_unmatched_identifiers
 from fedrouter.client.erasure.erased_queries import ErasedQueries, add_ledger_texts
-from fedrouter.client.grade_copy import get_copy_directory, update_grade_copy
+from fedrouter.client.grade_copy import fetch_grades, get_copy_directory
 from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError
 from fedrouter.firm_store.controls import NodeTimeoutError, wait_for_nodes
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
 from fedrouter.firm_store.erasure_lease import hold_erasure_lease
-from fedrouter.firm_store.erasures import add_erasures, apply_stored_erasures, find_missing_ids, load_erasures
+from fedrouter.firm_store.erasures import apply_stored_erasures, find_missing_ids, load_erasures, save_erasures
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import (
     ErasableStore,
@@ -67,8 +68,8 @@ _UPLOAD_TIMEOUT_SECONDS, _REDACTION_TIMEOUT_SECONDS = 10.0, 600.0
 class CopyReport(msgspec.Struct):
     """`served_blend_count` counts the blends that nodes had stored for replay.
 
-    The first two counts include the unattributed records only if those are erased. `silent_nodes` redact their files
-    when they next reach the shared store.
+    The first two counts include the unattributed records only if those are erased. `silent_nodes`, which include
+    the clients' state directories, redact their files when they next reach the shared store.
     """
 
     feedback_row_count: int = 0
@@ -113,10 +114,11 @@ class FirmErasure:
             if not any((directory / name).is_dir() for name in ("tables", "audit", "feedback")):
                 raise NotFoundError(f"data_directory={str(directory)!r} holds no files of a routing node")
             check_release(directory)
+        live_ids = set[str]()
         if self._firm_stores and (store := self._shared_store):
             # The latest decisions belong in the report. A node that cannot send them redacts them by itself.
             with contextlib.suppress(NodeTimeoutError):
-                wait_for_nodes(store, "audit_revision", _UPLOAD_TIMEOUT_SECONDS)
+                live_ids = wait_for_nodes(store, "audit_revision", _UPLOAD_TIMEOUT_SECONDS).follower_ids
         # `client run` delivers the erasure as soon as the ledger has it, and a node would redact what is read here.
         with contextlib.ExitStack() as stack:
             if not self.dry_run and (store := self._shared_store):
@@ -124,10 +126,11 @@ class FirmErasure:
             with lock_erasures(() if self.dry_run else self.data_directories):
                 report, copies = self._erase_locked_stores(identifiers)
             if copies and not self.dry_run and store:
-                confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS)
+                confirmation = wait_for_nodes(store, "erasure_revision", _REDACTION_TIMEOUT_SECONDS, live_ids)
                 finish_store_erasures(store)  # A node may have linked further decisions.
-                report_silent_nodes(confirmation)
-                copies.silent_nodes = confirmation.silent_nodes
+                names = wait_for_clients(store, str(self.store_url), self.state_directory, _REDACTION_TIMEOUT_SECONDS)
+                copies.silent_nodes = [*confirmation.silent_nodes, *names]
+                report_silent_nodes(confirmation._replace(silent_nodes=copies.silent_nodes))
         return report, copies
 
     def _erase_locked_stores(self, identifiers: Identifiers) -> tuple[ErasureReport, CopyReport | None]:
@@ -155,7 +158,7 @@ class FirmErasure:
             delete_partial_files(self.state_directory, BLEND_FILE_NAME)
             FeedbackStore(get_copy_directory(self.state_directory)).redact_records(entry)
             if self._shared_store and get_copy_directory(self.state_directory).exists():  # For unattributed rows.
-                update_grade_copy(self._shared_store, self.state_directory)
+                fetch_grades(self._shared_store, self.state_directory)
         if not report.query_count and not entry.decision_digests and copies in (None, CopyReport()):
             raise NotFoundError(
                 "no row of the ledger or record of a node has one of these identifiers; check their spelling and "
@@ -262,7 +265,7 @@ class FirmErasure:
             if shared_store and not shared_store.run(find_missing_ids, [entry.erasure_id]):
                 entries.append(entry.create_repeat())
             for firm_store in self._firm_stores:
-                firm_store.run(add_erasures, entries)
+                save_erasures(firm_store, entries)
             # Only the nodes' records link a query that the ledger has not read to its identifiers, so they go last.
             for path in blend_paths:
                 erase_blend_rows(path, entry, blend_filter, dry_run=False)

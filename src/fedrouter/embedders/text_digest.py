@@ -20,7 +20,6 @@ _FOLDED_BYTES = bytes(byte if byte > 127 or chr(byte).isalnum() else ord(" ") fo
 _SPACE, _NEWLINE = b" \n"
 # Below this many characters, calling the kernel costs more than it saves.
 _MIN_KERNEL_LENGTH = 500
-_FINGERPRINT_SHIFT = 32
 
 
 @functools.lru_cache(1 << 16)
@@ -65,16 +64,17 @@ def apply_digest_key(digests: Array, key: int) -> NDArray[np.uint64]:
     return np.where(digests == 0, 0, extend_keys(digests ^ np.uint64(key), digests >> 32))
 
 
-def list_text_fingerprints(keyed_digests: Array) -> list[int]:
-    """Return the values of `ErasureEntry.text_fingerprints` for the nonzero results of `apply_digest_key`."""
-    return list((keyed_digests[keyed_digests != 0] >> _FINGERPRINT_SHIFT).tolist())
+def find_erased_digests(erased_set: ErasedSet, digests: Array) -> NDArray[np.bool_]:
+    """Return whether each result of `compute_text_digest` is that of an erased text."""
+    is_erased = np.zeros(len(digests), np.bool_)
+    if fingerprints := erased_set.text_fingerprints:
+        for values in (digests, *(apply_digest_key(digests, key) for key in erased_set.text_keys)):
+            is_erased |= np.fromiter(map(fingerprints.__contains__, values.tolist()), np.bool_, len(values))
+    return is_erased
 
 
-def find_erased_texts(erased_set: ErasedSet, texts: Sequence[str]) -> list[bool]:
-    """Return whether each of `texts` has an erased fingerprint."""
-    digests, fingerprints = np.array(compute_text_digests(texts), np.uint64), erased_set.text_fingerprints
-    columns = ((apply_digest_key(digests, key) >> _FINGERPRINT_SHIFT).tolist() for key in {0, *erased_set.text_keys})
-    return [not fingerprints.isdisjoint(values) for values in zip(*columns, strict=True)]
+def find_erased_texts(erased_set: ErasedSet, texts: Sequence[str]) -> NDArray[np.bool_]:
+    return find_erased_digests(erased_set, np.array(compute_text_digests(texts), np.uint64))
 
 
 def fold_ascii_texts(content: bytes, sizes: Array) -> list[bytes]:

@@ -166,10 +166,13 @@ def _raise_revision(connection: Connection) -> int:
     return revision
 
 
-def wait_for_nodes(store: FirmStore, step: Step, timeout_seconds: float) -> Confirmation:
+def wait_for_nodes(
+    store: FirmStore, step: Step, timeout_seconds: float, busy_ids: Collection[str] = ()
+) -> Confirmation:
     """Return once each node has done `step` for all that was committed before this call, or has lost its lease.
 
-    Raise NodeTimeoutError if a node that still polls has not done so within `timeout_seconds`.
+    Raise NodeTimeoutError if a node that still polls has not done so within `timeout_seconds`. The followers of
+    `busy_ids` have just been seen, and `step` can delay their polls, so they are awaited until they count as stopped.
     """
     revision, start_time = store.run(_raise_revision), time.monotonic()
     first_seen_times: dict[tuple[str, int], float] = {}
@@ -179,7 +182,7 @@ def wait_for_nodes(store: FirmStore, step: Step, timeout_seconds: float) -> Conf
             first_seen_time = first_seen_times.setdefault((report.follower_id, poll_time_ms), time.monotonic())
             if getattr(report, step) >= revision:
                 confirmation.follower_ids.add(report.follower_id)
-            elif is_recent and now - first_seen_time < _SILENCE_SECONDS:
+            elif is_recent and (now - first_seen_time < _SILENCE_SECONDS or report.follower_id in busy_ids):
                 pending_names.append(report.name)
             else:
                 confirmation.silent_nodes.append(report.name)

@@ -33,11 +33,21 @@ def load_decision_keys(connection: Connection, known_ids: Collection[str] = ()) 
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def add_decision_key(connection: Connection, key: KeyTree) -> None:
-    """A key that the store has stays as it is. A new one loses the secrets of the store's erasures."""
+def add_decision_key(connection: Connection, key: KeyTree, applied_erasure_count: int | None = None) -> None:
+    """A key that the store has stays as it is. A new one loses the secrets of the store's erasures.
+
+    That takes seconds for a large erasure, and is left out if the caller has applied all `applied_erasure_count`.
+    """
     if key.key_id not in list_key_ids(connection):
-        content = encode_key_tree(key.apply_erasures(erasures.load_erasures(connection)))
+        if key.is_erasable and erasures.count_erasures(connection) != applied_erasure_count:
+            key = key.apply_erasures(erasures.load_erasures(connection))
+        content = encode_key_tree(key)
         connection.execute(insert(_trees).values(key_id=key.key_id, is_erasable=key.is_erasable, content=content))
+
+
+def share_decision_key(store: FirmStore, key: KeyTree) -> None:
+    entries = store.run(erasures.load_erasures)
+    store.run(add_decision_key, key.apply_erasures(entries), len(entries))
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -45,17 +55,22 @@ def provide_erasable_key(connection: Connection) -> KeyTree:
     """Return the key for a new node, which the first call creates."""
     statement = select(_trees.c.content).where(_trees.c.is_erasable).order_by(_trees.c.key_id).limit(1)
     if connection.scalar(statement) is None:
-        add_decision_key(connection, generate_key_tree())
+        # A new key has encrypted none of the erased decisions.
+        entries = [ErasureEntry(identifiers=entry.identifiers) for entry in erasures.load_erasures(connection)]
+        add_decision_key(connection, generate_key_tree().apply_erasures(entries), len(entries))
     return decode_key_tree(connection.scalars(statement).one())
 
 
+@TOPIC.procedure("shared", LONG_TIMEOUT_SECONDS)
+def _load_erasable_keys(connection: Connection) -> list[bytes]:
+    """The lock waits for an `add_decision_key` that has not seen the latest erasure."""
+    return list(connection.scalars(select(_trees.c.content).where(_trees.c.is_erasable)))
+
+
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
-def _puncture_keys(connection: Connection, entry: ErasureEntry) -> None:
-    for key in load_decision_keys(connection):
-        if (new_key := key.apply_erasures([entry])) != key:
-            connection.execute(
-                update(_trees).where(_trees.c.key_id == key.key_id).values(content=encode_key_tree(new_key))
-            )
+def _replace_key(connection: Connection, key_id: str, expected_content: bytes, content: bytes) -> None:
+    statement = update(_trees).where(_trees.c.key_id == key_id, _trees.c.content == expected_content)
+    connection.execute(statement.values(content=content))
 
 
 @TOPIC.upgrade_step(2)
@@ -79,5 +94,12 @@ class StoredDecisionKeys:
         return StoreMatches()
 
     def redact_records(self, entry: ErasureEntry) -> int:
-        self._store.run(_puncture_keys, entry)
+        """Compare and set each key, and repeat that for one that another erasure has changed meanwhile."""
+        punctured_contents: set[bytes] = set()
+        while contents := set(self._store.run(_load_erasable_keys)) - punctured_contents:
+            for content in contents:
+                key = decode_key_tree(new_content := content)
+                if (new_key := key.apply_erasures([entry])) != key:
+                    self._store.run(_replace_key, key.key_id, content, new_content := encode_key_tree(new_key))
+                punctured_contents.add(new_content)
         return 0

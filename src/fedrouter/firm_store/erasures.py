@@ -5,6 +5,7 @@ from collections.abc import Collection, Sequence
 import msgspec
 from sqlalchemy import Column, Connection, LargeBinary, Table, Text, func, select
 
+from fedrouter.firm_store import bulk
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_insert
 from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, list_link_entries, merge_entries
@@ -38,16 +39,23 @@ def count_incomplete_erasures(connection: Connection) -> int:
 
 
 @TOPIC.procedure("read", LONG_TIMEOUT_SECONDS)
-def load_erasures(connection: Connection, is_incomplete: bool = False) -> list[ErasureEntry]:
-    statement = select(_entries.c.entry)
+def load_erasures(
+    connection: Connection, is_incomplete: bool = False, known_ids: Collection[str] = ()
+) -> list[ErasureEntry]:
+    statement = select(_entries.c.entry).where(~bulk.is_in(connection, _entries.c.erasure_id, known_ids))
     if is_incomplete:
         statement = statement.where(_entries.c.erasure_id.not_in(select(_completions.c.erasure_id)))
     return [msgspec.json.decode(content, type=ErasureEntry) for content in connection.scalars(statement)]
 
 
 @TOPIC.procedure("read")
+def list_erasure_ids(connection: Connection) -> set[str]:
+    return set(connection.scalars(select(_entries.c.erasure_id)))
+
+
+@TOPIC.procedure("read")
 def find_missing_ids(connection: Connection, erasure_ids: Collection[str]) -> set[str]:
-    return set(erasure_ids).difference(connection.scalars(select(_entries.c.erasure_id)))
+    return set(erasure_ids) - list_erasure_ids(connection)
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -57,9 +65,15 @@ def add_erasures(connection: Connection, entries: Collection[ErasureEntry]) -> N
 
 
 @TOPIC.procedure("exclusive")
-def complete_erasures(connection: Connection, entries: Collection[ErasureEntry]) -> None:
-    rows = [{"erasure_id": entry.erasure_id} for entry in entries]
+def complete_erasures(connection: Connection, erasure_ids: Collection[str]) -> None:
+    rows = [{"erasure_id": erasure_id} for erasure_id in erasure_ids]
     connection.execute(create_insert(connection, _completions).on_conflict_do_nothing(), rows)
+
+
+def save_erasures(store: FirmStore, entries: Collection[ErasureEntry]) -> None:
+    """Add those of `entries` that the store lacks. A large entry's ID takes seconds, so no transaction computes it."""
+    if entries and (missing_ids := store.run(find_missing_ids, [entry.erasure_id for entry in entries])):
+        store.run(add_erasures, [entry for entry in entries if entry.erasure_id in missing_ids])
 
 
 def apply_stored_erasures(
@@ -67,8 +81,9 @@ def apply_stored_erasures(
 ) -> None:
     """Apply `entries`, which the log has, to `erasable_stores`, which are all that `store` holds."""
     # Redaction destroys the links to further decisions, so they become entries first.
-    store.run(add_erasures, link_entries := list_link_entries(entries, erasable_stores))
+    save_erasures(store, link_entries := list_link_entries(entries, erasable_stores))
     entries = [*entries, *link_entries]
+    merged_entry = merge_entries(entries)
     for erasable_store in erasable_stores:
-        erasable_store.redact_records(merge_entries(entries))
-    store.run(complete_erasures, entries)
+        erasable_store.redact_records(merged_entry)
+    store.run(complete_erasures, [entry.erasure_id for entry in entries])

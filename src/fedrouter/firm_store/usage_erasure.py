@@ -57,7 +57,8 @@ class UsageLabels:
     def find_records(self, entry: ErasureEntry) -> StoreMatches:
         """The totals also count the records that have expired."""
         rows = self._find_rows(entry)
-        labeled_totals, matches = self._store.run(_find_totals, entry), match_records(entry, rows)
+        labeled_totals = self._store.run(_find_totals, ErasureEntry(identifiers=entry.identifiers))
+        matches = match_records(entry, rows)
         labels = {(total.client, total.matter) for total in labeled_totals}
         identifiers = matches.identifiers.union(*(parse_labels(*pair).identifiers for pair in labels))
         record_count = sum(total.call_count for total in labeled_totals) + sum(row[1:] not in labels for row in rows)
@@ -71,12 +72,15 @@ class UsageLabels:
             decision_ids[start : start + _CHANGE_ROW_COUNT] for start in range(0, len(decision_ids), _CHANGE_ROW_COUNT)
         )
         record_count = sum(self._store.run(_remove_record_labels, page) for page in pages)
-        return record_count + self._store.run(_remove_total_labels, entry)
+        return record_count + self._store.run(_remove_total_labels, ErasureEntry(identifiers=entry.identifiers))
 
     def _find_rows(self, entry: ErasureEntry) -> list[LabeledRow]:
         prefixes = self._store.run(_list_label_prefixes)
         if selection := select_erased_records(entry):
-            linked_prefixes = self._store.run(_find_label_prefixes, selection.decision_ids)
+            parts = selection.split_decisions() if prefixes - {("", "")} else ()
+            linked_prefixes = {
+                pair for part in parts for pair in self._store.run(_find_label_prefixes, part.decision_ids)
+            }
             prefixes = {
                 pair
                 for pair in prefixes

@@ -7,13 +7,14 @@ records, and the log marks that store complete. Invariants:
 - A process that starts finishes the entries that are incomplete for its stores.
 """
 
+import functools
 import itertools
 import os
 import secrets
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 from pathlib import Path
-from typing import Literal, NamedTuple, Protocol, get_args
+from typing import Literal, NamedTuple, Protocol, TypeVar, get_args
 
 import msgspec
 
@@ -31,17 +32,21 @@ from fedrouter.formats.identifiers import (
 from fedrouter.formats.signatures import compute_digest
 
 ERASURE_LOG_FILE_NAME = "erasures.json"
+_MAX_SELECTED_DECISION_COUNT = 20_000
+_LABEL_KINDS = "client", "matter"
+
+_ValueT = TypeVar("_ValueT")
 
 
-class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
+class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     """`identifiers` are those that the user named.
 
     `decision_digests` are the IDs of the decisions that some store links to them, and `text_digests` their cached
     texts. They are recorded because redaction destroys those links. `decision_ids` are the short IDs behind those
     digests and among the named query IDs, by which a store finds a record without hashing all others.
 
-    `text_fingerprints` are 32 bits of each erased text's digest, under the key 0 or one of `text_keys`. By them, the
-    judge and calibration recognize a text that is asked again without its identifier.
+    `text_fingerprints` has `compute_text_digest` of each erased text, plain from a node, or from a ledger under one of
+    `text_keys`. By them, uploads, the judge and calibration recognize a text that lacks its identifier.
 
     A `command_id` makes a repeated erasure a new entry, which the nodes that have completed the first one apply too.
 
@@ -58,7 +63,7 @@ class ErasureEntry(msgspec.Struct, frozen=True, kw_only=True):
     text_keys: frozenset[int] = frozenset()
     command_id: str = ""
 
-    @property
+    @functools.cached_property
     def erasure_id(self) -> str:
         """An entry of format version 1, which lacks the last three fields, keeps its ID."""
         content = [sorted(self.identifiers), sorted(self.decision_digests), sorted(self.text_digests)]
@@ -98,6 +103,12 @@ class RecordSelection(NamedTuple):
     digests: frozenset[int] = frozenset()
     decision_ids: frozenset[str] = frozenset()
     label_patterns: frozenset[tuple[bool, bool]] = frozenset()
+
+    def split_decisions(self) -> list["RecordSelection"]:
+        """Return parts whose union is this selection, each small enough for one transaction."""
+        ids, count = list(self.decision_ids), _MAX_SELECTED_DECISION_COUNT
+        parts = [frozenset(ids[start : start + count]) for start in range(0, len(ids) or 1, count)]
+        return [self._replace(decision_ids=parts[0]), *(RecordSelection(decision_ids=part) for part in parts[1:])]
 
 
 def select_erased_records(entry: ErasureEntry) -> RecordSelection | None:
@@ -200,13 +211,19 @@ class ErasableStore(Protocol):
 
 
 class _StoredEntry(msgspec.Struct):
-    entry: ErasureEntry
+    """An entry can have millions of decisions, so only a caller that needs it decodes it."""
+
+    entry: msgspec.Raw
     completed_stores: set[str] = set()
 
 
 class _LogFile(msgspec.Struct):
     format_version: Literal[1, 2]
     erasures: dict[str, _StoredEntry]
+
+
+class _EntryIdentifiers(msgspec.Struct):
+    identifiers: list[Identifier] = []
 
 
 class ErasureLog:
@@ -217,8 +234,18 @@ class ErasureLog:
         self.path, self._template = directory / ERASURE_LOG_FILE_NAME, template
         self._cache: tuple[tuple[int, ...], ErasedSet] = (), ErasedSet()
 
-    def read_entries(self) -> list[ErasureEntry]:
-        return [stored.entry for stored in self._read_erasures().values()]
+    def read_entries(self, known_ids: Container[str] = ()) -> list[ErasureEntry]:
+        """Leave out the entries of `known_ids`."""
+        erasures = self._read_erasures()
+        return [self._decode_json(erasures[key].entry, ErasureEntry) for key in erasures if key not in known_ids]
+
+    def list_erasure_ids(self) -> set[str]:
+        return set(self._read_erasures())
+
+    def read_label_digests(self) -> set[int]:
+        """Return the digests of the erased clients and matters."""
+        entries = (self._decode_json(stored.entry, _EntryIdentifiers) for stored in self._read_erasures().values())
+        return {digest for entry in entries for kind, digest in entry.identifiers if kind in _LABEL_KINDS}
 
     def get_erased_set(self) -> ErasedSet:
         """Return the union of all entries. This costs one `stat` while the file is unchanged."""
@@ -232,41 +259,57 @@ class ErasureLog:
 
     def append_entries(self, entries: Iterable[ErasureEntry]) -> list[ErasureEntry]:
         """Durably append those of `entries` that the log lacks, and return them."""
+        entries_by_id = {entry.erasure_id: entry for entry in entries}
         with lock_directory(self.path.parent):
             erasures = self._read_erasures()
-            new_entries = {key: entry for entry in entries if (key := entry.erasure_id) not in erasures}
+            new_entries = {key: entry for key, entry in entries_by_id.items() if key not in erasures}
             if new_entries:
-                self._write_erasures(erasures | {key: _StoredEntry(entry) for key, entry in new_entries.items()})
+                self._write_erasures(erasures | {key: _encode_entry(entry) for key, entry in new_entries.items()})
         return list(new_entries.values())
 
+    def has_incomplete_entries(self, store_names: Set[str]) -> bool:
+        return not all(store_names <= stored.completed_stores for stored in self._read_erasures().values())
+
     def list_incomplete_entries(self, store_name: str) -> list[ErasureEntry]:
-        return [stored.entry for stored in self._read_erasures().values() if store_name not in stored.completed_stores]
+        return list(self._read_incomplete_entries(store_name).values())
 
     def apply_entry(self, entry: ErasureEntry, stores: Sequence[ErasableStore]) -> dict[str, int]:
         """Append `entry`, then redact `stores` in order, also those marked complete. Return each one's record count."""
         self.append_entries([entry])
-        return {store.name: self._redact_store(store, [entry]) for store in stores}
+        return {store.name: self._redact_store(store, {entry.erasure_id: entry}) for store in stores}
 
     def finish_entries(self, stores: Sequence[ErasableStore]) -> None:
         """Redact what a killed erasure has left in `stores`, and apply the entries that came from another log."""
         for store in stores:
-            if entries := self.list_incomplete_entries(store.name):
-                self._redact_store(store, entries)
+            if entries_by_id := self._read_incomplete_entries(store.name):
+                self._redact_store(store, entries_by_id)
 
-    def _redact_store(self, store: ErasableStore, entries: Sequence[ErasureEntry]) -> int:
-        record_count = store.redact_records(merge_entries(entries))
+    def _read_incomplete_entries(self, store_name: str) -> dict[str, ErasureEntry]:
+        return {
+            key: self._decode_json(stored.entry, ErasureEntry)
+            for key, stored in self._read_erasures().items()
+            if store_name not in stored.completed_stores
+        }
+
+    def _redact_store(self, store: ErasableStore, entries_by_id: Mapping[str, ErasureEntry]) -> int:
+        record_count = store.redact_records(merge_entries(list(entries_by_id.values())))
         with lock_directory(self.path.parent):
             erasures = self._read_erasures()
-            for entry in entries:
-                erasures.setdefault(entry.erasure_id, _StoredEntry(entry)).completed_stores.add(store.name)
+            for key, entry in entries_by_id.items():
+                erasures[key] = erasures.get(key) or _encode_entry(entry)
+                erasures[key].completed_stores.add(store.name)
             self._write_erasures(erasures)
         return record_count
 
     def _read_erasures(self) -> dict[str, _StoredEntry]:
         try:
-            return msgspec.json.decode(self.path.read_bytes(), type=_LogFile).erasures
+            return self._decode_json(self.path.read_bytes(), _LogFile).erasures
         except FileNotFoundError:
             return {}
+
+    def _decode_json(self, content: bytes | msgspec.Raw, value_type: type[_ValueT]) -> _ValueT:
+        try:
+            return msgspec.json.decode(content, type=value_type)
         except msgspec.DecodeError as error:
             message = f"{self.path} is damaged: {error}; restore it, or delete it and repeat each `client erase`"
             raise InvalidInputError(message, "erasure_log_damaged") from error
@@ -274,6 +317,10 @@ class ErasureLog:
     def _write_erasures(self, erasures: dict[str, _StoredEntry]) -> None:
         template = next((path for path in (self.path, self._template) if path and path.exists()), None)
         write_file_atomically(self.path, msgspec.json.encode(_LogFile(2, erasures)), template=template)
+
+
+def _encode_entry(entry: ErasureEntry) -> _StoredEntry:
+    return _StoredEntry(msgspec.Raw(msgspec.json.encode(entry)))
 
 
 def list_link_entries(entries: Sequence[ErasureEntry], stores: Sequence[ErasableStore]) -> list[ErasureEntry]:

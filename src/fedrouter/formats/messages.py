@@ -24,7 +24,7 @@ from fedrouter.formats.proofs import Receipt, TableOrigin, TableProof
 
 # Every request of a member states the protocol version in this header. A request without it has version 1.
 PROTOCOL_HEADER_NAME = "fedrouter-protocol"
-PROTOCOL_VERSION = 2
+PROTOCOL_VERSION = 3
 TIME_HEADER_NAME = "fedrouter-time-ms"  # The sender's wall clock, which confirms the time of an undated price.
 PROTOCOL_HEADERS = {PROTOCOL_HEADER_NAME: str(PROTOCOL_VERSION)}
 # In the reply to `GET /healthz`, so that a URL can be checked before it receives a token.

@@ -94,7 +94,8 @@ def test_counsel_sees_the_hosted_embedder_that_received_log_texts(services, upst
             pass
         assert list_counts("ACME") == list_counts("Beta") == [("127.0.0.1", {"embedding": 1})]
         assert list_counts("Walled Off") == []
-        run_command("client", "erase", "--client=Beta", "--unattributed=keep", *state_options, store_option)
+        options = "--client=Beta", "--unattributed=keep", *state_options, store_option
+        run_command("client", "erase", *options, expected_status=75 if store_url else 0)  # The gateway has stopped.
     assert list_counts("Beta") == [] and list_counts("Acme")
 
 

@@ -13,7 +13,7 @@ from tests.support.gateway import create_completion, read_feedback_rows
 from tests.support.mock_upstream import reply_with_events
 
 
-@pytest.mark.parametrize(("disk", "is_rebooted"), [("old", False), ("empty", False), ("old", True)])
+@pytest.mark.parametrize(("disk", "is_rebooted"), [("old", False), ("empty", False), ("old", True), ("empty", True)])
 def test_erasure_outlasts_the_gateways_disk(start_gateway, services, upstream, tmp_path, disk, is_rebooted):
     def ask_question(gateway, outcome, client):
         """Return the decision's ID, once the judge has graded or skipped its answer."""
@@ -26,7 +26,7 @@ def test_erasure_outlasts_the_gateways_disk(start_gateway, services, upstream, t
     def open_gateway():
         upstreams = {model: {"base_url": services.upstream.url} for model in (*services.models, "judge")}
         upstreams["judge"] |= {"input_price": 1, "output_price": 1}
-        return start_gateway(upstreams, judge={"model": "judge", "sample_rate": 1, "has_exclusions": False})
+        return start_gateway(upstreams, judge={"model": "judge", "sample_rate": 1, "log_config": "log.toml"})
 
     def run_client():
         arguments = "client", "run", tmp_path / "log", "--credentials", tmp_path / "firm.json", "--poll-seconds", 0.1
@@ -38,6 +38,7 @@ def test_erasure_outlasts_the_gateways_disk(start_gateway, services, upstream, t
     federation.firms[0].save(tmp_path / "firm.json")
     shutil.copytree(federation.directory / federation.firms[0].name, tmp_path / "state")
     directories = "--state-directory", tmp_path / "state", "--data-directory", data_directory
+    (tmp_path / "log.toml").write_text("exclude = {}")
     with open_gateway() as gateway:
         decision_id = ask_question(gateway, "graded", "Roe")
         with run_client():
@@ -45,6 +46,8 @@ def test_erasure_outlasts_the_gateways_disk(start_gateway, services, upstream, t
     shutil.copytree(data_directory, tmp_path / "backup")
     run_command("client", "erase", *directories, "--client", "Roe", "--unattributed", "keep")
     shutil.rmtree(data_directory)
+    if (disk, is_rebooted) == ("empty", True):  # Only the config shows that the node has a client.
+        (tmp_path / "log.toml").write_text('feedback_paths = ["data/feedback"]')
     if disk == "old":
         shutil.copytree(tmp_path / "backup", data_directory)
     if is_rebooted:

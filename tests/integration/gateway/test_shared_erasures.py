@@ -33,8 +33,8 @@ def test_judge_follows_the_stores_erasures(start_gateway, services, upstream, tm
         judge = {"model": "judge", "sample_rate": 1, "has_exclusions": False}
         return start_gateway(upstreams, judge=judge, store_url=store_url)
 
-    def run_firm_command(*arguments):
-        return json.loads(run_command(*arguments, f"--store-url={store_url}", "--json").stdout)
+    def run_firm_command(*arguments, **options):
+        return json.loads(run_command(*arguments, f"--store-url={store_url}", "--json", **options).stdout)
 
     store_url = postgres_server.create_database()
     upstream.handlers["judge"] = reply_with_events(encode_reply('{"score": 0.75}'))
@@ -45,7 +45,8 @@ def test_judge_follows_the_stores_erasures(start_gateway, services, upstream, tm
         for worker in workers:
             worker.send_signal(signal.SIGSTOP)
         try:
-            assert len(run_firm_command("client", "erase", "--client=Roe", "--unattributed=keep")["silent_nodes"]) == 1
+            report = run_firm_command("client", "erase", "--client=Roe", "--unattributed=keep", expected_status=75)
+            assert len(report["silent_nodes"]) == 1
         finally:
             with stop_database(postgres_server, store_url):
                 for worker in workers:

@@ -81,7 +81,7 @@ def test_erasure_reaches_stored_ids_in_every_copy_of_the_key_and_other_grades_ou
     stopped_node.kill()
     shutil.copytree(stopped_node.data_directory, tmp_path / "backup")
     assert list_readable_ids(KeyDirectory(tmp_path / "backup").load_keys(), all_ids) == all_ids
-    firm.run_command("client", "erase", "--client=Acme")
+    firm.run_command("client", "erase", "--client=Acme", expected_status=75)
     with FirmStore(firm.store_url) as store:
         assert list_readable_ids(store.run(decision_keys.load_decision_keys), all_ids) == kept_ids
         assert list_readable_ids(KeyDirectory(running_node.data_directory).load_keys(), all_ids) == kept_ids
@@ -266,7 +266,7 @@ def test_one_erasure_reaches_the_store_every_node_and_a_disk_that_returns(firm, 
     route_queries(second_node, client="Roe")
     route_queries(second_node, client="Acme")
 
-    report = firm.run_command("client", "erase", "--client=Roe")
+    report = firm.run_command("client", "erase", "--client=Roe", expected_status=75)
     assert (report["audit_record_count"], report["silent_nodes"]) == (20, ["stopped"])
     assert [count_replayed_records(firm, node) for node in (first_node, second_node)] == [0, 10]
     assert firm.run_command("audit", "replay")["replayed_count"] == 10

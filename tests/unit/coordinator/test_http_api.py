@@ -135,7 +135,10 @@ def test_revocation_takes_effect_at_once_and_no_token_is_stored(coordinator):
         assert firm.token.encode() not in path.read_bytes()
 
 
-@pytest.mark.parametrize(("stated_version", "advice"), [(None, "upgrade fedrouter"), ("3", "the operator must")])
+@pytest.mark.parametrize(
+    ("stated_version", "advice"),
+    [(None, "upgrade fedrouter"), ("2", "upgrade fedrouter here"), ("4", "the operator must")],
+)
 def test_member_with_another_protocol_version_is_refused_and_listed(coordinator, stated_version, advice):
     admin, (firm, other) = coordinator.admin, add_firms(coordinator, 2)
     version = coordinator.run_round([firm, other]).table_version

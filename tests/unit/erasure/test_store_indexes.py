@@ -9,11 +9,13 @@ import pytest
 from msgspec.structs import replace
 
 from fedrouter import Router
-from fedrouter.firm_store import audit, usage
+from fedrouter.firm_store import audit, decision_keys, erasures, usage
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.firm_store.usage_erasure import UsageLabels
-from fedrouter.formats.erasure_log import create_erasure_entry, resolve_links, select_erased_records
-from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.formats import erasure_log
+from fedrouter.formats.erasure_log import ErasureEntry, create_erasure_entry, resolve_links, select_erased_records
+from fedrouter.formats.identifiers import get_short_decision_id, hash_short_decision_ids
+from fedrouter.formats.key_tree import ERASED_SEED, KeyTree, generate_key_tree
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.router.erasure.records import GradeStore, select_unlabeled_records
 from fedrouter.router.shared_store import audit as uploads
@@ -117,3 +119,34 @@ def test_one_transaction_reads_many_small_segments(filled_store, monkeypatch, ma
     assert (procedures.count(audit.locate_offsets), procedures.count(audit.load_chunks)) == (2, expected_load_count)
     assert records.redact_records(entry) == len(decision_ids)
     assert not records.find_records(entry).record_count
+
+
+def test_no_transaction_works_through_all_decisions_of_a_large_erasure(filled_store, monkeypatch):
+    def run_procedure(procedure, *arguments, **options):
+        assert all(len(getattr(value, "decision_ids", ())) <= 20_000 for value in arguments)
+        assert all(len(value) <= 20_000 for value in arguments if isinstance(value, frozenset))
+        open_procedures.append(procedure)
+        try:
+            return FirmStore.run(store, procedure, *arguments, **options)
+        finally:
+            open_procedures.pop()
+
+    def require_no_transaction(function):
+        return lambda *arguments: function(*arguments) if not open_procedures else pytest.fail(str(open_procedures))
+
+    (store, decisions), open_procedures = filled_store, []
+    key = store.run(decision_keys.provide_erasable_key)
+    decision_ids = [decisions[0][0], *(f"{'0' * 20}-{sequence}" for sequence in range(45_000))]
+    entry = ErasureEntry().add_decisions(hash_short_decision_ids(decision_ids), decision_ids)
+    monkeypatch.setattr(store, "run", run_procedure)
+    monkeypatch.setattr(erasure_log, "compute_digest", require_no_transaction(erasure_log.compute_digest))
+    monkeypatch.setattr(KeyTree, "apply_erasures", require_no_transaction(KeyTree.apply_erasures))
+    erasures.save_erasures(store, [entry])
+    stores = [StoredAuditStore(store), GradeStore(store), UsageLabels(store), decision_keys.StoredDecisionKeys(store)]
+    erasures.apply_stored_erasures(store, store.run(erasures.load_erasures), stores)
+    decision_keys.share_decision_key(store, generate_key_tree())
+    assert not store.run(erasures.count_incomplete_erasures)
+    assert not any(records.find_records(entry).record_count for records in stores)
+    keys = store.run(decision_keys.load_decision_keys)
+    assert key.key_id in {entry.key_id for entry in keys} and len(keys) >= 2
+    assert {entry.find_decision_seed("0" * 20, 44_999) for entry in keys if entry.is_erasable} == {ERASED_SEED}

@@ -7,8 +7,12 @@ import pytest
 
 from fedrouter.cli.output import format_value
 from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.erasures import save_erasures
+from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.integrations.report.overview import UsageReader
 from fedrouter.integrations.usage.report import create_report
+from fedrouter.router.erasure.stored import finish_store_erasures
+from tests.support.cluster import run_command
 from tests.support.usage import create_record, write_records
 
 MARCH_TIME = 1772582400  # 2026-03-04
@@ -49,3 +53,20 @@ def test_spellings_of_a_label_share_a_row(tmp_path):
 
 def test_printed_label_has_no_terminal_command():
     assert format_value([{"client": "Acme\x9b2J"}]) == "client\nAcme\\x9b2J"
+
+
+def test_list_of_a_client_names_the_providers_whose_calls_an_erasure_has_unlabeled(tmp_path):
+    def report_client():
+        options = f"--data-directory={tmp_path}", "--month=2026-03", "--client=Beta", f"--html={tmp_path / 'a.html'}"
+        return run_command("gateway", "report", *options).stdout, (tmp_path / "a.html").read_text()
+
+    entries = ("Beta", "inhouse"), ("Acme; Beta", "azure"), ("", "inhouse")
+    with FirmStore(None, tmp_path) as store:
+        records = [
+            create_record(f"d-{label}", 1, client=label, provider=name, time=MARCH_TIME) for label, name in entries
+        ]
+        write_records(store, tmp_path, records)
+        assert not any("may be incomplete" in text for text in report_client())
+        save_erasures(store, [create_erasure_entry({"client": ["Acme"]})])
+        finish_store_erasures(store)
+    assert all("may be incomplete" in text and "also went to azure." in text for text in report_client())

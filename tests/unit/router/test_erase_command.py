@@ -277,7 +277,8 @@ def test_blend_of_version_3_loses_the_rows_with_several_matters_unless_nothing_m
     save_labeled_blend(
         table, directory / "firm.blend", create_rows(3, seed=1).embedding, "matter", hashes, format_version=3
     )
-    assert erase_matter(directory, expected_status=1)["error"]["code"] == "not_found"
+    result = run_command("client", "erase", "--data-directory", directory, "--matter=M-9", "--json", expected_status=1)
+    assert json.loads(result.stdout)["error"]["code"] == "not_found"
     assert load_blend(directory / "firm.blend").details.matter_hashes.tolist() == hashes
     router.route(EMBEDDING, matter="M-3")
     erase_matter(directory)

@@ -310,6 +310,7 @@ def test_late_grade_is_kept_for_the_whole_retention(open_router, publisher, tmp_
     for decision in (*decisions, router.route(NEW_EMBEDDINGS[0], matter="9")):
         router.record_feedback(decision.decision_id, 1, 0)
     assert [row["matter"] for row in read_feedback_rows(directory)] == list("789")
+    router.close()  # It would delete the expired file.
     os.utime(path := min(directory.glob("feedback/*")), (0, 0))
     assert (erase_matter([directory], "7")[0], path.stat().st_mtime) == (1, 0)
 

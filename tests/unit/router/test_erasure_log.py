@@ -10,10 +10,14 @@ from unittest import mock
 import pytest
 
 from fedrouter.cli.client_delivery import ErasureSender
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.errors import NotFoundError, RetryLaterError
 from fedrouter.formats.credentials import Credentials
 from fedrouter.formats.erasure_log import ErasureLog, create_erasure_entry, resolve_links
 from fedrouter.formats.identifiers import get_short_decision_id
+from fedrouter.router.audit.erased_labels import ErasedLabels
 from fedrouter.router.audit.reader import find_record
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.erasure import records
@@ -265,3 +269,45 @@ def test_generated_history_keeps_exactly_the_records_of_other_clients(publisher,
     for decision_id in labels_by_id:
         with contextlib.nullcontext() if decision_id in kept_ids else pytest.raises(NotFoundError, match="was erased"):
             find_record(directory, decision_id)
+
+
+def test_later_request_with_an_erased_label_is_recorded_without_its_query(publisher, open_router, directory):
+    publisher.publish_table(5)
+    labels = ("Acme; Beta", None), ("acme", "1"), ("Gamma; Acme", None), ("Beta", "7"), ("Beta", "1"), ("7", None)
+    with open_router() as router:
+        router.route(EMBEDDINGS[0], client="Acme; Beta")
+        erase_label(directory, "client", "Acme")
+        erase_label(directory, "matter", "7")
+        wait_until(lambda: is_erased(directory, router.route(EMBEDDINGS[0], matter="7").decision_id))
+        decision_ids = [
+            router.route(EMBEDDINGS[1], client=client, matter=matter).decision_id for client, matter in labels
+        ]
+        decision_ids.append(router.route_batch(EMBEDDINGS, client="Acme").decision_ids[-1])
+    assert [is_erased(directory, value) for value in decision_ids] == [True] * 4 + [False, False, True]
+
+
+def test_repeated_erasure_reaches_a_node_that_has_completed_the_first(publisher, open_router, directory, tmp_path):
+    def erase_and_deliver():
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+        ErasureSender(tmp_path / "state", lambda: [directory], None, "").send_erasures()
+        finish_erasures(directory)
+
+    with (store := LedgerStore(tmp_path / "state")).hold_lock():
+        store.save_ledger(Ledger())
+    publisher.publish_table(5)
+    open_router().close()
+    erase_and_deliver()
+    # An earlier release recorded such a request as usual, and so does a request that overlaps the erasure.
+    with mock.patch.object(ErasedLabels, "redact_records"), open_router() as router:
+        decision_id = router.route(EMBEDDINGS[0], client="Acme").decision_id
+    assert not is_erased(directory, decision_id)
+    erase_and_deliver()
+    assert is_erased(directory, decision_id)
+
+
+def is_erased(directory, decision_id):
+    try:
+        find_record(directory, decision_id)
+    except NotFoundError as error:
+        return error.code == "erased"
+    return False

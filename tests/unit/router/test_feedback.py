@@ -309,3 +309,13 @@ def test_rows_that_a_crash_has_torn_outlast_no_erasure(open_router, directory):
     assert path.read_bytes().split() == (rows[0] + rows[2]).split()
     router.record_feedback(router.route(EMBEDDINGS[5], matter="4").decision_id, 1, 0.01)
     assert [row["matter"] for row in read_feedback_rows(directory)] == list("134")
+
+
+def test_feedback_expires_without_a_further_grade(publisher, open_router, tmp_path):
+    publisher.publish_table(5)
+    with open_router() as router:
+        router.record_feedback(router.route(create_embeddings(1)[0]).decision_id, 1, 0)
+    (path,), write_time = tmp_path.glob("data/feedback/*.jsonl"), time.time() - 40 * 86_400
+    os.utime(path := path.rename(path.with_stem("2020-01-01")), (write_time, write_time))
+    open_router(feedback_retention_days=7)
+    wait_until(lambda: not path.exists())

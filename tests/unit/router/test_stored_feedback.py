@@ -93,16 +93,19 @@ def test_summary_counts_the_copy_and_a_linked_file_once(open_router, publisher, 
 def test_grades_of_a_node_with_a_slow_clock_do_not_expire(router, open_router, postgres_database_url):
     with mock.patch.object(grades, "time", mock.Mock(time=lambda: time.time() - 40 * 86_400)):
         add_grades(router, 3, seed=1)
-    add_grades(open_router(store_url=postgres_database_url, feedback_retention_days=2), 1, seed=2)
-    assert len(router.store.run(grades.read_chunk, 0)) == 4
+    run_statement(postgres_database_url, "UPDATE grades SET write_time = 0 WHERE position = 0")
+    router.close()
+    router = open_router(store_url=postgres_database_url, feedback_retention_days=2)
+    assert wait_until(lambda: (count := len(router.store.run(grades.read_chunk, 0))) < 3 and [count], 60) == [2]
 
 
 def test_old_grades_expire(router, open_router, postgres_database_url):
     add_grades(router, 4)
     run_statement(postgres_database_url, "UPDATE grades SET write_time = write_time - 3 * 86400")
     add_grades(router, 2, seed=1)
-    add_grades(open_router(store_url=postgres_database_url, feedback_retention_days=2), 1, seed=2)
-    assert len(router.store.run(grades.read_chunk, 0)) == 3
+    router.close()
+    router = open_router(store_url=postgres_database_url, feedback_retention_days=2)
+    wait_until(lambda: len(router.store.run(grades.read_chunk, 0)) == 2, 60)
 
 
 def test_running_node_returns_its_keys_to_an_emptied_store(open_router, publisher, postgres_database_url, monkeypatch):

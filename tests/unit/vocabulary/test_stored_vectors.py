@@ -8,8 +8,12 @@ import numpy as np
 import pytest
 
 import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
+from fedrouter.client.ledger.state import WithholdReason
+from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.embedders.cache import FILE_NAME
+from fedrouter.embedders.text_digest import compute_text_digests
 from tests.support.logs import create_legal_questions, serve_embeddings, write_config, write_json_lines
 from tests.unit.vocabulary.test_word_list import convert_to_feedback, create_rows
 
@@ -73,3 +77,21 @@ def test_cached_vector_is_replaced_only_if_it_holds_a_removed_word(tmp_path, for
                 connection.executescript(CACHE_DOWNGRADE)
         assert read_log('columns.matter = "file_no"') == (30, 0)
         assert read_log('columns.matter = "file_no"') == read_log("") == (0, 0)
+
+
+@pytest.mark.parametrize("is_hosted", [False, True])
+def test_text_that_only_a_node_knew_as_an_erased_clients_leaves_all_later_uploads(tmp_path, is_hosted):
+    def count_erased_queries(row_count):
+        path = write_json_lines(tmp_path / "log.jsonl", rows[:row_count])
+        fedrouter.summarize_log(path, firm_id="f", models=["a"], state_directory=tmp_path / "state", **options)
+        reasons = LedgerStore(tmp_path / "state").load_ledger().queries.values["withhold_reasons"]
+        return np.count_nonzero(reasons & WithholdReason.ERASED.value)
+
+    rows = [*create_legal_rows(600, 0), *create_legal_rows(10, 1, "subsidiaries")]
+    digests = compute_text_digests([row["query"] for row in rows[595:]])
+    with serve_embeddings(filter_words=True) as server:
+        options = {"log_config": write_config(tmp_path, server.config)} if is_hosted else {"embedder": "default"}
+        assert count_erased_queries(600) == 0
+        assert erase_rows(tmp_path / "state", {"client": ["Acme"]}, text_fingerprints=digests).query_count == 5
+        assert count_erased_queries(610) == (5 if is_hosted else 15)
+    assert not any("subsidiaries" in text for text in server.inputs)

@@ -123,6 +123,7 @@ def erase_rows(
         cache_directories = sorted(list_cache_directories(store.directory) | {cache_directory or store.directory})
         records = LedgerRecords(store, cache_directories)
         ledger = records.ledger
+        entry = entry.add_texts(text_fingerprints, text_keys)
         report = _describe_erasure(ledger, store, identifiers, records.find_queries(entry))
         if dry_run:
             return report
@@ -130,7 +131,7 @@ def erase_rows(
             _refuse_backup(store, credentials)
         if cache_directory:
             record_cache_directory(store.directory, cache_directory)
-        if (entry := add_ledger_texts(entry.add_texts(text_fingerprints, text_keys), ledger)) in ledger.header.erasures:
+        if (entry := add_ledger_texts(entry, ledger)) in ledger.header.erasures:
             entry = entry.create_repeat()
         # Before any repeated request, so that the erasure holds even if the coordinator is down.
         store.erasure_log.apply_entry(entry, [records, CacheRecords(cache_directories)])

@@ -11,7 +11,7 @@ from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.identity.signature_search import compute_distance
 from fedrouter.client.ledger.retirement import find_erased_queries
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.embedders.text_digest import compute_text_digest, list_text_fingerprints
+from fedrouter.embedders.text_digest import compute_text_digest
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.compilation import njit
@@ -34,7 +34,7 @@ def list_signatures(ledger: Ledger, queries: NDArray[np.intp]) -> list[tuple[Arr
 def add_ledger_texts(entry: ErasureEntry, ledger: Ledger) -> ErasureEntry:
     """Return `entry` with the fingerprints of the texts that `ledger` knows under its identifiers."""
     digests = _list_keyed_digests(ledger, find_erased_queries(ledger, ErasedSet([entry])))
-    return entry.add_texts(list_text_fingerprints(digests), [ledger.header.text_key])
+    return entry.add_texts(digests.tolist(), [ledger.header.text_key])
 
 
 def _list_keyed_digests(ledger: Ledger, queries: Array) -> Array:

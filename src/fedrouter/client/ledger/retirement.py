@@ -27,6 +27,7 @@ from fedrouter.client.ledger.state import (
     WithholdReason,
     is_in_last_release,
 )
+from fedrouter.embedders.text_digest import apply_digest_key
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.identifiers import Identifier, IdentifierKind
 from fedrouter.numerics.arrays import Array
@@ -49,9 +50,14 @@ def find_tagged_queries(table: GrowableArray, hashes: Collection[int]) -> NDArra
 
 
 def find_erased_queries(ledger: Ledger, erased_set: ErasedSet) -> NDArray[np.intp]:
-    """Return the queries that had a row with an erased query ID, client or matter."""
-    id_queries = find_tagged_queries(ledger.query_ids, erased_set.get_digests("query_id"))
-    return np.union1d(id_queries, find_tagged_queries(ledger.clients_and_matters, erased_set.all_digests))
+    """Return the queries that had a row with an erased query ID, client or matter, or that have an erased text."""
+    digests = apply_digest_key(np.fromiter(erased_set.text_fingerprints, np.uint64), ledger.header.text_key)
+    queries = (
+        find_tagged_queries(ledger.query_ids, erased_set.get_digests("query_id")),
+        find_tagged_queries(ledger.clients_and_matters, erased_set.all_digests),
+        find_tagged_queries(ledger.text_digests, digests.tolist()),
+    )
+    return np.unique(np.concatenate(queries))
 
 
 def find_known_identifiers(ledger: Ledger, identifiers: Collection[Identifier]) -> frozenset[Identifier]:

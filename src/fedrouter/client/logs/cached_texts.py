@@ -18,6 +18,8 @@ from fedrouter.client.logs.texts import extract_texts
 from fedrouter.embedders import Embedder
 from fedrouter.embedders.cache import QUERY_ID_MASK, EmbeddingCache, hash_cached_text
 from fedrouter.embedders.messages import extract_query_text
+from fedrouter.embedders.text_digest import find_erased_digests
+from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import EmbeddingSpace
 
 
@@ -28,12 +30,12 @@ class CachedTexts:
         self,
         embedder: Embedder,
         directory: Path | None,
-        erased_hashes: frozenset[int],
+        erased_set: ErasedSet,
         space_names: Sequence[str],
         state_directory: Path | None = None,
     ) -> None:
-        """`erased_hashes` are those of the erased texts, each in one of the spaces `space_names`."""
-        self._embedder, self._directory, self._erased_hashes = embedder, directory, erased_hashes
+        """The `text_digests` of `erased_set` are each in one of the spaces `space_names`."""
+        self._embedder, self._directory, self._erased_set = embedder, directory, erased_set
         self._spaces, self._state_directory = list(map(EmbeddingSpace, space_names)), state_directory
         self._erased_texts: set[str] = set()
         self._erased_text_hashes: set[int] = set()
@@ -50,12 +52,18 @@ class CachedTexts:
                 if batch.row_numbers[row] != batch.unterminated_row
             )
             self._erased_texts.update(filter(self.has_erased_hash, batch.texts.values()))
+            if (
+                self._erased_set.text_fingerprints
+                and (digests := batch.add_text_digests().rows.text_digests) is not None
+            ):
+                erased_rows = np.flatnonzero(find_erased_digests(self._erased_set, digests)).tolist()
+                self._erased_texts.update(batch.texts[row] for row in batch.texts.keys() & erased_rows)
             python_rows = [row for row, cell in batch.python_cells.items() if self.has_erased_hash(cell)]
             self._erased_texts.update(batch.texts[row] for row in python_rows if row in batch.texts)
 
     def has_erased_hash(self, text: str) -> bool:
         """Return whether the ledger has `text` as an erased one."""
-        hashes = self._erased_hashes
+        hashes = self._erased_set.text_digests
         return bool(hashes) and any(hash_cached_text(space, text) in hashes for space in self._spaces)
 
     def get_erased_text_hashes(self) -> set[int]:

@@ -290,7 +290,7 @@ class FileLog:
         if self._cache_directory:
             space_names = record_embedding_space(self._cache_directory, space_names[0])
         directory = directory or self._cache_directory
-        return CachedTexts(embedder, directory, self.erased_set.text_digests, space_names, self._cache_directory)
+        return CachedTexts(embedder, directory, self.erased_set, space_names, self._cache_directory)
 
     def load_earlier_embedders(self, queries: ErasedQueries) -> EarlierErasedTexts:
         return EarlierErasedTexts(queries, self.detect_embedding_space(), self._fetch_file)

@@ -35,6 +35,7 @@ from fedrouter.client.summarize.predictions import Predictor
 from fedrouter.client.summarize.segments import LogRead
 from fedrouter.client.summarize.windows import Window, read_windows
 from fedrouter.client.vocabulary.stored_vectors import apply_word_list
+from fedrouter.embedders.text_digest import find_erased_digests
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.identifiers import IdentifierKind
@@ -179,7 +180,7 @@ class _Ingestion:
         self._doubtful_queries = [np.empty(0, np.int32)]
         # The time of the newest row that this pass has read of each known query, or 0.
         self._newest_times_seconds = np.zeros(ledger.queries.count, np.uint32)
-        erased_set = ErasedSet(ledger.header.erasures)
+        self._erased_set = erased_set = ErasedSet(ledger.header.erasures)
         self._erased_hashes = [
             np.fromiter(erased_set.get_digests(kind), np.uint64) for kind in get_args(IdentifierKind)
         ]
@@ -242,6 +243,10 @@ class _Ingestion:
         if window.text_hashes is not None and len(self._barred_text_hashes):
             barred_queries = query_indices[np.isin(window.text_hashes, self._barred_text_hashes)]
             ledger.withhold_queries(barred_queries, WithholdReason.LEDGER_RESET)
+        if window.text_digests is not None and self._erased_set.text_fingerprints:
+            erased_queries = query_indices[find_erased_digests(self._erased_set, window.text_digests)]
+            ledger.withhold_queries(erased_queries, WithholdReason.ERASED)
+            self._erased_queries.append(erased_queries)
         ledger.withhold_queries(self._copies.find_copies(query_indices[is_new]), WithholdReason.DUPLICATE)
         doubtful = query_indices[is_doubtful]
         self._doubtful_queries.append(doubtful := doubtful[ledger.queries.values["withhold_reasons"][doubtful] == 0])

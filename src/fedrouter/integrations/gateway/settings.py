@@ -104,6 +104,7 @@ class JudgeSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_
     sample_rate: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
     log_config: Path | None = None
     has_exclusions: bool = True
+    waits_for_client: bool | None = None
 
     def __post_init__(self) -> None:
         if self.log_config is None and self.has_exclusions:

@@ -7,11 +7,13 @@ import logging
 import math
 import random
 import time
+from pathlib import Path
 from typing import Any
 
 import msgspec
 from msgspec.structs import replace
 
+from fedrouter.client.logs.config import load_log_config
 from fedrouter.embedders.messages import list_user_texts
 from fedrouter.embedders.text_digest import find_erased_texts
 from fedrouter.errors import FedRouterError, InvalidInputError
@@ -65,7 +67,7 @@ class Judge:
     def __init__(self, router: TextRouter, node_settings: NodeSettings, metrics: GatewayMetrics) -> None:
         self._router, self._metrics = router, metrics
         self._credentials, self._restriction_source = node_settings.credentials, NodeRestrictionSource(node_settings)
-        self._reload_credentials = node_settings.reload_credentials
+        self._reload_credentials, self._data_directory = node_settings.reload_credentials, node_settings.data_directory
         self._erasures, self._has_warned = ErasureCopies(node_settings), False
         self._tasks: set[asyncio.Task[None]] = set()
         self._rubric, self._rubric_time = "", -math.inf
@@ -78,6 +80,7 @@ class Judge:
             settings if settings and settings.sample_rate else None,
             config.client_rules,
         )
+        self._has_client = self._settings is not None and _has_client(self._settings, self._data_directory)
         upstreams = config.upstreams[settings.model] if settings else []
         self._callers = [ModelCaller(upstream, grades.MAX_GRADE_TOKENS, grades.GRADE_FORMAT) for upstream in upstreams]
         if old_settings is None or settings is None or old_settings.model != settings.model:
@@ -151,7 +154,7 @@ class Judge:
 
     def _check_erasure_log(self) -> bool:
         """Return False while the node's log may lack an erasure."""
-        if not (is_current := self._erasures.is_log_current()) and not self._has_warned:
+        if not (is_current := self._erasures.is_log_current(self._has_client)) and not self._has_warned:
             _logger.warning("the judge waits until the client has delivered its erasures, which a restore can lose")
             self._has_warned = True
         return is_current
@@ -223,6 +226,17 @@ class Judge:
         self._credentials = self._reload_credentials(self._credentials)
         with CoordinatorConnection(self._credentials, _RUBRIC_RETRY_SECONDS) as connection:
             return connection.fetch_json("GET", "/v1/federation", FederationStatus).rubric
+
+
+def _has_client(settings: JudgeSettings, data_directory: Path) -> bool:
+    """A client delivers its erasures to each node whose feedback is in its log config."""
+    if settings.waits_for_client is not None or settings.log_config is None:
+        return bool(settings.waits_for_client)
+    try:
+        feedback_paths = load_log_config(settings.log_config).feedback_paths
+    except FedRouterError:
+        return True
+    return (data_directory / "feedback").resolve() in map(Path.resolve, feedback_paths)
 
 
 def _is_erased(exchange: FinishedExchange, erased_set: ErasedSet) -> bool:

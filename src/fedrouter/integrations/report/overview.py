@@ -73,13 +73,22 @@ class Findings(msgspec.Struct, frozen=True):
 
 
 class ClientSearch(msgspec.Struct, frozen=True):
-    """Why a client's text may have reached providers that are not listed under its label."""
+    """Why a client's text may have reached providers that are not listed under its label.
+
+    An erasure removes all labels of a call. `possible_providers` then has the further ones of calls without a client.
+    """
 
     is_erased: bool
     similar_labels: list[str]
+    possible_providers: list[str]
 
     def describe_results(self, may_name_labels: bool = True) -> list[str]:
         sentences = ["This client was erased, so its calls are among those without a label."] * self.is_erased
+        if self.possible_providers:
+            sentences.append(
+                "This list may be incomplete: an erasure removes all labels of a call, also those of a client that was "
+                f"not erased. Calls without a client also went to {', '.join(self.possible_providers)}."
+            )
         if labels := self.similar_labels:
             names = ", ".join(labels[:_MAX_ROW_COUNT]) + ", ..." * (len(labels) > _MAX_ROW_COUNT)
             sentences.append(f"Similar labels have calls of their own{f': {names}' if may_name_labels else ''}.")
@@ -133,8 +142,12 @@ class UsageReader:
         return recipients.list_recipients(self._store.run(list_deliveries, labels, self._local_records), client)
 
     def search_client(self, client: str) -> ClientSearch:
-        is_erased = ErasedSet(self._store.run(load_erasures)).has_labels(parse_labels(client, None))
-        return ClientSearch(is_erased, recipients.select_similar_labels(self._list_clients(), client))
+        erased_set, providers = ErasedSet(self._store.run(load_erasures)), set[str]()
+        if erased_set:
+            providers = {entry.provider for entry in self._store.run(list_deliveries, [""], self._local_records)}
+            providers -= {"", *(entry.provider for entry in self.read_recipients(client))}
+        similar_labels = recipients.select_similar_labels(self._list_clients(), client)
+        return ClientSearch(erased_set.has_labels(parse_labels(client, None)), similar_labels, sorted(providers))
 
     def read_overview(
         self, baseline_model: str | None, client: str | None, max_client_count: float = math.inf

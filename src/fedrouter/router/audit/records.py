@@ -5,7 +5,7 @@ from typing import Any, NamedTuple, cast
 
 import numpy as np
 
-from fedrouter.numerics.arrays import Array
+from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.numerics.compilation import compile_inline, define_kernel
 from fedrouter.policy.table.kernels import DECISION_DTYPE, MASK_SIZE, PARAMETER_DTYPE
 from fedrouter.router.audit.segments import AUDIT_FORMAT_VERSION
@@ -64,6 +64,18 @@ def get_record_dtype(dimension: int, model_count: int, format_version: int = AUD
 def get_text_digests(records: Array) -> Array:
     """Return 0 for a record of a vector, and before format version 5."""
     return records["text_digest"] if "text_digest" in (records.dtype.names or ()) else np.zeros(len(records), np.uint64)
+
+
+def redact_records(records: Array, dimension: int) -> Array:
+    """Return a copy of `records` without their queries, labels and text digests, and with new checksums."""
+    query = (records := records.copy())["query"][:, :dimension]
+    # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
+    query[query != 0] = QUERY_ZERO_POINT
+    if "context" in (records.dtype.names or ()):
+        records["context"]["client"] = records["context"]["matter"] = 0
+    get_text_digests(records)[:] = 0
+    load_checksum_update()(records.view(np.uint32).reshape(len(records), -1))
+    return records
 
 
 @compile_inline

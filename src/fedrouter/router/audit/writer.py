@@ -17,6 +17,7 @@ from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.files import create_private_directory, inherit_owner, sync_directory
 from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.routing_table import RoutingTable
+from fedrouter.router.audit.erased_labels import ErasedLabels
 from fedrouter.router.audit.label_sets import LABEL_SETS_FILE_NAME, format_label_set
 from fedrouter.router.audit.records import DecisionRows, get_record_dtype, load_record_packing
 from fedrouter.router.audit.segments import HEADER_SIZE, PREALLOCATION_SIZE, Segment, SegmentHeader, SegmentState
@@ -64,6 +65,7 @@ class AuditWriter:
             inherit_owner(self._directory)
         self._max_segment_size = min((settings.audit_size_mib << 20) // _SEGMENTS_PER_LOG, _MAX_SEGMENT_SIZE)
         self._erasure_log_path = settings.data_directory / ERASURE_LOG_FILE_NAME
+        self._erased_labels = ErasedLabels(settings.data_directory)
         self._file: FileIO | None = None
         self._header: SegmentHeader | None = None
         self._table: RoutingTable | None = None
@@ -145,9 +147,13 @@ class AuditWriter:
         self.abandon_segment()
 
     def _check_deleted_files(self) -> None:
-        """If the open segment was deleted, start another, and repeat the label sets, which may be deleted too."""
+        """If the open segment was deleted, start another, and repeat the label sets, which may be deleted too.
+
+        Also look for new erasures.
+        """
         if (now := time.monotonic()) >= self._deletion_check_time:
             self._deletion_check_time = now + _DELETION_CHECK_INTERVAL_SECONDS
+            self._erased_labels.reload_log(self._written_label_sets)
             if self._file is not None and not os.fstat(self._file.fileno()).st_nlink:
                 self._table = None
                 self._unwritten_label_sets += b"".join([b"\n" + line for line in self._written_label_sets])
@@ -160,8 +166,9 @@ class AuditWriter:
             if self._unwritten_label_sets:
                 self._write_label_sets()
             self._record_clock_offset(self._header.first_sequence, self._header.table_version)
-            content = (np.concatenate(parts) if len(parts) > 1 else parts[0]).data.cast("B")
-            offset = HEADER_SIZE + self._size
+            words, dimension = np.concatenate(parts) if len(parts) > 1 else parts[0], self._header.dimension
+            self._erased_labels.redact_records(words, get_record_dtype(dimension, self._header.model_count), dimension)
+            content, offset = words.data.cast("B"), HEADER_SIZE + self._size
             if self._size >= PREALLOCATION_SIZE and self._zero_size < len(content) <= _MAX_PREALLOCATED_GROUP_SIZE:
                 append_content(self._file, offset + self._zero_size, bytes(PREALLOCATION_SIZE - self._zero_size))
                 self._zero_size = PREALLOCATION_SIZE
@@ -191,6 +198,7 @@ class AuditWriter:
             self._label_sets_size = file.seek(0, os.SEEK_END)
         sync_directory(self._directory)
         self._written_label_sets |= lines
+        self._erased_labels.add_label_sets(bytes(self._unwritten_label_sets).strip().splitlines())
         self._unwritten_label_sets.clear()
 
     def _open_segment(self, table: RoutingTable, sequence: int) -> None:

@@ -14,7 +14,7 @@ from fedrouter.formats.identifiers import DECISION_ID_PATTERN
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array
 from fedrouter.router.audit.label_sets import LabelTable
 from fedrouter.router.audit.reader import count_records, get_contexts, get_record_size, parse_records, read_records
-from fedrouter.router.audit.records import get_text_digests, load_checksum_update
+from fedrouter.router.audit.records import get_text_digests, redact_records
 from fedrouter.router.audit.segments import HEADER_SIZE, SegmentHeader, has_header, has_writer, read_header
 from fedrouter.router.storage.log_files import redact_content
 
@@ -53,14 +53,7 @@ class AuditBlock(NamedTuple):
         return sorted(keys | {TORN_KEY} if self._list_torn_rows() else keys)
 
     def redact_record(self, row: int) -> None:
-        record = self.records[row : row + 1].copy()
-        query = record["query"][:, : self.header.dimension]
-        # Bytes of 0 stay: they mark a record that a power loss has torn, which a replay lists as a gap.
-        query[query != 0] = QUERY_ZERO_POINT
-        if self.header.format_version > 1:
-            record["context"]["client"] = record["context"]["matter"] = 0
-        get_text_digests(record)[:] = 0
-        load_checksum_update()(record.view(np.uint32)[None])
+        record = redact_records(self.records[row : row + 1], self.header.dimension)
         record["checksum"] += ~self.is_intact[row]  # A damaged record must not become valid.
         self.write_content(row * record.itemsize, record.tobytes())
 

@@ -25,7 +25,7 @@ class ErasureInbox:
         if entries:
             append_erasures(self._data_directory, entries)
         if (signature := get_file_signature(self._log.path)) != self._cache[0]:
-            self._cache = signature, {entry.erasure_id for entry in self._log.read_entries()}
+            self._cache = signature, self._log.list_erasure_ids()
         if not (missing_ids := [value for value in erasure_ids if value not in self._cache[1]]):
             record_delivery(self._data_directory)
         return missing_ids

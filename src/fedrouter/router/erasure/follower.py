@@ -8,7 +8,7 @@ from io import FileIO
 from pathlib import Path
 
 from fedrouter.errors import FedRouterError
-from fedrouter.firm_store.erasures import add_erasures
+from fedrouter.firm_store.erasures import save_erasures
 from fedrouter.formats.erasure_log import ErasableStore, ErasureEntry, list_link_entries, resolve_links
 from fedrouter.router.erasure.blends import BlendStore
 from fedrouter.router.erasure.log import ErasureCopies, append_erasures, open_erasure_log
@@ -48,8 +48,9 @@ def apply_erasure(entry: ErasureEntry, stores_by_directory: Mapping[Path, Sequen
 
 
 def has_incomplete_entries(data_directory: Path) -> bool:
-    log = open_erasure_log(data_directory)
-    return any(log.list_incomplete_entries(store.name) for store in list_node_stores(data_directory))
+    return open_erasure_log(data_directory).has_incomplete_entries(
+        {store.name for store in list_node_stores(data_directory)}
+    )
 
 
 def finish_erasures(data_directory: Path) -> None:
@@ -99,7 +100,7 @@ class ErasureFollower:
             with self._log_errors():
                 finish_erasures(self._data_directory)
                 if not self._store.is_shared and (entries := self._copies.log.read_entries()):
-                    self._store.run(add_erasures, entries)
+                    save_erasures(self._store, entries)
                     finish_store_erasures(self._store)
                 self._has_failed, is_finished = False, True
             if not is_finished:

@@ -6,14 +6,14 @@ A lone node gets the client's instead, which delivers it.
 
 import os
 import time
-from collections.abc import Iterable
+from collections.abc import Container, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from fedrouter.errors import InvalidInputError
 from fedrouter.firm_store.controls import LEASE_SECONDS
 from fedrouter.firm_store.core import FirmStore
-from fedrouter.firm_store.erasures import add_erasures, load_erasures
+from fedrouter.firm_store.erasures import list_erasure_ids, load_erasures, save_erasures
 from fedrouter.formats.erasure_log import ErasedSet, ErasureEntry, ErasureLog
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.router.migration.erasures import move_earlier_erasures, read_earlier_erasures
@@ -36,8 +36,14 @@ class NodeErasureLog(ErasureLog):
         super().__init__(data_directory, data_directory / STATE_FILE_NAME)
         self._earlier_set: ErasedSet | None = None
 
-    def read_entries(self) -> list[ErasureEntry]:
-        return [*read_earlier_erasures(self.path.parent), *super().read_entries()]
+    def read_entries(self, known_ids: Container[str] = ()) -> list[ErasureEntry]:
+        earlier_entries = (
+            entry for entry in read_earlier_erasures(self.path.parent) if entry.erasure_id not in known_ids
+        )
+        return [*earlier_entries, *super().read_entries(known_ids)]
+
+    def list_erasure_ids(self) -> set[str]:
+        return super().list_erasure_ids().union(entry.erasure_id for entry in read_earlier_erasures(self.path.parent))
 
     def get_erased_set(self) -> ErasedSet:
         if erased_set := super().get_erased_set():
@@ -58,7 +64,7 @@ def open_erasure_log(data_directory: Path) -> ErasureLog:
 def copy_erasures(log: ErasureLog, floor_path: Path) -> None:
     """Give the copy beside `floor_path` the entries of `log`."""
     copy = ErasureLog(floor_path.with_suffix(_COPY_SUFFIX))
-    if entries := set(log.read_entries()).difference(copy.read_entries()):
+    if entries := log.read_entries(copy.list_erasure_ids()):
         create_private_directory(copy.path.parent)
         copy.append_entries(entries)
 
@@ -73,12 +79,11 @@ def append_erasures(data_directory: Path, entries: Iterable[ErasureEntry]) -> No
 
 def exchange_erasures(store: FirmStore, data_directory: Path) -> int:
     """Give the store and the node each other's entries. Return how many the store has."""
-    entries, stored_entries = set(open_erasure_log(data_directory).read_entries()), set(store.run(load_erasures))
-    if missing_entries := stored_entries - entries:
-        append_erasures(data_directory, missing_entries)
-    if missing_entries := entries - stored_entries:
-        store.run(add_erasures, missing_entries)
-    return len(entries | stored_entries)
+    log, stored_ids = open_erasure_log(data_directory), store.run(list_erasure_ids)
+    if stored_ids - (own_ids := log.list_erasure_ids()):
+        append_erasures(data_directory, store.run(load_erasures, known_ids=own_ids))
+    save_erasures(store, log.read_entries(stored_ids))
+    return len(own_ids | stored_ids)
 
 
 def record_delivery(data_directory: Path) -> None:
@@ -108,7 +113,7 @@ class ErasureCopies:
         signatures = self._get_signatures()
         if has_changed := signatures != self._merged_signatures:
             # Appending takes a lock, which a paused process may hold.
-            if missing_entries := set(self._read_copy()).difference(self.log.read_entries()):
+            if missing_entries := self._read_missing_entries():
                 self.log.append_entries(missing_entries)
             copy_erasures(self.log, self._floor_path)
             self._merged_signatures = signatures
@@ -127,26 +132,27 @@ class ErasureCopies:
             self._lease_path.touch(0o600)
         os.utime(self._lease_path, (poll_time, poll_time))
 
-    def is_log_current(self) -> bool:
+    def is_log_current(self, has_client: bool = False) -> bool:
         """Return False while the log may lack an erasure. Check this before a text leaves the firm for grading.
 
         An erasure in a shared store waits for this node, or for the end of its lease. After a reboot of a lone node,
-        only the client can tell. One to which none has ever delivered trusts its own log.
+        only the client can tell. A new or old disk may show no delivery, so `has_client` states that one will come.
         """
         if self._lease_path is not None:
             return self._lease_path.exists() and 0 <= time.time() - self._lease_path.stat().st_mtime < LEASE_SECONDS
         if (signatures := self._get_signatures()) != self._checked_signatures:
-            if not set(self._read_copy()).issubset(self.log.read_entries()):
+            if self._read_missing_entries():
                 return False
             self._checked_signatures = signatures
-        return self._confirmation_path.exists() or not self._delivery_path.exists()
+        return self._confirmation_path.exists() or not (has_client or self._delivery_path.exists())
 
-    def _read_copy(self) -> list[ErasureEntry]:
-        """Delete a damaged copy if the log can replace it."""
+    def _read_missing_entries(self) -> list[ErasureEntry]:
+        """Return those that only the copy has. Delete a damaged copy if the log can replace it."""
+        own_ids = self.log.list_erasure_ids()
         try:
-            return self._copy.read_entries()
+            return self._copy.read_entries(own_ids)
         except InvalidInputError:
-            if not self.log.read_entries():
+            if not own_ids:
                 raise
             self._copy.path.unlink(missing_ok=True)
             return []

@@ -17,7 +17,6 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from fedrouter.embedders.text_digest import apply_digest_key, list_text_fingerprints
 from fedrouter.embedders.text_encryption import DigestDecryptor, get_key_directory
 from fedrouter.firm_store import grades
 from fedrouter.firm_store.core import FirmStore
@@ -135,7 +134,7 @@ class RecordStore(abc.ABC):
             identifiers |= chunk.list_identifiers(is_erased) & entry.identifiers
             decision_digests.update(chunk.id_digests[is_erased & chunk.is_decision].tolist())
             decision_ids.update(itertools.compress(chunk.decision_ids, is_erased & chunk.is_decision))
-            fingerprints.update(list_text_fingerprints(apply_digest_key(chunk.text_digests[is_erased], 0)))
+            fingerprints.update(filter(None, chunk.text_digests[is_erased].tolist()))
         return StoreMatches(
             record_count, frozenset(identifiers), frozenset(decision_digests), decision_ids=frozenset(decision_ids),
             text_fingerprints=frozenset(fingerprints),
@@ -197,7 +196,8 @@ class GradeStore(RecordStore):
         self._store = store
 
     def read_chunks(self, selection: RecordSelection | None, is_writable: bool = False) -> Iterator[RecordChunk]:
-        all_keys = self._store.run(grades.find_keys, selection)
+        parts = selection.split_decisions() if selection else [None]
+        all_keys = list(dict.fromkeys(key for part in parts for key in self._store.run(grades.find_keys, part)))
         decryptor = DigestDecryptor(self._store.run(grades.load_feedback_keys))
         for start in range(0, len(all_keys), CHUNK_ROW_COUNT):
             contents = self._store.run(grades.read_grades, all_keys[start : start + CHUNK_ROW_COUNT]).items()

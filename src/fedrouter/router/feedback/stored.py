@@ -43,7 +43,7 @@ class StoredFeedback:
             settings.feedback_retention_days,
             open_erasure_log(self._data_directory),
         )
-        self._upkeep_day = 0.0
+        self._marked_day_index = 0.0
 
     def append_rows(self, day: str, rows: Sequence[FeedbackRow]) -> dict[int, FedRouterError]:
         def encode_rows(get_key: Callable[[], bytes]) -> list[bytes]:
@@ -51,8 +51,10 @@ class StoredFeedback:
             return [encode_row(row, encryptor) for row in rows]
 
         errors = self._add_rows(rows, encode_rows)
-        with contextlib.suppress(FedRouterError, OSError):
-            self._run_daily_upkeep()
+        with contextlib.suppress(OSError):
+            if (day_index := time.time() // 86_400) != self._marked_day_index:
+                mark_recent_feedback(self._data_directory)
+                self._marked_day_index = day_index
         return errors
 
     def read_lines(self) -> Iterator[bytes]:
@@ -101,13 +103,11 @@ class StoredFeedback:
         self._store.run(grades.add_grades, [row.get_key() for row in rows], select_rows, write_time)
         return errors
 
-    def _run_daily_upkeep(self) -> None:
-        """Each write deletes some expired rows, until none is left."""
-        if (day := (now := get_retention_time(self._data_directory)) // 86_400) != self._upkeep_day:
-            mark_recent_feedback(self._data_directory)
-            FeedbackFiles(self._data_directory, days := self._retention_days).delete_expired_files()
-            if not days or not self._store.run(grades.delete_expired_grades, now - 86_400 * days):
-                self._upkeep_day = day
+    def delete_expired_rows(self) -> None:
+        if days := self._retention_days:
+            expiry_time = get_retention_time(self._data_directory) - 86_400 * days
+            while self._store.run(grades.delete_expired_grades, expiry_time):
+                pass
 
 
 class GradeSharing:
@@ -131,7 +131,7 @@ class GradeSharing:
             stored_ids = settings.store.run(decision_keys.list_key_ids)
             for key in filter(None, (*self._directory.load_keys(stored_ids), derive_secret_key(settings))):
                 if key.key_id not in stored_ids:
-                    settings.store.run(decision_keys.add_decision_key, key)
+                    decision_keys.share_decision_key(settings.store, key)
             StoredFeedback(settings).import_files()
             self._shared_ids, self._repeat_time = key_ids, time.monotonic() + _REPEAT_SECONDS
 

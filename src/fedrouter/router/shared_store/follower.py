@@ -24,7 +24,7 @@ from fedrouter.router.audit.segments import Segment
 from fedrouter.router.erasure.follower import has_incomplete_entries
 from fedrouter.router.erasure.log import ErasureCopies, exchange_erasures
 from fedrouter.router.erasure.stored import finish_store_erasures
-from fedrouter.router.feedback.stored import GradeSharing
+from fedrouter.router.feedback.stored import GradeSharing, StoredFeedback
 from fedrouter.router.settings import NodeSettings
 from fedrouter.router.shared_store.audit import AuditUploader
 from fedrouter.router.shared_store.blend import BlendExchange
@@ -71,12 +71,14 @@ class StoreFollower:
         self._pacer = UploadPacer(functools.partial(self._set_word, STORE_BATCH_RATE))
         self._uploader = AuditUploader(settings, self._report.follower_id, self._pacer)
         self._grade_sharing = grade_sharing = GradeSharing(settings)
+        stored_feedback = StoredFeedback(settings)
         self.loops: dict[str, Callable[[], None]] = {
             "store-poll": self._poll_repeatedly,
             "store-audit": lambda: self._repeat(self._upload_audit, _UPLOAD_INTERVAL_SECONDS, self._upload_event),
             "store-grades": lambda: self._repeat(grade_sharing.share_keys_and_files, _KEY_INTERVAL_SECONDS),
             "store-erasures": lambda: self._repeat(self._finish_erasures, _ERASURE_INTERVAL_SECONDS),
             "store-expiry": lambda: self._repeat(self._uploader.delete_expired_records, _EXPIRY_INTERVAL_SECONDS),
+            "store-grade-expiry": lambda: self._repeat(stored_feedback.delete_expired_rows, _EXPIRY_INTERVAL_SECONDS),
         }
 
     @property

@@ -9,6 +9,7 @@ from pathlib import Path
 
 from fedrouter.router.audit.reader import find_start_time_ms
 from fedrouter.router.audit.segments import Segment, TableKey, delete_old_segments, read_table_key
+from fedrouter.router.feedback.files import FeedbackFiles, list_feedback_files
 from fedrouter.router.settings import FEEDBACK_WINDOW_SECONDS, NodeSettings
 from fedrouter.router.state.retention_clock import get_retention_time, is_file_expired
 from fedrouter.router.state.shared_state import ACTIVE_VERSION, AUDIT_START_MS, SharedState
@@ -41,6 +42,8 @@ class DirectoryRetention:
         change_times.append(len(uploaded_segments or ()))
         if abs((now := get_retention_time(self._directory)) - self._check_time) >= _CHECK_INTERVAL_SECONDS:
             self._check_time, self._attempted_keys = now, set()
+            if (days := self._settings.feedback_retention_days) and list_feedback_files(self._directory):
+                FeedbackFiles(self._directory, days).delete_expired_files()
         elif change_times == self._change_times:
             return
         self._change_times = change_times
