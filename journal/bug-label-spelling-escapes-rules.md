@@ -6,7 +6,7 @@
 
 **Cause.** Three different foldings.
 
-**Fix.** `canonicalize_label` serves all of them. See [the options](label-spellings.md). In a log, a placeholder in any case now counts as no label. The first fix also dropped its digest, and a tester showed that a client named `NAT` could then not be erased.
+**Fix.** `canonicalize_label` serves all of them. See [the options](label-spellings.md). In a log, a placeholder in any case now counts as no label. The first fix also dropped its digest, and a tester showed that a client named `NAT` could then not be erased. It removed quotes before it made them plain, so `'123 Patent` and its typographic form differed. And it gave a newly erased label its older digests too, so that a full read differed from an incremental one, which failed CI.
 
 **Cost.** Clients read their logs again once. A client named `Nan` or `Na` counts as missing.
 

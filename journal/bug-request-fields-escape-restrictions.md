@@ -6,7 +6,7 @@
 
 **Cause.** Only four field names were refused.
 
-**Fix.** A restricted request may have only the fields of its API, and those that a model lists in `extra_fields`. See [the options](restricted-fields.md).
+**Fix.** A restricted request may have only the fields of its API, and those that a model lists in `extra_fields`. See [the options](restricted-fields.md). The first version passed null fields and an empty `extra_body`. A second tester showed that LiteLLM lets them replace a deployment's region or provider list, so they are now dropped (`test_unset_fields_replace_no_setting_of_a_proxy`).
 
 **Cost.** A restricted request with a field such as `min_p` gets 400 until the model lists it.
 

@@ -117,7 +117,10 @@ def canonicalize_label(label: str) -> str:
     Beyond `normalize_label`, it lacks enclosing quotes, the leading zeros of each number, and every space that
     separates no two digits.
     """
-    if parse_hash(text := normalize_label(_unwrap_label(label))):
+    text = normalize_label(_unwrap_label(label))
+    while (unwrapped_text := _unwrap_label(text)) != text:  # Typographic quotes are plain only now.
+        text = normalize_label(unwrapped_text)
+    if parse_hash(text):
         return text
     if _EXPONENT_PATTERN.fullmatch(text) and (number := decimal.Decimal(text)) == int(number):
         return str(int(number))

@@ -262,6 +262,12 @@ def _wrap_method(router: Any, method: Callable[..., Awaitable[Any]], api: Api) -
         # LiteLLM's plug-in pipeline refuses the objects of its own replies, which a tool loop appends.
         arguments = tuple(map(_convert_messages, arguments))
         keywords |= {name: _convert_messages(keywords[name]) for name in keywords.keys() & {api.messages_field}}
+        if (
+            FIELD_NAME not in keywords
+            and isinstance(body := keywords.get("extra_body"), dict)
+            and list(body) == [FIELD_NAME]
+        ):
+            keywords[FIELD_NAME] = keywords.pop("extra_body")[FIELD_NAME]  # It would replace the deployment's.
         _refuse_default_options(router.settings())
         fallbacks = keywords.get("fallbacks") or router.settings().fallbacks or []
         # The hooks get the group behind an alias, but the alias can have fallbacks of its own.

@@ -113,6 +113,12 @@ def test_defaults_that_name_other_models_refuse_a_restricted_request(create_rout
     assert upstream.requests == []
 
 
+def test_object_in_extra_body_keeps_the_deployments_own(create_router, runner, upstream, services):
+    router = create_litellm_router(create_router()[1], services, extra_body={"provider": {"only": ["eu"]}})
+    runner.run(router.acompletion("auto", MESSAGES, extra_body={"fedrouter": {"allowed_models": services.models[1:]}}))
+    assert upstream.requested_models == [services.models[1]] and b'"only"' in upstream.requests[0][1]
+
+
 def test_label_headers_are_recorded_and_reach_no_provider(create_router, runner, upstream, node):
     headers, metadata = {"X-Fedrouter-Client": "Acme%20Ltd", "x-trace": "1"}, {}
     router, _ = create_router()

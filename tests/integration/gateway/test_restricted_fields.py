@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import json
 import random
 import signal
 import threading
@@ -55,7 +56,7 @@ ORDINARY_FIELDS = [
 
 def create_upstreams(services):
     upstreams = {model: {"base_url": services.upstream.url, "provider": "near"} for model in services.models}
-    upstreams[services.models[1]] |= {"extra_fields": ["min_p", "inference_geo"]}
+    upstreams[services.models[1]] |= {"extra_fields": ["min_p", "inference_geo", "extra_body"]}
     upstreams[services.models[3]] |= {"model": FORBIDDEN, "provider": "far"}
     return upstreams
 
@@ -106,6 +107,14 @@ def test_region_and_mcp_servers_need_listing_only_under_allowed_providers(gatewa
     for api, fields in zip(APIS, cases, strict=True):
         assert send_request(gateway, fields | {"fedrouter": {"allowed_models": services.models}}, api).is_success
         assert send_request(gateway, fields | {"fedrouter": {"client": "Acme"}}, api).status_code == 400
+
+
+def test_unset_fields_replace_no_setting_of_a_proxy(gateway, services, upstream):
+    fields = {"aws_region_name": None, "inference_geo": None, "models": None, "temperature": None}
+    assert send_request(gateway, fields | {"extra_body": {"fedrouter": {"client": "Acme"}}}, APIS[2]).is_success
+    assert json.loads(upstream.requests[0][1]).keys() == {"model", "messages", "temperature"}
+    options = {"fedrouter": {"client": "Acme", "allowed_models": services.models[:1]}}
+    assert send_request(gateway, {"extra_body": {"provider": None}} | options).status_code == 400
 
 
 def test_allowed_advisor_is_at_the_recorded_provider(gateway, services, upstream):

@@ -90,7 +90,7 @@ def request_label_fields(config: LogConfig) -> dict[str, tuple[str, ...]]:
 
 
 def read_labels(batch: RawBatch, erased_digests: frozenset[int]) -> RowLabels:
-    """A label also gets those of `erased_digests` that are among its other stored forms."""
+    """A label that `erased_digests` has only in an earlier stored form also gets that digest."""
     certain_parts: dict[IdentifierKind, list[Labels]] = {kind: [] for kind in LABEL_KINDS}
     possible_parts, names = [], []
     for role, texts, rows, indices in _read_label_texts(batch):
@@ -189,8 +189,8 @@ def _create_cell_hasher(role: str, erased_digests: frozenset[int]) -> Callable[[
         labels = list(filter(normalize_label, list_possible_labels(text)))
         possible, certain = array("Q", [hash_identifier(kind, label) for kind in kinds for label in labels]), array("Q")
         for label in filter(normalize_label, split_label(text, role)) if role in LABEL_KINDS else ():
-            certain.append(hash_identifier(kinds[0], label))
-            if erased_digests:
+            certain.append(digest := hash_identifier(kinds[0], label))
+            if erased_digests and digest not in erased_digests:
                 certain.extend(erased_digests.intersection(list_stored_digests(kinds[0], label)).difference(certain))
         return possible.tobytes(), certain.tobytes()
 

@@ -16,7 +16,7 @@ from fedrouter.integrations.rules.apis import RESPONSES_API, Api
 from fedrouter.integrations.rules.call_tags import remove_tags
 from fedrouter.integrations.rules.labels import LABEL_HEADERS, add_header_labels, select_label
 from fedrouter.integrations.rules.provider_errors import RETRY_COUNT_HEADER
-from fedrouter.integrations.rules.request_fields import refuse_upstream_fallbacks
+from fedrouter.integrations.rules.request_fields import refuse_upstream_fallbacks, remove_unset_fields
 from fedrouter.integrations.rules.request_profile import INSPECTED_FIELDS, SYSTEM_FIELDS
 from fedrouter.integrations.rules.restrictions import (
     CONTAINER_FIELDS,
@@ -188,7 +188,7 @@ def _decode_fields(api: Api, header_lines: bytes, body: bytes) -> ModelRequest:
         name: _decode_field(name, content) if name in _FIELD_TYPES or content in _UNSET_VALUES else content
         for name, content in document.items()
     }
-    options, fields = read_options(all_fields), remove_options(all_fields)
+    options, fields = read_options(all_fields), remove_unset_fields(api, remove_options(all_fields))
     for name, value in fields.items() if has_field_name else ():
         if _QUOTED_FIELD_NAME in bytes(document[name]):
             refuse_forwarded_options(_decode_field(name, value) if isinstance(value, msgspec.Raw) else value)

@@ -55,7 +55,9 @@ ADVISOR_FIELDS = frozenset(
     )
 )  # fmt: skip
 # These keep the model, but choose a region or one of LiteLLM's deployments, or add a server.
-_LOCATION_FIELDS = frozenset(("inference_geo", "storage_routing", "mcp_servers", "tools.mcp", "metadata.tags"))
+_LOCATION_FIELDS = frozenset(
+    ("inference_geo", "storage_routing", "mcp_servers", "tools.mcp", "metadata.tags", "extra_body")
+)
 # With these, an upstream such as OpenRouter or LiteLLM may pass the request to another model.
 UPSTREAM_FALLBACK_FIELDS = ("models", "fallbacks", "context_window_fallbacks", "content_policy_fallbacks")
 _remove_version = functools.partial(re.compile(r"_20[0-9_]{6,8}\Z").sub, "")
@@ -111,6 +113,16 @@ def find_field_use(api: Api, fields: Mapping[str, Any], features: Iterable[str])
     )
 
 
+def remove_unset_fields(api: Api, fields: Mapping[str, Any]) -> dict[str, Any]:
+    """LiteLLM lets a null or an empty `extra_body` replace a deployment's own value, such as its region."""
+    return {
+        name: value
+        for name, value in fields.items()
+        if (value is not None or (name in FIELDS_BY_API[api] and name not in _LOCATION_FIELDS))
+        and not (name == "extra_body" and value == {})
+    }
+
+
 def list_upstream_fallbacks(fields: Mapping[str, Any]) -> list[str]:
     if fields.keys().isdisjoint(UPSTREAM_FALLBACK_FIELDS):
         return []
@@ -134,9 +146,10 @@ def create_field_error(names: Iterable[str]) -> InvalidInputError:
 
 
 def _iterate_fields(fields: Mapping[str, Any]) -> Iterator[tuple[str, Any]]:
-    """LiteLLM merges `extra_body` into the provider's request, where its `model` replaces the deployment's."""
+    """LiteLLM merges `extra_body` into the provider's request, and it replaces the deployment's own."""
     for name, value in fields.items():
         if name == "extra_body" and isinstance(value, Mapping):
+            yield name, value
             for inner_name, inner_value in _iterate_fields(value):
                 yield "extra_body.model" if inner_name == "model" else inner_name, inner_value
         elif value is not None:
