@@ -12,8 +12,10 @@ class StepSupervisor:
     """Logs the first failure of each step's series as `event`, and the end of that series. It is thread-safe."""
 
     def __init__(
-        self, logger: logging.Logger, event: str, report_failure: Callable[[Exception], object] = lambda error: None
-    ) -> None:
+        self, logger: logging.Logger, event: str, report_failure: Callable[[Exception], object] = lambda error: None,
+        level: int = logging.ERROR,
+    ) -> None:  # fmt: skip
+        self._level = level
         self._logger, self._event, self._report_failure = logger, event, report_failure
         self._error_types: dict[str, set[type]] = {}
 
@@ -25,7 +27,7 @@ class StepSupervisor:
         except error_class as error:
             if type(error) not in (error_types := self._error_types.setdefault(name, set())):
                 error_types.add(type(error))
-                self._logger.error(self._event, extra={"step": name, "error": describe_error(error)})
+                self._logger.log(self._level, self._event, extra={"step": name, "error": describe_error(error)})
             self._report_failure(error)
         else:
             if self._error_types.pop(name, None):

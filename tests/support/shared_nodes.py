@@ -63,9 +63,3 @@ def get_first_answer(node, **fields):
 
 def list_offered_models(decision):
     return {decision["model"], *decision["fallback_models"]}
-
-
-@contextlib.contextmanager
-def run_firm(directory, postgres_server):
-    with contextlib.ExitStack() as stack:
-        yield Firm(directory, stack, postgres_server)

@@ -4,6 +4,7 @@ import itertools
 import pytest
 
 from tests.support.routing import RouterProcess, TablePublisher
+from tests.support.shared_nodes import Firm
 
 
 @pytest.fixture
@@ -24,3 +25,9 @@ def start_node(publisher, tmp_path):
             return node.start()
 
         yield start_process
+
+
+@pytest.fixture
+def firm(tmp_path, postgres_server):
+    with contextlib.ExitStack() as stack:
+        yield Firm(tmp_path, stack, postgres_server)

@@ -31,16 +31,9 @@ from tests.support.shared_nodes import (
     list_offered_models,
     reboot_node,
     route_queries,
-    run_firm,
 )
 
 pytestmark = pytest.mark.replicated
-
-
-@pytest.fixture
-def firm(tmp_path, postgres_server):
-    with run_firm(tmp_path, postgres_server) as firm:
-        yield firm
 
 
 @pytest.mark.parametrize("disk", ["current", "old", "empty", "snapshot"])

@@ -25,16 +25,9 @@ from tests.support.shared_nodes import (
     list_offered_models,
     reboot_node,
     route_queries,
-    run_firm,
 )
 
 pytestmark = pytest.mark.replicated
-
-
-@pytest.fixture
-def firm(tmp_path, postgres_server):
-    with run_firm(tmp_path, postgres_server) as firm:
-        yield firm
 
 
 def test_commands_refuse_a_directory_that_does_not_belong_to_their_store(firm, postgres_server):

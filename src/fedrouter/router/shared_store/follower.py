@@ -59,7 +59,7 @@ class StoreFollower:
         self._block_list, self._erasures = BlockList(settings), ErasureCopies(settings)
         self._blend = BlendExchange(settings)
         self._stop_event, self._upload_event = threading.Event(), threading.Event()
-        self._supervisor = StepSupervisor(_logger, "firm store sync failed", self._count_failure)
+        self._supervisor = StepSupervisor(_logger, "firm store sync failed", self._count_failure, logging.WARNING)
         self._marker_paths = settings.data_directory / SHARED_MARKER_NAME, get_marker_copy_path(settings)
         self._start_time_ms: int | None = None
         self._exchanged_erasures: tuple[int, int, str | None] | None = None

@@ -77,7 +77,7 @@ class TableFollower:
         self._stop_event = threading.Event()
         self._mutex = threading.Lock()
         self._retention = DirectoryRetention(settings, state, self._synchronizer.store)
-        self._try_step = StepSupervisor(_logger, "table sync failed", self._record_failure).try_step
+        self._try_step = StepSupervisor(_logger, "table sync failed", self._record_failure, logging.WARNING).try_step
         self.last_error: FedRouterError | OSError | None = None
         if self._firm is None:
             with suppress(OSError):
