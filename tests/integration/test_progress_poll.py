@@ -64,3 +64,28 @@ def test_running_client_joins_each_round_and_blends_each_table_without_its_poll_
     # The poll that reports the second round leads straight to the upload, which asks for the status once.
     earlier_paths = paths[: paths.index(f"/v1/rounds/{reports[1].round_id}/upload")][::-1]
     assert earlier_paths[: earlier_paths.index("/v1/progress")].count("/v1/federation") == 1
+
+
+def test_round_that_the_status_showed_before_the_poll_gets_one_upload(tmp_path, monkeypatch):
+    stop_event, uploaded_round_ids, round_ids = threading.Event(), [], []
+
+    def upload(connection):
+        result = upload_log(create_rows(600, models=MODELS), connection, state_directory=tmp_path / "state")
+        uploaded_round_ids.append(result.round_id)
+        return result
+
+    def report_progress():
+        yield Progress(round_ids[0])
+        round_ids.append(coordinator.admin.open_round().round_id)
+        yield Progress(round_ids[0])  # This reply was sent just before the opening.
+        yield Progress(round_ids[1])
+        stop_event.set()
+        yield Progress(round_ids[1])
+
+    with run_coordinator(tmp_path / "coordinator") as coordinator:
+        coordinator.admin.add_firms({"firm": 100, "absent": 1})["firm"].save(tmp_path / "firm.json")
+        round_ids.append(coordinator.admin.cancel_round(coordinator.admin.open_round().round_id).round_id)
+        replies = report_progress()
+        monkeypatch.setattr("fedrouter.client.upload.participant._wait_for_progress", lambda *_: next(replies))
+        join_rounds(tmp_path / "firm.json", upload, stop_event, 0.05)
+    assert uploaded_round_ids == round_ids[1:]

@@ -53,7 +53,8 @@ def join_rounds(
                 # An upload and a blend each fetch the status, so a change that the poll has reported needs no other.
                 if progress != known and known.round_id:
                     round_id = progress.round_id if progress.round_id != known.round_id else 0
-                    has_receipt, table_version = False, progress.table_version or None
+                    # The status may have shown a new round first. Only a restore returns to an earlier one.
+                    has_receipt, table_version = progress.round_id > known.round_id, progress.table_version or None
                 else:
                     status = fetch_status(connection)
                     round_id, table_version = (
