@@ -7,7 +7,7 @@
 **Cause.** The stated size replaced the request's own in its profile, from which the reservation, the estimate of an unanswered call and the rate limit were all computed.
 
 **Fix.** The profile keeps three sizes: the one for routing, an estimate from the content, and an upper bound. Only routing reads the first. An estimate ends at the model's context, and `n` at 128, which is OpenAI's limit.
-A key holds at most its own budget of its team's and the firm's, so its reservation cannot stop other callers.
+A key holds at most its own budget of its team's and the firm's, so its reservation cannot stop other callers. My first version let 20 keys with tiny budgets overrun the firm's with their first calls, so the cap is now at least the dearest call.
 
 **Cost.** A request that states a size asks the table once more for its expected cost. A larger `n` gets 400.
 

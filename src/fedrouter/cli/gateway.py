@@ -112,9 +112,9 @@ def end_gap(
 ) -> None:
     """State that a worker whose disk is lost no longer runs. Its lease returns, and later months list no gap for it."""
     from fedrouter.firm_store import usage
-    from fedrouter.firm_store.core import FirmStore
+    from fedrouter.router.state.named_store import open_named_store
 
-    with FirmStore(store_url, data_directory) as store:
+    with open_named_store(store_url, data_directory) as store:
         store.run(usage.end_gap, writer_id)
     print_result({"ended_writer_id": writer_id}, as_json)
 

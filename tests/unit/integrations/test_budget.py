@@ -133,6 +133,16 @@ def test_key_holds_no_more_of_the_firms_budget_than_its_own(open_recorder):
     asyncio.run(asyncio.wait_for(start_call(recorder, 90), 30))
 
 
+def test_first_calls_of_keys_with_tiny_budgets_stay_within_the_firms(open_recorder, firm_store, tmp_path):
+    async def spend_concurrently():
+        callers = [Caller(key=str(index)) for index in range(20)]
+        return sum(await asyncio.gather(*(spend_budget(recorder, 1, 1.0, caller, 0.2) for caller in callers)))
+
+    write_records(firm_store, tmp_path, [create_record("d-0", 1.0)])
+    recorder = open_recorder(5, **{f"key_{index}": 0.1 for index in range(20)})
+    assert asyncio.run(spend_concurrently()) == 4
+
+
 def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monkeypatch):
     write_records(firm_store, tmp_path, [create_record("first", 0.125, key="a")])
     recorder = open_recorder(100.125, key_a=1000, key_b=100)

@@ -53,7 +53,7 @@ class _Account(msgspec.Struct, eq=False, gc=False):
 
 
 class Reservation(msgspec.Struct, eq=False, gc=False):
-    """`amount` is what one call can cost at most. `scope` is the one that has caused the `verdict`.
+    """`amount` is what the budgets hold for a call of up to `max_cost`. `scope` has caused the `verdict`.
 
     `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
@@ -61,6 +61,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     """
 
     accounts: dict[AccountKey, _Account]
+    max_cost: float
     amount: float
     verdict: Verdict = Verdict.WAITING
     scope: str = ""
@@ -109,7 +110,7 @@ class Leases:
             if len(self._accounts_by_scopes) >= _MAX_CACHED_CALLER_COUNT:
                 self._accounts_by_scopes.clear()
             accounts = self._accounts_by_scopes[month, scopes] = self._find_accounts(month, scopes)
-        return Reservation(accounts, amount)
+        return Reservation(accounts, amount, amount)
 
     def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
         """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
@@ -118,7 +119,7 @@ class Leases:
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.amount)
+        verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.max_cost)
         for (_, scope), account in reservation.accounts.items():
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
                 verdict, reservation.scope = Verdict.SPENT, scope
@@ -187,7 +188,7 @@ class Leases:
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
-            reservation.amount = _compute_held_amount(reservation, reservation.amount)
+            reservation.amount = _compute_held_amount(reservation, reservation.max_cost)
             verdicts = {
                 key: _decide_admission(account, states[key], reservation)
                 for key, account in reservation.accounts.items()
@@ -247,15 +248,12 @@ class Leases:
                 account.demand = max(account.demand, 2 * reservation.amount)
 
 
-def _compute_held_amount(reservation: Reservation, amount: float) -> float:
-    """A key holds no more of its team's or firm's budget than its own. Only its dearest call can cost more."""
-    limit = math.inf
+def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
+    """A key holds no more of its team's or firm's budget than its own, or than the dearest call so far."""
+    limit, highest_cost = math.inf, 0.0
     for account in reservation.accounts.values():
-        if account.limit < limit:
-            limit = account.limit
-        if reservation.is_unknown and account.highest_cost > amount:
-            amount = account.highest_cost
-    return min(amount, limit)
+        limit, highest_cost = min(limit, account.limit), max(highest_cost, account.highest_cost)
+    return max(min(max_cost, max(limit, highest_cost)), highest_cost * reservation.is_unknown)
 
 
 def _compute_room(account: _Account, state: ScopeState) -> float:
