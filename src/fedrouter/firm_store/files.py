@@ -10,6 +10,7 @@ from fedrouter.firm_store.topic import LONG_TIMEOUT_SECONDS, Topic, create_inser
 TOPIC = Topic("files")
 # An embedder's file can have hundreds of megabytes.
 TRANSFER_TIMEOUT_SECONDS = 60.0
+TABLE_PREFIX = "tables/"
 
 # A name always has the same content.
 _files = Table(
@@ -38,9 +39,13 @@ class BlendedTable(NamedTuple):
     def get_name(self) -> str:
         return f"{get_table_name(self.version)}/{self.blend_digest}/{self.audit_format_version}"
 
+    def get_stored_name(self) -> str:
+        """Without a blend, that is the signed table."""
+        return self.get_name() if self.blend_digest else get_table_name(self.version)
+
 
 def get_table_name(version: int) -> str:
-    return f"tables/{version}"
+    return f"{TABLE_PREFIX}{version}"
 
 
 def get_embedder_file_name(digest: str) -> str:

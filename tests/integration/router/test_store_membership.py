@@ -111,6 +111,16 @@ def test_commands_after_a_restore_list_no_healthy_node_and_replay_every_record(f
     assert (report["replayed_count"], report["silent_nodes"]) == (20, [])
 
 
+def test_node_returns_a_table_that_the_store_lacks_for_a_finished_segment(firm):
+    (node,) = firm.start_nodes("node")
+    route_queries(node)
+    firm.publisher.publish_table(2)
+    route_queries(node.wait_for_version(2))
+    firm.run_command("audit", "replay")
+    run_statement(firm.store_url, "DELETE FROM files WHERE name = 'tables/1'")
+    assert firm.run_command("audit", "replay")["replayed_count"] == 20
+
+
 def test_block_exits_75_for_a_node_that_is_silent_for_days_until_it_is_retired(firm):
     _, stopped_node = firm.start_nodes("running", "stopped")
     stopped_node.kill()

@@ -64,6 +64,7 @@ class AuditUploader:
         segments = {segment.get_name(): segment for segment in list_segments(self._directory, stream_id)}
         if new_names := [name for name in segments if name not in self._statuses]:
             self._statuses |= dict.fromkeys(new_names) | self._store.run(audit.get_statuses, new_names)
+            self._upload_missing_tables([segments[name] for name in new_names])
         self.uploaded_segments = self.uploaded_segments.intersection(segments.values())
         for name, segment in segments.items():
             if (status := self._statuses[name]) and status.is_final:
@@ -89,6 +90,23 @@ class AuditUploader:
         self._label_table: LabelTable = {}
         self._label_signatures: list[str | None] = []
 
+    def _upload_missing_tables(self, segments: Collection[Segment]) -> None:
+        """A restore can take a table that this uploader has sent, just before it sends a segment of it."""
+        segments_by_key: dict[files.BlendedTable, Segment] = {}
+        for segment in segments:
+            if status := self._statuses[segment.get_name()]:
+                with contextlib.suppress(InvalidAuditLogError):
+                    key = parse_header(status.header, segment.get_name()).get_table_key()
+                    segments_by_key[files.BlendedTable(*key)] = segment
+        stored_names = set(self._store.run(files.list_file_names, files.TABLE_PREFIX)) if segments_by_key else set()
+        for table, segment in segments_by_key.items():
+            if table.get_stored_name() not in stored_names:
+                with contextlib.suppress(FileNotFoundError):
+                    self._upload_table(table, self._get_expiry_ms(segment, segment.get_path(self._directory).stat()))
+
+    def _get_expiry_ms(self, segment: Segment, status: os.stat_result) -> int:
+        return self._get_write_time_ms(segment, status) + self._settings.audit_retention_days * _DAY_MS
+
     def _upload_segment(self, segment: Segment, file: FileIO) -> None:
         # In this order, a segment that has ended or has lost its writer has all its records.
         is_written, header_content = has_writer(file), os.pread(file.fileno(), HEADER_SIZE, 0)
@@ -102,7 +120,7 @@ class AuditUploader:
         status, stored = SegmentStatus(size, header_content, is_final, follower_id), self._statuses[segment.get_name()]
         if stored == status or (segment.first_sequence and not has_header(file)):
             return
-        expiry_ms = self._get_write_time_ms(segment, file_status) + self._settings.audit_retention_days * _DAY_MS
+        expiry_ms = self._get_expiry_ms(segment, file_status)
         if expiry_ms < 1000 * get_retention_time(self._directory):
             return
         self._upload_label_sets()

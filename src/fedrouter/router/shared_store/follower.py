@@ -64,7 +64,7 @@ class StoreFollower:
         self._start_time_ms: int | None = None
         self._exchanged_erasures: tuple[int, int, str | None] | None = None
         self._state: controls.FirmState | None = None
-        self._is_reachable = self._has_controls = False
+        self._is_reachable = self._has_controls = self._has_had_outage = False
         self._first_poll_event = threading.Event()
         node_key = compute_digest(os.fsencode(f"{settings.name}\0{settings.data_directory.resolve()}"))
         self._report = controls.NodeReport(follower_id=secrets.token_hex(8), node_key=node_key, name=settings.name)
@@ -142,7 +142,7 @@ class StoreFollower:
         try:
             state = self._store.run(controls.poll_store, report, self._start_time_ms)
         except Exception:
-            self._is_reachable = False
+            self._is_reachable, self._has_had_outage = False, True
             self._set_word(STORE_BATCH_RATE, 0)
             raise
         if self._stop_event.is_set():
@@ -203,8 +203,9 @@ class StoreFollower:
     def _upload_audit(self) -> None:
         assert self._state is not None
         revision, time_ms = self._state.revision, get_time_ms()
-        if revision != self._report.audit_revision:
-            self._uploader.clear_cache()  # A command waits, and the store may have returned from a backup.
+        if revision != self._report.audit_revision or self._has_had_outage:
+            self._has_had_outage = False
+            self._uploader.clear_cache()  # The store may have returned from a backup.
         is_successful = False
         try:
             self._uploader.upload_segments()

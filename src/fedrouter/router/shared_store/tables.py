@@ -55,7 +55,7 @@ def store_audited_table(settings: NodeSettings, key: files.BlendedTable, expiry_
     A blended table is smaller than its blend, and holds no row that an erasure would have to remove.
     """
     store, directory = settings.store, settings.data_directory
-    name = key.get_name() if key.blend_digest else files.get_table_name(key.version)
+    name = key.get_stored_name()
     if store.run(files.extend_files, [name], expiry_ms):
         with contextlib.suppress(FileNotFoundError):
             if (content := _read_audited_table(directory, settings.credentials, key)) is not None:
@@ -65,7 +65,7 @@ def store_audited_table(settings: NodeSettings, key: files.BlendedTable, expiry_
 def load_stored_table(store: FirmStore, credentials: Credentials, *table_key: *tuple[int, str, int]) -> RoutingTable:
     """`load_served_table` for the segments in the store."""
     key = files.BlendedTable(*table_key)
-    content = store.run(files.load_file, key.get_name() if key.blend_digest else files.get_table_name(key.version))
+    content = store.run(files.load_file, key.get_stored_name())
     if not key.blend_digest:
         data = (
             decode_table(content, credentials.public_key)[0] if content else fetch_table_data(credentials, key.version)
