@@ -155,7 +155,7 @@ def check_erased_text_is_not_sent_to_the_judge(timeline):
 
 
 def check_erased_matters_are_not_stored(timeline):
-    """A later request with an erased label leaves no label or grade. The erasure does not cover its audit record."""
+    """A later request with an erased label leaves no label or grade. Its audit record may precede the erasure's end."""
     state = timeline.final_state
     for matter in timeline.erasures.keys() & state.label_locations.keys():
         yield f"the erased matter={matter} is in {state.label_locations[matter]}"
