@@ -17,4 +17,6 @@ A warning about such arguments: two earlier ones, for [blocked reads](bug-disk-b
 Each overlooked a channel that still worked, the shared memory and an overwrite in place. The histories above revert or cut every channel, which is why they name
 all four sources. The coordinator cannot be a further one for erasures, since nothing per query or per client may reach it.
 
+The config can tell the two histories of an erasure before a delivery apart, so [the judge now waits](bug-judge-on-an-empty-disk.md) there.
+
 A second model, which did not write these arguments, agrees with all five for a lone node. A shared [firm store](firm-store.md) fixes all five. For a lone node they stand in `docs/guarantees.md`.
