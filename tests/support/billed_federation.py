@@ -9,7 +9,7 @@ import numpy as np
 
 from fedrouter import ModelSpec, RoutingTable, create_blend
 from fedrouter.client.ledger.state import Ledger
-from fedrouter.formats.federation import PriceChange, get_time_ms
+from fedrouter.formats.federation import PriceChange
 from fedrouter.policy.builder import build_table_data
 from fedrouter.policy.table.reference import compute_estimates
 from tests.support.client_logs import create_rows, summarize_rows
@@ -17,9 +17,9 @@ from tests.support.client_logs import create_rows, summarize_rows
 NAMES, TASKS = ("a", "b", "c", "d", "e"), ("draft", "review", "classify")
 # USD per million input and output tokens. A cached token costs a tenth.
 LIST_PRICES = np.array([(0.2, 0.8), (0.5, 2.5), (1, 4), (2.5, 10), (5, 15)])
-TOPIC_COUNT, DIMENSION, DAY_MS = 6, 32, 86_400_000
+TOPIC_COUNT, DIMENSION, DAY_MS, END_MS = 6, 32, 86_400_000, 1_750_000_000_000
 # Of the changing model: its index, and the days before the end of the logs at which its price changes.
-CHANGED_MODEL, CHANGE_DAY = 2, 20
+CHANGED_MODEL, CHANGE_DAY = 2, 42
 COLUMNS = ("tokens", "dollars", "input tokens", "missing cells", "tokens first", "tokens last")
 PRICE_HISTORIES = ("constant", "on time", "early", "backdated", "late", "wrong", "never", "before registration")
 
@@ -41,10 +41,10 @@ class BilledFederation:
 
     def __init__(
         self, seed, columns=COLUMNS, price_history="constant", price_factor=3.0, has_tags=False, firm_count=12,
-        row_count=2400,
+        row_count=3000,
     ):  # fmt: skip
         self._rng = rng = np.random.default_rng(seed)
-        self.end_ms, self._price_history, self._price_factor = get_time_ms() - DAY_MS, price_history, price_factor
+        self._price_history, self._price_factor = price_history, price_factor
         self.prompts, self.answers = rng.uniform(500, 2000, TOPIC_COUNT), rng.uniform(200, 800, TOPIC_COUNT)
         self.verbosities = rng.uniform(0.7, 1.4, len(NAMES))
         self.task_factors = np.array([2.3, 0.58, 0.12]) if has_tags else np.ones(3)
@@ -53,10 +53,10 @@ class BilledFederation:
         self.logs = [self._create_log(firm, row_count) for firm in self.firms]
         self.table, self.flagged_firms = None, {}
 
-    def run_rounds(self, round_days=(30, 10, 0)):
+    def run_rounds(self, round_days=(60, 40, 25, 12, 0)):
         ledgers = [Ledger() for _ in self.firms]
         for day in round_days:
-            end_ms = self.end_ms - day * DAY_MS
+            end_ms = END_MS - day * DAY_MS
             pool = self.get_pool(day)
             summaries = [
                 replace(summarize_rows(log[log.timestamp < end_ms], ledger, pool, self.table), firm_id=f"firm-{index}")
@@ -78,7 +78,7 @@ class BilledFederation:
             "late": [(0, 0, factor)],
             "wrong": [(2, 2, factor), (0, 0, 1.0)],
         }.get(self._price_history, [])
-        changes = tuple(PriceChange(self.end_ms - start * DAY_MS, new) for made, start, new in entries if made >= day)
+        changes = tuple(PriceChange(END_MS - start * DAY_MS, new) for made, start, new in entries if made >= day)
         if self._price_history == "before registration":
             registered_prices[CHANGED_MODEL] *= factor
         return [
@@ -97,7 +97,7 @@ class BilledFederation:
         prompts = input_tokens or self.prompts[topics] * firm.prompt_factor
         answers = self.answers[topics] * firm.answer_factor * (1 if task is None else self.task_factors[task])
         bills = [
-            self._compute_bills(firm, model, self.end_ms, prompts, prompts * firm.hit_rate * 0.8, answers * verbosity)
+            self._compute_bills(firm, model, END_MS, prompts, prompts * firm.hit_rate * 0.8, answers * verbosity)
             for model, verbosity in enumerate(self.verbosities)
         ]
         costs = compute_estimates(table.data, queries.embedding, input_tokens, task_numbers=task_number).cost
@@ -111,12 +111,13 @@ class BilledFederation:
         factor = rng.choice([0.2, 6]) if rng.random() < 1 / 3 else 1
         # Dollars alone do not show how a cost is split, so only the other firms' two lengths differ.
         prompt_factor = factor * (1 if columns == "dollars" else rng.choice([1, 1, 3]))
-        cached_column = rng.choice(["all", "hits", "none"])
+        # Without output tokens, a cache that the log does not state equals a discount on all models.
+        cached_column = rng.choice(["all", "hits", "all" if columns == "input tokens" else "none"])
         hit_rate = rng.choice([0, 0.2, 0.7]) * (columns != "dollars")
         return Firm(columns, prompt_factor, factor, tuple(models), paid_shares, hit_rate, cached_column, index % 2 == 1)
 
     def _compute_bills(self, firm, models, times_ms, prompts, cached_tokens, answers):
-        is_changed = (np.asarray(models) == CHANGED_MODEL) & (times_ms >= self.end_ms - CHANGE_DAY * DAY_MS)
+        is_changed = (np.asarray(models) == CHANGED_MODEL) & (times_ms >= END_MS - CHANGE_DAY * DAY_MS)
         factors = np.where(is_changed & (self._price_history not in ("constant", "wrong")), self._price_factor, 1)
         costs = (prompts - 0.9 * cached_tokens) * LIST_PRICES[models, 0] + answers * LIST_PRICES[models, 1]
         return costs * factors * firm.paid_shares[models] / 1e6
@@ -125,7 +126,7 @@ class BilledFederation:
         rng, names = self._rng, [NAMES[model] for model in firm.models]
         rows = create_rows(count, rng.integers(2**32), range(TOPIC_COUNT), names, DIMENSION)
         topics, models, tasks = self._get_topics(rows), np.searchsorted(NAMES, rows.model), rng.integers(3, size=count)
-        times_ms = np.sort(self.end_ms - rng.integers(1, 90 * DAY_MS, count))
+        times_ms = np.sort(END_MS - rng.integers(1, 90 * DAY_MS, count))
         prompts = np.ceil(self.prompts[topics] * firm.prompt_factor * rng.lognormal(-0.18, 0.6, count)).astype(int)
         answers = self.answers[topics] * firm.answer_factor * self.verbosities[models] * self.task_factors[tasks]
         answers = np.ceil(answers * rng.gamma(5, 0.2, count)).astype(int)

@@ -24,6 +24,9 @@ class SumFlag(IntFlag):
 INITIAL_PERIOD = 0
 # Bounds the mean offsets, in logits and log cost.
 MAX_OFFSET = 8.0
+# The limits of one member's offsets in quality and cost. Without them, a table with an extreme prediction for each of
+# many candidate queries would show which of them a cell holds.
+MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 
 # Each is NaN unless it is known for every evaluation of the entry. An entry with `output_tokens` states its cost in
 # tokens, and its `cost` follows from those. Any other entry can have `net_cost`, the cost less the list price of the

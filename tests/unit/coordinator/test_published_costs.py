@@ -13,6 +13,7 @@ from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.migrations.table_views import convert_to_version_2
 from fedrouter.formats.table import ModelChange
 from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.derivation import scale_costs
 from tests.support.client_logs import create_rows, summarize_rows
 from tests.support.samples import change_table, create_table_data
 
@@ -254,6 +255,17 @@ def test_price_that_is_backdated_during_the_first_round_needs_a_new_round(driver
     driver.run(price_review.set_price, new_price)
     publish_costs(driver, 0.01)
     assert read_cost(driver) == pytest.approx(0.05, rel=1e-3)
+
+
+def test_corrected_price_restores_a_cost_that_release_0_4_0_had_scaled_by_an_estimate(driver, monkeypatch):
+    set_prices(driver, "a", (10, 40))
+    since_ms, driver.now_ms = driver.now_ms, driver.now_ms + HOUR_MS
+    publish_costs(driver, cost := compute_cost((10, 40)))
+    with monkeypatch.context() as patch:
+        patch.setattr(tables, "_bound_backdated_costs", lambda _, source, *__: scale_costs(source, [2, 1, 1]))
+        driver.run(tables.set_price, api.NewPrice("a", 0.2, since_ms))
+    driver.run(tables.set_price, api.NewPrice("a", 1, since_ms))
+    assert read_cost(driver) == pytest.approx(cost, rel=1e-3)
 
 
 def test_second_backdated_price_gives_an_upper_bound_too(driver):

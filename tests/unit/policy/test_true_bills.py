@@ -1,15 +1,239 @@
-"""With enough rows, each firm's expected cost of each model is within 15% of its true bill."""
+"""With enough rows, each firm's expected cost of each model, tried or not, is within 15% of its true bill."""
 
+import copy
+from dataclasses import replace
+
+import msgspec
+import numpy as np
 import pytest
 
-from tests.support.billed_federation import BilledFederation
+from fedrouter import ModelSpec, RoutingTable, build_table, create_blend
+from fedrouter.client.ledger.state import Ledger
+from fedrouter.client.logs import open_log
+from fedrouter.formats.federation import PriceChange
+from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.derivation import derive_table_data
+from tests.support.billed_federation import PRICE_HISTORIES, BilledFederation
+from tests.support.client_logs import create_rows, summarize_rows
+from tests.support.closed_loop import ClosedLoop
+from tests.unit.policy import test_tasks
+from tests.unit.policy.test_token_costs import (
+    LIST_COSTS,
+    LIST_PRICES,
+    NAMES,
+    POOL,
+    blend_log,
+    build_from_logs,
+    create_log,
+    get_costs,
+    get_loop_cost,
+)
 
 TOLERANCE = 0.15
 
 
-@pytest.mark.parametrize("price_factor", [3, 0.3])
-@pytest.mark.parametrize("price_history", ["on time", "early", "backdated", "wrong", "never", "before registration"])
-def test_tried_models_cost_their_bills_under_every_price_history(price_history, price_factor):
-    federation = BilledFederation(101, price_history=price_history, price_factor=price_factor).run_rounds()
+def check_costs(federation, **request):
     for index, firm in enumerate(federation.firms):
-        assert federation.measure_ratios(index)[list(firm.models)] == pytest.approx(1, abs=TOLERANCE), firm
+        if not request or firm.columns != "dollars":
+            assert federation.measure_ratios(index, **request) == pytest.approx(1, abs=TOLERANCE), firm
+
+
+def remove_tokens(log, selection=True):
+    names = "input_tokens", "cached_tokens", "output_tokens"
+    return log.replace_columns(**{name: np.where(selection, -1, getattr(log, name)) for name in names})
+
+
+def enter_prices(table, *changes):
+    pool = [msgspec.structs.replace(POOL[0], price_changes=changes), *POOL[1:]]
+    return RoutingTable(derive_table_data(table.data, pool, version=table.version + 1, parent_digest=""))
+
+
+@pytest.fixture(scope="module")
+def table():
+    return build_from_logs(create_log(seed) for seed in range(6))
+
+
+@pytest.mark.parametrize(
+    "columns", [("tokens",), ("dollars",), ("input tokens",), ("tokens", *["dollars"] * 11)], ids=lambda x: f"{x[:2]}"
+)
+def test_costs_are_true_for_each_kind_of_log(columns):
+    check_costs(BilledFederation(101, columns).run_rounds((40, 0)))
+
+
+@pytest.mark.parametrize("seed", [102, 103])
+def test_costs_are_true_for_mixed_logs_with_and_without_the_prompts_length(seed):
+    federation = BilledFederation(seed).run_rounds((40, 0))
+    check_costs(federation)
+    check_costs(federation, input_tokens=5000)
+
+
+@pytest.mark.parametrize("price_factor", [3, 0.3])
+@pytest.mark.parametrize("price_history", PRICE_HISTORIES[1:])
+def test_costs_are_true_under_every_price_history(price_history, price_factor):
+    check_costs(BilledFederation(104, price_history=price_history, price_factor=price_factor).run_rounds())
+
+
+def test_costs_are_true_with_and_without_tags():
+    federation = BilledFederation(105, ("tokens", "tokens", "missing cells"), has_tags=True).run_rounds((40, 0))
+    for request in ({}, {"task": 0}, {"task": 1}, {"task": 2}):
+        check_costs(federation, **request)
+    assert not federation.table.header.model_changes
+
+
+def test_model_that_gets_only_the_cheapest_task_has_no_change_of_cost():
+    factors, ledgers = np.array([4, 1, 0.2]), [Ledger() for _ in range(6)]
+    logs, table = [test_tasks.create_log(firm, cost_factors=factors, row_count=3000) for firm in range(6)], None
+    for _ in range(2):
+        summaries = [test_tasks.summarize_rows(firm, logs[firm], ledgers[firm], table) for firm in range(6)]
+        table = build_table(summaries, test_tasks.MODELS, table, tasks=test_tasks.TASKS)
+        logs = [
+            log + test_tasks.create_log(10 + firm, cost_factors=factors, table=table) for firm, log in enumerate(logs)
+        ]
+    assert not [change for change in table.header.model_changes if change.metric == "cost"]
+    assert test_tasks.estimate_tasks(table, "cost") / factors[:, None] == pytest.approx(0.00055, rel=TOLERANCE)
+
+
+@pytest.mark.parametrize("length_factor", [1 / 30, 30])
+def test_dollars_of_long_or_short_requests_price_the_untried_models(table, length_factor):
+    log = remove_tokens(create_log(10, length_factor, models=NAMES[:2]))
+    assert get_costs(blend_log(table, log), None) == pytest.approx(length_factor * LIST_COSTS, rel=0.1)
+
+
+@pytest.mark.parametrize("timestamp", [1, -1])
+@pytest.mark.parametrize("factors", [[0.4, 1, 1, 1], [8] * 4])
+def test_price_change_of_5_percent_moves_a_blends_cost_by_5_percent(table, factors, timestamp):
+    log = remove_tokens(create_log(10, factors)).replace_columns(timestamp=timestamp)
+    before, after = (
+        get_costs(blend_log(entry, log), None) for entry in (table, enter_prices(table, PriceChange(9, 0.95)))
+    )
+    assert after[0] / before[0] == pytest.approx(0.95, abs=0.01 if timestamp > 0 else 0.06)
+    assert after[1:] == pytest.approx(before[1:], rel=0.02)
+
+
+@pytest.mark.parametrize("typed_factor", [0.2, 3])
+@pytest.mark.parametrize("paid_share", [1, 1.08, 0.5])
+def test_corrected_price_leaves_no_trace_in_a_blend(table, typed_factor, paid_share):
+    log = create_log(10, paid_share).replace_columns(timestamp=1 + np.arange(1500))
+    corrected = enter_prices(table, PriceChange(1460, typed_factor), PriceChange(1501, 1))
+    assert get_costs(blend_log(corrected, log)) == pytest.approx(paid_share * LIST_COSTS, rel=0.05)
+
+
+def test_cut_of_the_cached_price_is_no_surcharge_of_earlier_bills(table):
+    log = create_log(10, hit_rate=0.9).replace_columns(timestamp=1)
+    blended = blend_log(enter_prices(table, PriceChange(9, 1, 1, 4, 0.01)), log)
+    assert [get_costs(blended, 10**5, count)[0] for count in (0, 10**5)] == pytest.approx([0.102, 0.003], rel=0.05)
+
+
+@pytest.mark.parametrize("has_bills", [True, False])
+def test_empty_cached_tokens_beside_stated_hits_are_misses(table, has_bills):
+    log = create_log(10, hit_rate=0.1, row_count=6000)
+    log = log.replace_columns(
+        cached_tokens=np.where(log.cached_tokens, log.cached_tokens, -1), cost=log.cost * has_bills
+    )
+    assert get_costs(blend_log(table, log), 50_000) == pytest.approx(LIST_PRICES @ [0.045, 0.005, 5e-4], rel=0.05)
+
+
+@pytest.mark.parametrize(("row_count", "has_bills"), [(1, False), (1, True), (30, True)])
+def test_rows_with_false_token_counts_change_no_cost(table, row_count, has_bills):
+    log = create_log(10)
+    log = log.replace_columns(
+        input_tokens=np.where(np.arange(1500) < row_count, 10**9, log.input_tokens), cost=log.cost * has_bills
+    )
+    assert get_costs(blend_log(table, log), None) == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+@pytest.mark.parametrize("noise", [0, 0.01, 0.3])
+@pytest.mark.parametrize("answer_factor", [0.1, 0.4, 1, 3])
+def test_short_prompts_with_other_answers_keep_the_input_price(table, answer_factor, noise):
+    """The latest rows have `input_tokens`, and nearly equal costs."""
+    rows, rng = create_rows(60, 11, range(2), NAMES, 32), np.random.default_rng(0)
+    costs = LIST_PRICES[np.searchsorted(NAMES, rows.model)] @ [55, 0, 500 * answer_factor] / 1e6
+    rows = rows.replace_columns(cost=costs * rng.lognormal(0, noise, 60), input_tokens=55)
+    assert get_costs(blend_log(table, remove_tokens(create_log(10)) + rows), 10**6) == pytest.approx(
+        LIST_PRICES[:, 0], rel=0.05
+    )
+
+
+@pytest.mark.parametrize(
+    "paid_share",
+    [
+        1,
+        pytest.param(
+            None, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="equals longer requests")
+        ),
+    ],
+)
+def test_dollars_at_list_prices_keep_one_stated_discount_on_all_models(table, tmp_path, paid_share):
+    path = remove_tokens(create_log(10)).write_parquet(tmp_path / "log.parquet")
+    lines = [f"{name} = {paid_share}" for name in NAMES if paid_share]
+    (tmp_path / "log.toml").write_text("\n".join(["[paid_shares]", *lines]))
+    prices = [
+        ModelSpec(model.name, input_price=model.input_price / 2, output_price=model.output_price / 2) for model in POOL
+    ]
+    blend = create_blend(open_log(path, tmp_path / "log.toml"), table, prices=prices)
+    assert get_costs(table.apply_blend(blend), None) == pytest.approx(LIST_COSTS / 2, rel=0.1)
+
+
+def test_dollar_sums_price_the_topics_that_no_token_sum_has():
+    logs = [create_log(seed) for seed in range(5)]
+    long_rows = [create_rows(600, 20 + seed, [2], NAMES, 32) for seed in range(6)]
+    for seed, rows in enumerate(long_rows):
+        costs = 4 * LIST_COSTS[np.searchsorted(NAMES, rows.model)] * np.random.default_rng(seed).gamma(4, 0.25, 600)
+        logs.append(remove_tokens(create_log(10 + seed)) + rows.replace_columns(cost=costs))
+    table = build_from_logs(logs)
+    for rows, factor in ((logs[0], 1), (long_rows[0], 4)):
+        costs = [[entry.cost for entry in table.estimate_models(query).values()] for query in rows.embedding[:50]]
+        assert np.mean(costs, axis=0) == pytest.approx(factor * LIST_COSTS, rel=TOLERANCE)
+
+
+def test_one_firm_with_tokens_and_long_prompts_changes_no_shared_cost():
+    logs, log = [remove_tokens(create_log(seed)) for seed in range(8)], create_log(8)
+    extra_costs = 11 * log.input_tokens * LIST_PRICES[np.searchsorted(NAMES, log.model), 0] / 1e6
+    log = log.replace_columns(input_tokens=12 * log.input_tokens, cost=log.cost + extra_costs)
+    before, after = build_from_logs(logs), build_from_logs([*logs, log])
+    for input_tokens in (None, 3000):
+        assert get_costs(after, input_tokens) == pytest.approx(get_costs(before, input_tokens), rel=0.05)
+
+
+@pytest.mark.parametrize(("length_factor", "odd_firm_count"), [(0.03, 1), (6, 3), (30, 1)])
+def test_firms_with_other_answer_lengths_cause_no_flag_and_set_no_cost(length_factor, odd_firm_count):
+    logs = [create_log(seed, length_factors=length_factor if seed < odd_firm_count else 1) for seed in range(9)]
+    summaries = [replace(summarize_rows(log, models=POOL), firm_id=f"firm-{index}") for index, log in enumerate(logs)]
+    result = build_table_data(summaries, POOL, None, version=1)
+    assert result.flagged_firms == {}
+    assert get_costs(RoutingTable(result.data)) == pytest.approx(LIST_COSTS, rel=0.05)
+
+
+@pytest.mark.parametrize(("old_row_count", "expected_factor"), [(1000, 1), (1500, 3)])
+def test_first_logs_show_a_price_only_if_all_their_bills_do(old_row_count, expected_factor):
+    logs = [create_log(seed) for seed in range(5)]
+    is_old = np.arange(1500) < old_row_count
+    table = build_from_logs(
+        log.replace_columns(cost=log.cost * (1 + 2 * (is_old & (log.model == "a")))) for log in logs
+    )
+    assert get_costs(table) == pytest.approx(LIST_COSTS * [expected_factor, 1, 1, 1], rel=0.05)
+
+
+@pytest.fixture(scope="module")
+def initial_loop():
+    return ClosedLoop(has_output_tokens=True)
+
+
+@pytest.mark.parametrize("factor", [3, 1, 0.3])
+def test_feedback_without_tokens_shows_a_price_that_nobody_enters(initial_loop, factor):
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[0] = factor
+    loop.route_period()
+    loop.logs = [remove_tokens(log, log.table_version > 0) for log in loop.logs]
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(factor, rel=TOLERANCE)
+    assert loop.list_changes() == [("first", "cost")] * (factor != 1)
+
+
+def test_new_discount_of_a_minority_that_alone_uses_a_model_does_not_lower_its_price(initial_loop):
+    loop = copy.deepcopy(initial_loop)
+    loop.cost_factors[0] = 0.3
+    loop.route_period()
+    loop.logs[5:] = [log[(log.table_version < 0) | (log.model != "first")] for log in loop.logs[5:]]
+    loop.publish_table()
+    assert get_loop_cost(loop.table) == pytest.approx(1, rel=0.04) and loop.list_changes() == []

@@ -2,11 +2,13 @@
 
 import logging
 import os
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import replace
 
 import numpy as np
 
-from fedrouter.client.log_source import LogSource, set_default_embedder, set_model_pool
+from fedrouter.client.ledger.price_spans import find_price_intervals
+from fedrouter.client.log_source import DescribedLogSource, LogSource, set_default_embedder, set_model_pool
 from fedrouter.client.logs import open_log
 from fedrouter.client.logs.row_sample import BLEND_ROW_COUNT, RowSample
 from fedrouter.client.logs.source import FileLog
@@ -14,9 +16,12 @@ from fedrouter.embedders import resolve_embedder
 from fedrouter.errors import InvalidInputError, check_type
 from fedrouter.formats.federation import ModelSpec, parse_model_pool
 from fedrouter.formats.files import PathLike
+from fedrouter.formats.table import TableData
+from fedrouter.numerics.arrays import Array
 from fedrouter.policy.table.blend import Blend, BlendHeader, RowDetails, select_grades
 from fedrouter.policy.table.blend.posterior import compute_prior, find_inverted_rows, fit_posterior
 from fedrouter.policy.table.blend.predictions import predict_rows
+from fedrouter.policy.table.blend.stated_prices import apply_prices
 from fedrouter.policy.table.routing_table import RoutingTable
 
 logger = logging.getLogger(__name__)
@@ -47,12 +52,28 @@ def create_blend(
         for batch in source.read_batches(table.models, space):
             sample.add_batch(batch)
     (queries, models, quality, costs, is_listed, *details), label_sets = sample.select_rows()
-    factors = np.array([model.price_factor for model in table.header.models], np.float32)
-    costs = np.where(is_listed, costs * factors[models], costs)
     blend = Blend(header, queries, models, quality, costs, RowDetails(*details), label_sets=label_sets)
+    paid_shares = source.get_paid_shares() if isinstance(source, DescribedLogSource) else {}
+    blend = replace(blend, costs=_compute_bills(table.data, blend, is_listed, paid_shares))
     if sample.has_new_rows:
         _warn_of_faulty_scores(table, blend)
     return blend
+
+
+def _compute_bills(table: TableData, blend: Blend, is_listed: Array, paid_shares: Mapping[str, float]) -> Array:
+    """Return the rows' costs as the firm pays them. The rows `is_listed` have theirs at the registered prices."""
+    bills, times_ms = blend.costs.copy(), blend.get_details().times_ms.astype(np.int64)
+    own_pool = apply_prices(table, blend.header.prices).header.models
+    for index, (model, own) in enumerate(zip(table.header.models, own_pool, strict=True)):
+        is_restated = own != model and model.name in paid_shares
+        if model.price_changes or is_restated:
+            rows = np.flatnonzero(blend.model_indices == index)
+            factors = np.array(model.list_paid_factors())[find_price_intervals(model, times_ms[rows])]
+            if is_restated:
+                bills[rows] *= own.price_factor / np.where(is_listed[rows], 1, factors * paid_shares[model.name])
+            else:
+                bills[rows] *= np.where(is_listed[rows], factors, 1)
+    return bills
 
 
 def _warn_of_faulty_scores(table: RoutingTable, blend: Blend) -> None:

@@ -23,15 +23,12 @@ from fedrouter.client.identity.near_copies import (
 from fedrouter.client.ledger.dominance import merge_dominated_cells
 from fedrouter.client.ledger.pooling import find_proxy_clusters, generate_partitions, select_central_clusters
 from fedrouter.client.ledger.state import NO_INDEX, RESCORED_BIT, UNKNOWN_ROW_COUNT, VALUE_FIELDS, Ledger
-from fedrouter.formats.period_sums import MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
+from fedrouter.formats.period_sums import MAX_MEMBER_OFFSETS, MAX_OFFSET, TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.numerics.arrays import Array
 from fedrouter.numerics.hashing import HASH_MULTIPLIER
 
 # A cell's offsets are rounded to this step. With the table, exact ones could identify the regions of its members.
 OFFSET_STEP = 1 / 16
-# The limits of one member's offsets in quality and cost. Without them, a table with an extreme prediction for each of
-# many candidate queries would show which of them a cell holds.
-_MAX_MEMBER_OFFSETS = np.array([1.5, 1.0])
 # With a larger share of its evaluations gone, a log drops its rows before most clusters have filled another cell.
 _MAX_ABSENT_SHARE = 0.1
 
@@ -236,7 +233,7 @@ class CellCutter:
             self._center_scores[indices, evaluations["model"][members]] for indices in (clusters, proxies[clusters])
         )
         member_offsets = evaluations["offsets"][members] + (own_scores - proxy_scores)
-        scores = proxy_scores + np.clip(member_offsets, -_MAX_MEMBER_OFFSETS, _MAX_MEMBER_OFFSETS)
+        scores = proxy_scores + np.clip(member_offsets, -MAX_MEMBER_OFFSETS, MAX_MEMBER_OFFSETS)
         offsets = _average_scores(scores, member_cells) - self._center_scores[cell_clusters, cells["model"]]
         cells["offsets"] = _sum_offsets(offsets, sizes)
         if self._compute_task_scores:

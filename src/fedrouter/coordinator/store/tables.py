@@ -172,10 +172,16 @@ def _bound_backdated_costs(
     if not any(list_price_corrections(old, models.get(old.name, old), sealed_ms) for old in old_pool):
         return source
     # Each scale refers to the build's first table, so an entry that was corrected since has no effect.
-    first_pool = read_table_data(transaction, find_first_version(transaction, origin)).header.models
-    known_prices = [(model, sealed_ms) for model in first_pool]
-    scales = compute_scales(known_prices, pool), compute_scales(known_prices, old_pool)
-    return scale_costs(source, list(map(operator.truediv, *scales)))
+    first = read_table_data(transaction, find_first_version(transaction, origin))
+    known_prices = [(model, sealed_ms) for model in first.header.models]
+    scales, old_scales = compute_scales(known_prices, pool), compute_scales(known_prices, old_pool)
+    first_names = (model.name for model in first.header.models)
+    first_costs = dict(zip(first_names, first.arrays.compute_typical_costs()[-1].tolist(), strict=True))
+    for index, cost in enumerate(source.arrays.compute_typical_costs()[-1].tolist()):
+        # Releases before 0.5.0 applied an estimate in place of the bound, so the tables show the scale.
+        if old_scales[index] != 1 and cost and (first_cost := first_costs[old_pool[index].name]):
+            old_scales[index] = cost / first_cost
+    return scale_costs(source, list(map(operator.truediv, scales, old_scales)))
 
 
 def _list_dollar_models(table: TableData) -> list[str]:

@@ -38,6 +38,7 @@ from fedrouter.policy.builder.rounding import round_table
 from fedrouter.policy.builder.screening import Fault
 from fedrouter.policy.builder.screening.flags import INVERSION, describe_faults, list_source_faults
 from fedrouter.policy.builder.screening.inversion import find_inverted_firms
+from fedrouter.policy.builder.screening.lengths import estimate_firm_lengths
 from fedrouter.policy.builder.screening.prices import separate_input_costs
 from fedrouter.policy.builder.settings import DEFAULT_SETTINGS, PolicySettings
 from fedrouter.policy.builder.tasks import add_task_arrays
@@ -134,7 +135,9 @@ def _fit_table(
     is_inverted = find_inverted_firms(design)
     input_costs = separate_input_costs(design, pool, update.changes, evidence)
     qualities = np.where(is_inverted[design.firms], 1 - design.quality, design.quality)
-    design = replace(design, quality=qualities, costs=input_costs.net_costs)
+    lengths = estimate_firm_lengths(design, input_costs.net_costs, evidence.has_token_costs).astype(np.float32)
+    cost_offsets = design.cost_offsets + lengths[design.firms]
+    design = replace(design, quality=qualities, costs=input_costs.net_costs, cost_offsets=cost_offsets)
     quality, cost = QualityRegression(design, settings), CostRegression(design, settings)
     screening = fit_regressions(quality, cost, input_costs.list_prices.values, executor)
     arrays, is_provisional = assemble_arrays(

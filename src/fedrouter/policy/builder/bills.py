@@ -25,6 +25,13 @@ class Bills(NamedTuple):
     firms: Array
     periods: Array
     ratios: Array  # Of the amount to the list price of its tokens.
+    is_mixed: Array  # It is from a first log at several prices, so it does not show the latest one.
+
+    def select_rows(self, selection: Array | slice) -> "Bills":
+        return Bills._make(column[selection] for column in self)
+
+    def find_latest_rows(self) -> Array:
+        return np.flatnonzero((np.diff(self.firms, append=-1) != 0) | (np.diff(self.models, append=-1) != 0))
 
 
 def detect_billed_changes(
@@ -33,7 +40,7 @@ def detect_billed_changes(
     """Return a change for each model whose recent bills differ from its list prices."""
     changes = {change.model: change for change in known_changes}
     for index in np.unique(bills.models).tolist():
-        rows = Bills(*(column[slice(*bills.models.searchsorted([index, index + 1]))] for column in bills))
+        rows = bills.select_rows(slice(*bills.models.searchsorted([index, index + 1])))
         known = changes.get(name := pool[index].name)
         known_level = float(np.log1p(known.size)) if known else 0.0
         if (level := _estimate_level(rows, known_level, firm_count)) is None:
@@ -57,7 +64,8 @@ def detect_billed_changes(
 
 def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float | None:
     """Return the log ratio of one model's full price to its list price, or None if too few firms have bills."""
-    latest = np.flatnonzero(np.diff(bills.firms, append=-1))
+    last_rows = bills.find_latest_rows()
+    latest = last_rows[~bills.is_mixed[last_rows]]
     if len(latest) < min(FULL_PAYER_COUNT, firm_count / 2):
         return None
     latest = latest[bills.periods[latest] >= np.sort(bills.periods[latest])[-_RECENT_FIRM_COUNT:][0]]
@@ -71,9 +79,9 @@ def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float 
     level = float(np.quantile(levels, 0.5, method="higher"))
     if 2 * np.count_nonzero(np.abs(levels - level) < _MIN_STEP / 2) > firm_count:
         return level
-    # A discount draws its firm's traffic to the model, so a low bill is a cut only if that firm paid more before.
-    first = bills.firms.searchsorted(bills.firms[latest])
-    steps = (levels - np.log(bills.ratios[first]))[first < latest]
+    # A discount draws its firm's traffic to the model, so a cut must show in most of the firms that paid more before.
+    first_levels = np.log(bills.ratios[bills.firms.searchsorted(bills.firms[last_rows])])
+    steps = (np.log(bills.ratios[last_rows]) - first_levels)[first_levels > level + _MIN_STEP / 2]
     step = float(np.quantile(steps, 0.5, method="higher")) if len(steps) >= -rank else 0.0
     return max(level, min(step, known_level))
 

@@ -11,11 +11,14 @@ from numpy.typing import NDArray
 
 from fedrouter.errors import InvalidInputError, InvalidSummaryError
 from fedrouter.formats.federation import EmbeddingSpace, ModelSpec
-from fedrouter.formats.period_sums import PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
+from fedrouter.formats.period_sums import INITIAL_PERIOD, PERIOD_SUM_DTYPE, SUM_FIELDS, SumFlag, has_flag, merge_entries
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, Prices, get_list_prices
 from fedrouter.formats.summary import Summary
 from fedrouter.numerics.clustering import compute_cluster_means
+from fedrouter.numerics.grouping import combine_keys
 from fedrouter.policy.builder.bills import Bills
+from fedrouter.policy.builder.dollar_sums import CostCells, add_dollar_bills, remove_paid_factors
+from fedrouter.policy.builder.task_offsets import restore_cost_offsets
 from fedrouter.policy.decision import MAX_INPUT_TOKENS
 
 # A firm counts with at most this multiple of the evaluations that the median firm sends per unit of sample weight.
@@ -25,11 +28,14 @@ _MAX_CLAIM_RATIO = 4.0
 MIN_EVIDENCE_STRENGTH = 60
 _BATCH_FIRM_COUNT = 32
 _MEAN_FIELDS = (
-    "cell_quality", "cell_costs", "cell_input_tokens", "cell_cached_tokens", "cell_quality_offsets", "cell_cost_offsets"
+    "cell_quality", "cell_costs", "cell_dollars", "cell_input_tokens", "cell_cached_tokens", "cell_quality_offsets",
+    "cell_cost_offsets",
 )  # fmt: skip
-# Token sums replace a model's dollar sums if they come from most of its sources, or from this many, and hold most of
-# its samples, or this many.
-_TOKEN_SOURCE_COUNT, _TOKEN_SAMPLE_COUNT = 5, 2000
+# Token sums set a model's level and show its prices if they come from most of its sources, or from this many, and hold
+# most of its samples, or this many.
+_TOKEN_SOURCE_COUNT, _TOKEN_SAMPLE_COUNT = 5, 500
+# Bills whose ratios to the list price differ by more than this factor were not paid at one price.
+_MAX_PRICE_SPREAD = 1.1
 
 
 @dataclass(frozen=True, eq=False)
@@ -50,6 +56,8 @@ class Evidence:
     cell_counts: NDArray[np.float64]  # [C]
     cell_quality: NDArray[np.float64]  # [C]; means
     cell_costs: NDArray[np.float64]  # [C]; mean USD, or 0 if unknown. With `has_token_costs`, of the answer alone.
+    # [C]; with `has_token_costs`, the mean USD at list prices of a cell without token sums. Otherwise 0.
+    cell_dollars: NDArray[np.float64]
     cell_input_tokens: NDArray[np.float64]  # [C]; means, or NaN without token counts
     cell_cached_tokens: NDArray[np.float64]  # [C]; means, or 0 if unknown
     # The score of the cell's evaluations minus that of today's model at the centroid, as far as it is known.
@@ -96,6 +104,7 @@ def stack_summaries(
         rows = slice(starts[first_firm], starts[first_firm + len(batch)])
         np.concatenate([summary.centroids for summary in batch], out=centroids[rows])
         entries = np.frombuffer(bytearray().join(parts), PERIOD_SUM_DTYPE)
+        restore_cost_offsets(entries, firms)
         tagged_cells = entries[entries["task"] > 0]
         if any(summary.tasks for summary in batch):
             entries["task"] = 0
@@ -177,7 +186,7 @@ def _convert_entries(
 def _select_token_costs(
     cells: dict[str, NDArray[Any]], firms: NDArray[np.intp], model_count: int
 ) -> tuple[NDArray[np.bool_], Bills]:
-    """Replace the dollars in `cells` for each model with enough token sums. Return those models and their bills."""
+    """Restate `cells` at list prices for each model with enough token sums. Return those models and their bills."""
     output_costs, list_costs, is_billed = map(cells.pop, ("output_costs", "list_costs", "is_billed"))
     models, counts, costs = cells["cell_models"], cells["cell_counts"], cells["cell_costs"]
     has_tokens, has_token_costs = ~np.isnan(output_costs), np.ones(model_count, bool)
@@ -198,8 +207,24 @@ def _select_token_costs(
     periods = np.unique(cells["cell_periods"][rows], return_inverse=True)[1]
     keys = models[rows], firms[rows], periods
     first_rows, _, (ratios,) = average_by_keys(keys, (counts * list_costs)[rows], [costs[rows] / list_costs[rows]])
+    labels, cell_ratios = np.unique(combine_keys(keys), return_inverse=True)[1], costs[rows] / list_costs[rows]
+    is_mixed = np.bincount(labels, np.abs(np.log(cell_ratios / ratios[labels])) > np.log(_MAX_PRICE_SPREAD) / 2) > 0
     rows = rows[first_rows]
-    return has_token_costs, Bills(models[rows], firms[rows], cells["cell_periods"][rows], ratios)
+    periods = cells["cell_periods"][rows]
+    bills = Bills(models[rows], firms[rows], periods, ratios, is_mixed & (periods == INITIAL_PERIOD))
+
+    cells["cell_dollars"], whole_costs = np.zeros(len(costs)), np.where(has_tokens, list_costs, costs)
+    # A token sum whose prompts are withheld has no list price.
+    rows = np.flatnonzero(has_token_costs[models] & (whole_costs > 0))
+    if not has_tokens[rows].all():
+        columns: tuple[NDArray[Any], ...] = (
+            firms, cells["cell_centroids"], models, cells["cell_periods"], counts, whole_costs, output_costs,
+            cells["cell_input_tokens"], cells["cell_cost_offsets"],
+        )  # fmt: skip
+        cost_cells = CostCells(*(column[rows] for column in columns))
+        cells["cell_dollars"][rows] = remove_paid_factors(cost_cells) * ~has_tokens[rows]
+        bills = add_dollar_bills(bills, cost_cells)
+    return has_token_costs, bills
 
 
 def merge_periods(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
@@ -221,7 +246,7 @@ def merge_centroids(evidence: Evidence, labels: NDArray[np.intp]) -> Evidence:
 def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     keys = [evidence.cell_models, evidence.cell_centroids, evidence.cell_is_routed, cell_epochs]
     # A cost of 0 is unknown, so it must not lower a mean.
-    keys += [np.isnan(evidence.cell_input_tokens), evidence.cell_costs == 0]
+    keys += [np.isnan(evidence.cell_input_tokens), evidence.cell_costs == 0, evidence.cell_dollars == 0]
     first_cells, counts, means = average_by_keys(
         keys, evidence.cell_counts, [getattr(evidence, name) for name in _MEAN_FIELDS]
     )
@@ -229,11 +254,6 @@ def _merge_cells(evidence: Evidence, cell_epochs: NDArray[np.intp]) -> Evidence:
     for name in ("cell_centroids", "cell_models", "cell_is_routed", "cell_periods"):
         arrays[name] = getattr(evidence, name)[first_cells]
     return replace(evidence, cell_counts=counts, **arrays)
-
-
-def combine_keys(keys: Sequence[NDArray[Any]]) -> NDArray[np.intp]:
-    """Return one integer per row that orders the rows by their nonnegative integer `keys`."""
-    return np.asarray(np.ravel_multi_index(tuple(keys), [int(key.max(initial=0)) + 1 for key in keys]))
 
 
 def average_by_keys(

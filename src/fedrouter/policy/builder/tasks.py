@@ -5,7 +5,7 @@ what the embedding shows of the task. So a tag counts by how far it differs from
 """
 
 from collections.abc import Collection
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from fedrouter.formats.period_sums import TASK_OFFSET_FIELDS, SumFlag, has_flag
 from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics.clustering import center_clusters
+from fedrouter.numerics.grouping import combine_keys, compute_group_means, compute_group_medians
 from fedrouter.policy.builder.bound import compute_pair_limit
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.residual_regression import CellKeys, ResidualRegression, linearize_quality
@@ -26,6 +27,18 @@ _MAX_FEATURE_COUNT = 16
 # The ridge penalty of the tags' prediction, in evaluations. It shrinks about as much as the prior of the linear term.
 _PREDICTION_PENALTY = 300.0
 _CHUNK_ROW_COUNT, _MAX_CELL_COUNT = 16384, 1 << 20
+# Gauss-Newton steps. A cell's cost is linear in its tags' factors, and not in their logarithms.
+_COST_STEP_COUNT = 5
+# A cell's cost counts up to this multiple of its source's median.
+_MAX_COST_RATIO = 5.0
+
+
+class _CostResiduals(NamedTuple):
+    """Per cell."""
+
+    ratios: Floats  # Of the cost to that of the usual mix of tags.
+    answer_shares: Floats  # The share of the latter on which a tag acts.
+    counts: Floats  # 0 without a cost.
 
 
 def add_task_arrays(
@@ -50,14 +63,21 @@ def add_task_arrays(
     effects, similarity = np.zeros((task_count, 2, len(table.header.models))), Similarity(table.header.models)
     limit = compute_pair_limit(len(evidence.firm_ids), settings)
     keys = CellKeys(firms[centroids], cells["centroid"], cells["model"], tasks, has_flag(cells, SumFlag.ROUTED))
-    for metric, (residuals, precisions) in enumerate(_compute_residuals(table, evidence, cells, points, centroids)):
-        # A cell's offset includes what an earlier table has attributed to its tag.
-        residuals += purities * cells[TASK_OFFSET_FIELDS[metric]] / cells["count"]
+    quality, costs = _compute_residuals(table, evidence, cells, points, centroids, purities)
+
+    def fit_effects(covariates: Floats, residuals: Floats, precisions: Floats) -> Floats:
         regression = ResidualRegression(
-            keys, surprises, residuals, precisions, effects.shape[2], len(evidence.firm_ids)
+            keys, covariates, residuals, precisions, effects.shape[2], len(evidence.firm_ids)
         )
-        if regression.agreement_score > compute_critical_score():
-            effects[:, metric] = regression.fit_effects(similarity, mean_shares, limit)
+        if regression.agreement_score <= compute_critical_score():
+            return np.zeros_like(effects[:, 0])
+        return regression.fit_effects(similarity, mean_shares, limit)
+
+    effects[:, 0] = fit_effects(surprises, *quality)
+    for _ in range(_COST_STEP_COUNT):
+        effects[:, 1] = fit_effects(*_linearize_costs(costs, shares, surprises, effects[:, 1].T[cells["model"]]))
+        if not effects[:, 1].any():
+            break
     if not effects.any():
         return table
     flat_effects = effects.reshape(task_count, -1)
@@ -65,9 +85,15 @@ def add_task_arrays(
     min_norm = MIN_FEATURE_EFFECT * np.sqrt(len(directions) * slopes.shape[1])
     kept = slice(min(int(np.count_nonzero(norms > min_norm)), _MAX_FEATURE_COUNT))
     vectors, scales = quantize_features(directions.T[kept])
+    # A request without a tag costs the mean of the tags' costs, which is above their geometric mean.
+    scores, shares = (
+        effects - np.tensordot(mean_shares, effects, 1),
+        _normalize_shares(shares[:: len(shares) // _CHUNK_ROW_COUNT + 1]),
+    )
+    scores[:, 1] -= (np.log(shares @ np.exp(scores[:, 1])) - shares @ scores[:, 1]).mean(axis=0)
     arrays = {
         "task_vectors": vectors,
-        "task_scores": effects - np.tensordot(mean_shares, effects, 1),
+        "task_scores": scores,
         "task_means": vectors @ center,
         "task_slopes": (slopes[kept] * norms[kept, None] / scales).reshape(len(vectors), *effects.shape[1:]),
     }
@@ -89,10 +115,29 @@ def _fit_task_shares(
     return weights @ points / weights.sum(), sums.sum(axis=0) / weights.sum(), np.linalg.solve(gram, centered.T @ sums)
 
 
+def _normalize_shares(shares: Floats) -> Floats:
+    shares = np.maximum(shares, 1e-6)
+    return np.asarray(shares / shares.sum(axis=1, keepdims=True))
+
+
+def _linearize_costs(
+    costs: _CostResiduals, shares: Floats, surprises: Floats, effects: Floats
+) -> tuple[Floats, Floats, Floats]:
+    """Return the covariates, responses and precisions of the cells' log costs around `effects` [C, T]."""
+    factors = np.exp(effects, dtype=np.float32)
+    usual_parts, own_parts = (_normalize_shares(values) * factors for values in (shares, shares + surprises))
+    answers = costs.answer_shares * own_parts.sum(axis=1) / usual_parts.sum(axis=1)
+    totals = 1 - costs.answer_shares + answers
+    covariates = (_normalize_shares(own_parts) - _normalize_shares(usual_parts)) * (answers / totals)[:, None]
+    # A mean of logarithms is too low, and more so where a cell's tags differ more.
+    return covariates, costs.ratios / totals - 1 + (covariates * effects).sum(axis=1), costs.counts
+
+
 def _compute_residuals(
-    table: TableData, evidence: Evidence, cells: NDArray[Any], points: Floats, centroids: NDArray[np.intp]
-) -> list[tuple[Floats, Floats]]:
-    """Return the cells' residuals and their precisions up to a factor, in logits of quality and in log cost."""
+    table: TableData, evidence: Evidence, cells: NDArray[Any], points: Floats, centroids: NDArray[np.intp],
+    purities: Floats,
+) -> tuple[tuple[Floats, Floats], _CostResiduals]:  # fmt: skip
+    """Return the residuals in logits of quality with their precisions up to a factor, and those of the costs."""
     models, counts, predictions = cells["model"].astype(np.intp), cells["count"], np.empty((4, len(cells)))
     for start in range(0, len(points), _CHUNK_ROW_COUNT):
         estimates = compute_center_estimates(table, points[start : start + _CHUNK_ROW_COUNT].astype(np.float32))
@@ -102,12 +147,28 @@ def _compute_residuals(
     counts = counts * (margins < NO_EVIDENCE_MARGIN)
     odds = quality / np.maximum(1 - quality, 1e-3) * np.exp(np.nan_to_num(cells["quality_offset"] / cells["count"]))
     quality = odds / (1 + odds)
-    quality_residuals = linearize_quality(cells["quality"] / cells["count"] - quality, quality, counts)
+    residuals, precisions = linearize_quality(cells["quality"] / cells["count"] - quality, quality, counts)
+    # A cell's offsets include what an earlier table has attributed to its tag.
+    quality_scores, cost_scores = (cells[name] / cells["count"] for name in TASK_OFFSET_FIELDS)
+    task_factors = np.maximum(1 + purities * np.expm1(cost_scores), np.exp(np.minimum(cost_scores, -1)))
     # The unit cancels within a source, so output tokens stand for the answer's cost.
-    has_tokens, has_net_cost = evidence.has_token_costs[models], ~np.isnan(cells["net_cost"])
+    has_tokens, has_net_cost = ~np.isnan(cells["output_tokens"]), ~np.isnan(cells["net_cost"])
     costs = np.select([has_tokens, has_net_cost], [cells["output_tokens"], cells["net_cost"]], cells["cost"])
-    expected_costs = cells["count"] * np.where(has_tokens | has_net_cost, output_costs, whole_costs)
-    is_paid = (costs > 0) & (expected_costs > 0)
-    log_ratios = np.log(np.where(is_paid, costs, 1) / np.where(is_paid, expected_costs, 1))
-    cost_residuals = log_ratios - np.nan_to_num(cells["cost_offset"] / cells["count"])
-    return [quality_residuals, (cost_residuals, 1.0 * counts * is_paid)]
+    has_answers = has_tokens | has_net_cost
+    prompt_costs = (whole_costs - output_costs) * ~has_answers
+    is_scaled = table.arrays.has_assumed_split[models] > 0
+    answer_costs = (
+        (output_costs + prompt_costs * is_scaled)
+        * np.exp(np.nan_to_num(cells["cost_offset"] / cells["count"]))
+        / task_factors
+    )
+    totals = answer_costs + prompt_costs * ~is_scaled
+    counts, totals = counts * (costs > 0) * (totals > 0), np.maximum(totals, 1e-30)
+    ratios = costs / cells["count"] / totals
+    keys = combine_keys((evidence.firms[cells["centroid"]], models, has_tokens, has_net_cost))
+    sources = np.unique(keys, return_inverse=True)[1]
+    ratios = np.minimum(ratios, _MAX_COST_RATIO * compute_group_medians(ratios, sources, counts)[sources])
+    ratios /= np.maximum(compute_group_means(ratios, sources, counts)[sources], 1e-30)
+    return (residuals + purities * quality_scores, precisions), _CostResiduals(
+        ratios, answer_costs / totals, 1.0 * counts
+    )

@@ -16,7 +16,7 @@ from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT, get_cached_price_sh
 from fedrouter.formats.table import MAX_MAGNITUDE, TableArrays, TableData
 
 # Without token counts, the prompt's share of a cost is between 0 and 1. The middle has the lowest maximum error.
-_DEFAULT_INPUT_SHARE = 0.5
+DEFAULT_INPUT_SHARE = 0.5
 # In a region with low costs, prompts are taken to be shorter rather than answers to be free.
 MAX_INPUT_SHARE = 0.8
 # Without token counts and list prices. Too high a value halves a cost at most, whereas too low a one multiplies it.
@@ -52,7 +52,7 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
             if price_ratio and is_priced[index]
         ]
         assumed_lengths = (
-            np.median(implied_lengths, axis=0) if implied_lengths else _DEFAULT_INPUT_SHARE * equivalent_length
+            np.median(implied_lengths, axis=0) if implied_lengths else DEFAULT_INPUT_SHARE * equivalent_length
         )
         lengths = np.minimum(assumed_lengths, MAX_INPUT_SHARE * max_lengths)
     costs = np.where(is_missing, np.maximum(totals - lengths[:, None] * token_costs, 0), arrays.costs)
@@ -66,8 +66,8 @@ def complete_input_costs(arrays: TableArrays, models: Sequence[ModelSpec]) -> Ta
 
 
 def remove_cache_savings(arrays: TableArrays, models: Sequence[ModelSpec]) -> TableArrays:
-    """Raise the costs that were fitted to dollars by what the prompt cache saved, which a decision subtracts again."""
-    savings = arrays.input_token_costs * get_cache_savings(models) * (arrays.has_token_costs == 0)
+    """Raise the costs with an assumed split by what the prompt cache saved, which a decision subtracts again."""
+    savings = arrays.input_token_costs * get_cache_savings(models) * arrays.has_assumed_split
     return replace(arrays, costs=arrays.costs + np.outer(arrays.typical_input_tokens * arrays.cached_shares, savings))
 
 

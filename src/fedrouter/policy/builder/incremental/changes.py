@@ -93,6 +93,7 @@ class ChangeAnalysis:
             evidence,
             cell_quality_offsets=evidence.cell_quality_offsets + quality_shifts,
             cell_costs=evidence.cell_costs * np.exp(-cost_shifts),
+            cell_cost_offsets=evidence.cell_cost_offsets + cost_shifts * (evidence.cell_dollars > 0),
         )
         return merge_periods(evidence, epochs[cells])
 

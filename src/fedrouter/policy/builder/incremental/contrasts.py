@@ -8,7 +8,8 @@ import numpy as np
 from scipy.special import expit, logit
 
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.evidence import average_by_keys, combine_keys
+from fedrouter.numerics.grouping import combine_keys
+from fedrouter.policy.builder.evidence import average_by_keys
 from fedrouter.policy.builder.incremental.spatial_scan import Contrast
 
 # Variances on the scale of scores that cap a firm's weight: in one topic, and in all topics together.

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedrouter.formats.table import TableArrays
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.evidence import combine_keys
+from fedrouter.numerics.grouping import combine_keys
 from fedrouter.policy.builder.incremental.residuals import TableResiduals, find_new_topics, find_regions
 from fedrouter.policy.table.exploration import FOLLOW_UP_BONUS
 

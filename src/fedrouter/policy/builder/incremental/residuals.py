@@ -55,9 +55,14 @@ class TableResiduals:
         cells = centroids, models = evidence.cell_centroids, evidence.cell_models
         self.cell_regions = estimates.regions[centroids]
         self._quality = expit(QUALITY.link(estimates.quality[cells]) + evidence.cell_quality_offsets)
-        tokens = evidence.cell_input_tokens
-        tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions], tokens)
         self._costs = estimates.cost[cells] * np.exp(evidence.cell_cost_offsets)
+        # As in a decision, an assumed prompt grows with its answer.
+        region_costs = arrays.costs[self.cell_regions, models]
+        factors = np.divide(
+            self._costs, region_costs, np.ones(len(models)), where=region_costs * arrays.has_assumed_split[models] > 0
+        )
+        tokens = evidence.cell_input_tokens
+        tokens = np.where(np.isnan(tokens), arrays.typical_input_tokens[self.cell_regions] * factors, tokens)
         self._costs += tokens * (arrays.input_token_costs * ~evidence.has_token_costs)[models]
         is_new_topic = find_new_topics(arrays, evidence.centroids, estimates.regions)
         # A model cannot have changed in a group of regions in which it was never evaluated.

@@ -71,7 +71,9 @@ class Design:
     counts: NDArray[np.float32]  # [C]
     quality: NDArray[np.float32]  # [C]
     costs: NDArray[np.float32]  # [C]
+    dollars: NDArray[np.float32]  # [C]
     input_tokens: NDArray[np.float32]  # [C]; NaN if unknown.
+    cached_tokens: NDArray[np.float32]  # [C]
 
     def count_evidence(self, is_excluded: NDArray[np.bool_], shares: ArrayLike = 1.0) -> list[NDArray[np.float64]]:
         """Return the samples and the firms [K, M] that remain without the sources `is_excluded` [firm_count, M].
@@ -176,6 +178,8 @@ def create_design(
         firm_counts=np.vstack([firm_counts, np.count_nonzero(source_counts, axis=0)]),
         source_counts=source_counts,
         input_tokens=evidence.cell_input_tokens[order].astype(np.float32),
+        cached_tokens=evidence.cell_cached_tokens[order].astype(np.float32),
+        dollars=evidence.cell_dollars[order].astype(np.float32),
         is_routed=evidence.cell_is_routed[order],
         quality_offsets=evidence.cell_quality_offsets[order].astype(np.float32),
         cost_offsets=evidence.cell_cost_offsets[order].astype(np.float32),

@@ -166,7 +166,12 @@ def _find_cost_errors(cost: FittedLevels, priors: list[LevelPrior]) -> tuple[Flo
     if not precisions.any():
         return np.zeros((len(savings), 1)), precisions
     # The first prices are high, but the firms that may be faulty cannot make all others pass for discounted.
-    levels = -_select_ranked(-savings, np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT))
+    ranks = np.maximum(counts // 4, counts >= MIN_SCREENED_FIRM_COUNT)
+    levels = -_select_ranked(-savings, ranks)
+    # Where firms with long requests set the prices of some models only, the other firms' own ratios restore them.
+    lengths = (savings - levels).min(axis=1, keepdims=True)
+    lengths = lengths * (np.abs(lengths) > 2 * MIN_DISCOUNT)
+    levels = -_select_ranked(lengths - savings, ranks)
     lowest = np.sort((savings - levels).min(axis=1).compressed())
     levels += lowest[: min(MAX_FAULTY_FIRM_COUNT, (len(lowest) - 1) // 2) + 1].max(initial=0)
     # Further down, a majority's discounts would fit better as the price, with surcharges for all other firms.

@@ -72,10 +72,10 @@ def list_billing_faults(bills: Bills, pool: Sequence[ModelSpec], changes: Sequen
     """Yield the sources whose latest bills are far from both the list price and the billed one."""
     sizes = {change.model: change.size for change in changes}
     levels = np.array([1 + sizes.get(model.name, 0) for model in pool])[bills.models]
-    is_latest = (np.diff(bills.firms, append=-1) != 0) | (np.diff(bills.models, append=-1) != 0)
+    latest = bills.find_latest_rows()
     is_far = np.abs(np.log([bills.ratios, bills.ratios / levels])).min(axis=0) > np.log(_MAX_BILL_RATIO)
     reason = "latest costs of {models} are about {size:.3g} times their tokens' price (discount or wrong unit?)"
-    for row in np.flatnonzero(is_latest & is_far):
+    for row in latest[is_far[latest]]:
         yield Fault(bills.firms[row], bills.models[row], reason, bills.ratios[row])
 
 

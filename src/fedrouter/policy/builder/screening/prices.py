@@ -5,21 +5,25 @@ from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.special import expit, logit
 
 from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.pricing import TOKENS_PER_PRICE_UNIT
 from fedrouter.formats.table import ModelChange
+from fedrouter.numerics.grouping import compute_group_means
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
 from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, compute_medians
 from fedrouter.policy.derivation import was_free
-from fedrouter.policy.table.pricing import MAX_INPUT_SHARE
+from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE, MAX_INPUT_SHARE, get_cache_savings
 
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
-_MAX_LENGTH_RATIO = 20.0
+_MAX_LENGTH_RATIO, _LENGTH_ITERATION_COUNT = 20.0, 4
 _FIRMS_PER_SUSPECT = 30
+# The assumed share of the prompt weighs as much as this many firms with token counts.
+_ASSUMED_FIRM_COUNT = 2
 _MAX_UNDERPAID_SHARE = 0.2
 # The standard error of a median, in median deviations over the root of the count.
 _MEDIAN_ERROR_FACTOR = 1.86
@@ -55,44 +59,94 @@ def separate_input_costs(
     is_unpriced = np.array([model.name in evidence.unpriced_models for model in pool])
     cut_factors, has_token_costs = _compute_cut_factors(pool, changes), evidence.has_token_costs
     counts, tokens = design.counts * ~np.isnan(design.input_tokens), np.nan_to_num(design.input_tokens)
-    firm_sums, firm_counts = (np.bincount(design.firms, counts * values) for values in (tokens, 1))
     suspect_count = min(MAX_FAULTY_FIRM_COUNT, design.firm_count // _FIRMS_PER_SUSPECT)
-    has_lengths = np.count_nonzero(firm_sums) > suspect_count
+    has_lengths = np.count_nonzero(np.bincount(design.firms, counts * tokens)) > suspect_count
     token_costs = np.array([model.input_price or 0.0 for model in pool]) / TOKENS_PER_PRICE_UNIT
     token_costs *= has_lengths | has_token_costs
     list_prices = ListPrices(cut_factors * compute_list_prices(pool, token_costs), is_unpriced, has_token_costs)
     if not has_lengths:
         zeros = np.zeros(design.region_count)
         return InputCosts(token_costs, zeros, zeros, design.costs, list_prices)
-    firm_means = firm_sums / np.maximum(firm_counts, 1e-9)
-    # A mean over firms, in which none counts as more than the largest that is beyond suspicion.
-    lengths = np.minimum(firm_means[firm_sums > 0], np.sort(firm_means)[-1 - suspect_count])
-    # A small federation has no suspects, and one firm's counts in another unit would set its typical length.
-    mean_tokens = lengths[lengths <= _MAX_LENGTH_RATIO * np.median(lengths)].mean()
-    ratios = np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
-    typical_tokens = mean_tokens * _shrink_ratios(design, ratios, counts)
-    cached_shares = _estimate_cached_shares(design, evidence, counts * ratios)
-
-    counts *= ~has_token_costs[design.models]
-    token_costs *= _estimate_paid_shares(
-        design, pool, token_costs[design.models] * tokens * (counts > 0), cut_factors < 1
+    cached_shares = _estimate_cached_shares(
+        design, evidence, counts * _compute_length_ratios(design, tokens, counts)[1]
     )
+    has_answers, savings = has_token_costs[design.models] & (design.costs > 0), get_cache_savings(pool)[design.models]
+    paid_tokens, is_counted = tokens - design.cached_tokens * savings, counts > 0
+
+    dollar_counts = counts * ~has_token_costs[design.models]
+    prompt_costs = token_costs[design.models] * paid_tokens
+    token_costs *= _estimate_paid_shares(design, pool, prompt_costs * (dollar_counts > 0), cut_factors < 1)
     is_unlisted = np.array([model.input_price is None for model in pool])
-    if (unlisted_counts := counts * is_unlisted[design.models] * (design.costs * tokens > 0)).any():
+    if (unlisted_counts := dollar_counts * is_unlisted[design.models] * (design.costs * tokens > 0)).any():
         token_costs += _estimate_input_prices(design, np.flatnonzero(unlisted_counts))
-    net_costs = design.costs - token_costs[design.models] * tokens
-    net_costs[_find_discounted_sources(design, counts, net_costs).ravel()[design.firm_models]] = 0
-    # A cell without token counts is split like its model's median cell, or like that of all models.
-    is_split, net_shares = (counts > 0) & (net_costs > 0), np.ones(design.model_count)
-    shares, models = net_costs[is_split] / design.costs[is_split], design.models[is_split]
-    if (is_listed := has_token_costs[design.models] & (design.costs > 0) & (tokens > 0)).any():
-        prompt_costs = (token_costs[design.models] * tokens)[is_listed]
-        shares = np.append(shares, design.costs[is_listed] / (design.costs[is_listed] + prompt_costs))
-        models = np.append(models, design.models[is_listed])
-    for model in np.flatnonzero(token_costs * ~has_token_costs * len(shares)):
-        net_shares[model] = np.median(shares[models == model] if model in models else shares)
-    net_costs = np.where(counts > 0, net_costs, design.costs * net_shares[design.models])
+    prompt_costs = token_costs[design.models] * paid_tokens
+    whole_costs = design.costs + design.dollars + prompt_costs * has_answers
+    net_costs, dollar_counts = whole_costs - prompt_costs, counts * ~has_answers * (whole_costs > 0)
+    is_discounted = _find_discounted_sources(design, dollar_counts, net_costs).ravel()[design.firm_models]
+    net_costs[is_discounted & ~has_answers] = 0
+
+    is_open = ~is_counted & ~has_answers & (whole_costs * token_costs[design.models] > 0)
+    if is_open.any():
+        is_split = is_counted & (net_costs > 0) & (prompt_costs > 0)
+        open_costs = (whole_costs * _estimate_prompt_shares(design, token_costs, whole_costs, paid_tokens, is_split))[
+            is_open
+        ]
+        net_costs[is_open] = whole_costs[is_open] - open_costs
+        paid_shares = 1 - cached_shares[design.centroid_regions[design.centroids]] * savings
+        tokens[is_open] = open_costs / (token_costs[design.models] * paid_shares)[is_open]
+    typical_tokens = _estimate_typical_tokens(design, tokens, design.counts * (is_counted | is_open))
     return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices)
+
+
+def _estimate_typical_tokens(design: Design, tokens: Floats, counts: Floats) -> Floats:
+    """Return the median firm's mean [K] of `tokens` [C], as the answers' level is a typical firm's too."""
+    regions, factors = design.centroid_regions[design.centroids], np.ones(design.region_count)
+    # A firm's mean also depends on its topics.
+    for _ in range(_LENGTH_ITERATION_COUNT):
+        firm_means, ratios = _compute_length_ratios(design, tokens / factors[regions], counts)
+        ratios *= factors[regions]
+        mean_ratio = np.average(ratios, weights=counts)
+        factors = np.maximum(_shrink_ratios(design, ratios / mean_ratio, counts), 1 / _MAX_LENGTH_RATIO**2)
+    return np.asarray(np.median(firm_means[firm_means > 0]) * mean_ratio * factors)
+
+
+def _compute_length_ratios(design: Design, tokens: Floats, counts: Floats) -> tuple[Floats, Floats]:
+    """Return each firm's mean of `tokens` [C], and their ratios [C] to it."""
+    firm_means = compute_group_means(tokens, design.firms, counts)
+    return firm_means, np.minimum(tokens / np.maximum(firm_means, 1e-9)[design.firms], _MAX_LENGTH_RATIO)
+
+
+def _estimate_prompt_shares(
+    design: Design, token_costs: Floats, whole_costs: Floats, tokens: Floats, is_split: NDArray[np.bool_]
+) -> Floats:
+    """Return the prompt's share [C] of each cost, from the firm's and the region's cells whose `tokens` are known.
+
+    Its log-odds are the model's, plus the firm's, plus the region's.
+    """
+    counts = design.counts * (whole_costs > 0)
+    sums, totals = (design.sum_by_source(counts * values) for values in (whole_costs, 1))
+    log_costs = np.ma.log(np.ma.masked_array(sums, totals == 0) / totals)
+    levels = compute_medians(log_costs)
+    levels += compute_medians(log_costs - levels - compute_medians((log_costs - levels).T)[:, None])
+    model_costs, counts = np.exp(levels), counts * is_split
+    # Lengths for a request of the usual cost. A few firms cannot move theirs far from the assumed share.
+    is_priced = (token_costs > 0) & totals.any(axis=0)
+    assumed_length = DEFAULT_INPUT_SHARE * np.median(model_costs[is_priced] / token_costs[is_priced])
+    lengths, sizes = (
+        np.bincount(design.firms, counts * values) for values in (tokens, whole_costs / model_costs[design.models])
+    )
+    length = np.median([*(lengths[sizes > 0] / sizes[sizes > 0]), *[assumed_length] * _ASSUMED_FIRM_COUNT])
+
+    def compute_log_odds(shares: Floats) -> Floats:
+        return np.asarray(logit(np.clip(shares, 1 - _MAX_PROMPT_SHARE, _MAX_PROMPT_SHARE)))
+
+    log_odds = compute_log_odds(length * token_costs / model_costs)[design.models]
+    errors = compute_log_odds(tokens * token_costs[design.models] / np.maximum(whole_costs, MIN_COST)) - log_odds
+    firm_errors = compute_group_means(errors, design.firms, counts)[design.firms]
+    region_errors = (
+        _shrink_ratios(design, 1 + errors - firm_errors, counts) - 1 if counts.any() else np.zeros(design.region_count)
+    )
+    return np.asarray(expit(log_odds + firm_errors + region_errors[design.centroid_regions[design.centroids]]))
 
 
 def _estimate_input_prices(design: Design, cells: NDArray[np.intp]) -> Floats:

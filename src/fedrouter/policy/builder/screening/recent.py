@@ -9,7 +9,7 @@ import numpy as np
 from scipy import ndimage
 
 from fedrouter.numerics.arrays import Array
-from fedrouter.policy.builder.evidence import combine_keys
+from fedrouter.numerics.grouping import combine_keys
 from fedrouter.policy.builder.incremental.contrasts import COST, QUALITY, Observations
 from fedrouter.policy.builder.incremental.residuals import TableResiduals
 from fedrouter.policy.builder.screening import MIN_SCREENED_FIRM_COUNT, Fault

@@ -52,14 +52,13 @@ class Fit(NamedTuple):
     loss: float  # The negative log posterior density, up to a constant.
 
 
-def fit_factors(observations: Observations, prior: Prior) -> Fit:
-    """Return the best of three local optima: from the likeliest lengths, free paid shares and free input prices."""
+def fit_factors(observations: Observations, prior: Prior) -> list[Fit]:
+    """Return three local optima: from the likeliest lengths, from free paid shares, and from free input prices."""
     factors, has_other_price = _search_lengths(observations, prior)
     starts = np.zeros((3, len(factors), FACTOR_COUNT), np.bool_)
     starts[:, :, PAID_SHARE] = has_other_price
     starts[1, :, PAID_SHARE] = starts[2, :, INPUT_PRICE] = True
-    fits = (_minimize_loss(observations, prior, factors, start[:, _FIRM_FACTOR_COUNT:]) for start in starts)
-    return min(fits, key=lambda fit: fit.loss)
+    return [_minimize_loss(observations, prior, factors, start[:, _FIRM_FACTOR_COUNT:]) for start in starts]
 
 
 def compute_price_losses(log_shares: Floats, variances: Floats | float, discount_losses: Floats | float) -> Floats:

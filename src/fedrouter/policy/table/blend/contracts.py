@@ -26,6 +26,8 @@ MIN_BILL_COUNT, _UNCOUNTED_WEIGHT = 3, 0.1
 # of one bill until others show theirs, and what a mean keeps at an unknown time of a step and at a known one.
 PRIOR_DEVIATIONS = np.array([0.5, 0.02])
 _STEP_DEVIATIONS, _RUN_DEVIATIONS = np.array([0.1, 0.005]), np.array([0.03, 0.005])
+# Of a log level before the fit, which has yet to find the firm's lengths and its use of the cache.
+_LEVEL_VARIANCE = 0.2**2
 _MIN_STANDARD_SCORE, _MAX_STEP_COUNT = 5.0, 8
 # Negative log prior odds: of bills at another price than that of their time, and of a new contract.
 _MISDATING_LOSS, _CONTRACT_LOSS = 2.5, 5.5
@@ -118,7 +120,9 @@ def find_contracts(bills: Bills, history: PriceHistory, usual_level: float) -> C
         elif is_supported and rows is runs[-1] and own_index == len(totals) - 1:
             losses[:-1] = np.inf
         levels_by_price, variance = level - offsets, 1 / weight + deviation * deviation
-        new_losses = compute_price_losses(levels_by_price - usual_level * uncounted_share, variance, DISCOUNT_LOSS)
+        new_losses = compute_price_losses(
+            levels_by_price - usual_level * uncounted_share, variance + _LEVEL_VARIANCE, DISCOUNT_LOSS
+        )
         if count:
             steps = levels_by_price - contract_sum / contract_weight
             # A step in the bills that a later price explains in part is that price, which was entered late.

@@ -10,7 +10,7 @@ from fedrouter.numerics.arrays import Array, Floats
 from fedrouter.numerics.elementary import compute_exp
 from fedrouter.numerics.linear_systems import sum_in_order, sum_pairwise
 from fedrouter.policy.table.blend import bill_model
-from fedrouter.policy.table.blend.bill_model import Observations, Prior, fit_factors
+from fedrouter.policy.table.blend.bill_model import Fit, Observations, Prior, fit_factors
 from fedrouter.policy.table.blend.bills import PricedRows, Usage, measure_usage, price_rows, sum_bills, sum_counts
 from fedrouter.policy.table.blend.contracts import get_unit_prices
 from fedrouter.policy.table.blend.predictions import Predictions
@@ -24,8 +24,9 @@ _CACHE_PRIOR_ROW_COUNT = 30
 _MIN_CACHE_STEP = 0.02
 # Dollars alone hardly tell long prompts from long answers, so the two lengths then have a correlation of 0.8.
 _UNCOUNTED_PRECISION = np.array([[25, -20, 0], [-20, 25, 0], [0, 0, 9]]) / 9
-# The negative log prior odds that a firm with stated prices logs list prices instead of its bills.
-_LIST_LOG_LOSS = 2.0
+# Negative log prior odds: that a firm with stated prices logs list prices instead of its bills, and of another use of
+# the cache than the log and the table state.
+_LIST_LOG_LOSS, _CACHE_LOSS = 2.0, 2.0
 
 
 def correct_costs(table: TableData, rows: Predictions, details: RowDetails, prices: Sequence[ModelSpec]) -> TableData:
@@ -36,20 +37,27 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     is_stated = (details.cached_tokens_plus_1 > 0) & (prompts > 0)
     stated_shares = np.minimum((details.cached_tokens_plus_1 - 1.0) / np.maximum(prompts, 1), 1)
     if (stated_shares[is_stated] == 0).any():
-        usual_shares = _estimate_cached_shares(table, rows.table_rows, prompts * is_stated, stated_shares)
+        empty_shares = _estimate_cached_shares(table, rows.table_rows, prompts * is_stated, stated_shares)
     else:
         # A log that states cache hits, but never a miss, leaves the misses empty.
-        usual_shares = arrays.cached_shares.astype(np.float64) * (not is_stated.any())
-    shares = np.where(is_stated, stated_shares, usual_shares[rows.table_rows])
+        empty_shares = arrays.cached_shares.astype(np.float64) * (not is_stated.any())
+
+    def complete_shares(step: float) -> tuple[Floats, Floats]:
+        """Return the cached shares of the regions [K + 1] and rows [n], with `step` added to the unstated ones."""
+        usual_shares = np.clip(empty_shares + step, 0, 1)
+        shares = np.where(is_stated, stated_shares, usual_shares[rows.table_rows])
+        if is_stated.any():
+            usual_shares = _estimate_cached_shares(table, rows.table_rows, prompts, shares)
+        return usual_shares, np.where(prompts > 0, shares, usual_shares[rows.table_rows])
+
+    cached_shares, shares = complete_shares(0)
     priced = price_rows(table, usage, shares)
     has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
-    factors = _fit_usage(table, usage, priced, shares, prices, has_own_price)
-    if abs(step := _infer_cache_step(table, usage, priced, shares, is_stated, factors)) > _MIN_CACHE_STEP:
-        usual_shares = np.clip(usual_shares + step, 0, 1)
-        shares = np.where(is_stated, stated_shares, usual_shares[rows.table_rows])
-        factors = _fit_usage(table, usage, priced, shares, prices, has_own_price)
-    if is_stated.any():
-        usual_shares = _estimate_cached_shares(table, rows.table_rows, prompts, shares)
+    (factors, loss), free_fit = _fit_usage(table, usage, priced, shares, prices, has_own_price)
+    if abs(step := _infer_cache_step(table, usage, priced, shares, is_stated, free_fit.factors)) > _MIN_CACHE_STEP:
+        inferred_shares, shares = complete_shares(step)
+        if (fit := _fit_usage(table, usage, priced, shares, prices, has_own_price)[0]).loss + _CACHE_LOSS < loss:
+            factors, cached_shares = fit.factors, inferred_shares
 
     prompt_length, answer_length, unlisted_price, input_prices, paid_shares, verbosities = factors[: len(pool)].T
     prompt_prices = paid_shares + input_prices + unlisted_price * _find_unlisted_models(table)
@@ -57,7 +65,7 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
         "costs": arrays.costs * compute_exp(answer_length + verbosities + paid_shares * ~has_own_price),
         "input_token_costs": arrays.input_token_costs * compute_exp(prompt_prices * ~has_own_price),
         "typical_input_tokens": arrays.typical_input_tokens * compute_exp(prompt_length[0]),
-        "cached_shares": usual_shares,
+        "cached_shares": cached_shares,
     }
     return table.replace_arrays({name: np.minimum(values, MAX_MAGNITUDE) for name, values in contents.items()})
 
@@ -81,8 +89,8 @@ def _find_unlisted_models(table: TableData) -> Array:
 def _fit_usage(
     table: TableData, usage: Usage, priced: PricedRows, cached_shares: Floats, prices: Sequence[ModelSpec],
     has_own_price: Array,
-) -> Floats:  # fmt: skip
-    """Return the log factors [G, FACTOR_COUNT] of `bill_model`."""
+) -> tuple[Fit, Fit]:  # fmt: skip
+    """Return the best fit, and the one that starts from free input prices."""
     models, price_options = priced.group_models, [priced.prices]
     if (is_stated := has_own_price[usage.models[priced.rows]]).any():
         own_pool, token_costs = apply_prices(table, prices).header.models, table.arrays.input_token_costs.tolist()
@@ -97,9 +105,11 @@ def _fit_usage(
     )
     options = sum_bills(usage, priced, cached_shares, is_unlisted, price_options)
     if not len(counts.groups) + len(options[0].groups):
-        return np.zeros((len(models), bill_model.FACTOR_COUNT))
+        return (fit := Fit(np.zeros((len(models), bill_model.FACTOR_COUNT)), 0)), fit
     fits = [fit_factors(_join_observations(counts, bills), prior) for bills in options]
-    return (fits[0] if fits[0].loss + _LIST_LOG_LOSS < fits[-1].loss else fits[-1]).factors
+    best_fits = [min(entry, key=lambda fit: fit.loss) for entry in fits]
+    index = 0 if best_fits[0].loss + _LIST_LOG_LOSS < best_fits[-1].loss else -1
+    return best_fits[index], fits[index][-1]
 
 
 def _join_observations(first: Observations, second: Observations) -> Observations:

@@ -1,0 +1,39 @@
+"""The firms whose answers are far longer or shorter than the others'. See journal/bill-model.md."""
+
+import numpy as np
+
+from fedrouter.numerics.arrays import Array, Floats
+from fedrouter.numerics.grouping import compute_group_means, compute_group_medians
+from fedrouter.policy.builder.model.design import MIN_COST, Design
+from fedrouter.policy.builder.screening.discounts import MIN_DISCOUNT
+
+_ITERATION_COUNT = 6
+
+
+def estimate_firm_lengths(design: Design, answer_costs: Array, has_token_costs: Array) -> Floats:
+    """Return the log ratio [firm_count] of each firm's answers to the median firm's, or 0 if it is small.
+
+    `answer_costs` [C] of the models with token costs hold no discount, so screening must not take the ratio for one.
+    A difference that a firm's topics can explain is left to their regions.
+    """
+    lengths = np.zeros(design.firm_count)
+    if not len(cells := np.flatnonzero(has_token_costs[design.models] & (answer_costs > MIN_COST))):
+        return lengths
+    log_costs, cell_counts = np.log(answer_costs[cells]) - design.cost_offsets[cells], design.counts[cells]
+    _, first_cells, labels = np.unique(design.contributions[cells], return_index=True, return_inverse=True)
+    values, counts = compute_group_means(log_costs, labels, cell_counts), np.bincount(labels, cell_counts)
+    cells = cells[first_cells]
+    source_keys, sources = np.unique(design.firm_models[cells], return_inverse=True)
+    (firms, models), regions = (
+        np.divmod(source_keys, design.model_count),
+        design.centroid_regions[design.centroids[cells]],
+    )
+    weights, region_values = np.ones(len(firms)), np.zeros(len(values))
+    for _ in range(_ITERATION_COUNT):
+        means = compute_group_means(values - region_values, sources, counts)
+        levels = compute_group_medians(means - lengths[firms], models, weights)[models]
+        region_values = compute_group_means(values - (levels + lengths[firms])[sources], regions, counts)[regions]
+        means = compute_group_means(values - region_values, sources, counts)
+        lengths[firms] = compute_group_medians(means - levels, firms, weights)[firms]
+        lengths[firms] -= np.median(lengths[np.unique(firms)])
+    return lengths * (np.abs(lengths) > MIN_DISCOUNT)
