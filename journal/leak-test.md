@@ -11,9 +11,9 @@ The sum of that coordinate over an upload is 0 exactly if no member has the word
 | Leak | Store | Lone node |
 |---|---|---|
 | A listed party went to the hosted embedder | Yes | Yes |
-| A request's fields named a blocked model to its provider | Yes | Yes |
+| A request's fields named a blocked model to its provider | | Yes |
 | The judge got an erased text | Yes | Yes |
-| The client sent an erased text to the embedder | Yes | |
+| The client sent an erased text to the embedder | Yes | Yes |
 | Calibration called a blocked model | Yes | |
 | A revoked key reached a model | | Yes |
 

@@ -479,6 +479,22 @@ def test_rows_that_were_absent_at_a_hosted_embedders_upgrade_are_not_released_ag
     assert LedgerStore(tmp_path / "state").load_ledger().queries.count == 700
 
 
+def test_ledger_of_one_client_moves_into_the_filter_once_its_rows_have_matters(tmp_path):
+    generator, words = (
+        random.Random(0),
+        ["garden", "river", "window", "bottle", "ladder", "candle", "pillow", "rabbit", "engine", "island"],
+    )
+    texts = (f"Explain the {' '.join(generator.sample(words, 5))}" for _ in range(400))
+    rows = [row | {"query": text} for row, text in zip(create_rows(400, client="Acme"), texts, strict=True)]
+    log = open_log(write_json_lines(tmp_path / "log.jsonl", rows))
+    log.set_default_embedder(read_spec_fixture(1))
+    old_summary = fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=tmp_path / "state")
+    with pytest.raises(LedgerError, match="add each row's matter"):
+        summarize_text_log(tmp_path, rows)
+    summary = summarize_text_log(tmp_path, [row | {"matter": f"M{index // 10}"} for index, row in enumerate(rows)])
+    assert summary.sizes.tolist() == old_summary.sizes.tolist()
+
+
 _NO_DIGEST_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: the ledger has no digest")
 
 

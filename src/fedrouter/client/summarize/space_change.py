@@ -240,7 +240,8 @@ def _replace_embeddings(
         raise LedgerError(
             f"only {kept_count} of the ledger's {complete_count} groups stay distinct queries without the words that "
             "the filter removes, and the others would be lost for good. If the log is not in the allowlist's language, "
-            "ask the operator for another allowlist; otherwise run `fedrouter client reset-ledger --force` to release "
+            "ask the operator for another allowlist. If all rows have one client and no matter, every word counts as "
+            "that client's, so add each row's matter. Otherwise run `fedrouter client reset-ledger --force` to release "
             "only later rows",
             "embedding_space_changed",
         )
