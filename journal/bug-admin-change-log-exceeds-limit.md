@@ -14,3 +14,5 @@ the failure.
 **Cost.** Each batch's reply is the whole log, so a recovery of a large log downloads it several times.
 
 **Test.** `test_change_log_of_any_size_returns_in_bounded_requests`.
+
+The tester's script passed as written. Since the protocol became 3, it passes with only that header changed.

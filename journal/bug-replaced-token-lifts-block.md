@@ -14,3 +14,5 @@ gets. Ignoring its blocks too would be simpler, but a node in the grace period w
 the old token can still block models on the nodes that use that same token; `--grace-hours 0` ends that.
 
 **Test.** `test_replaced_token_changes_no_block_of_the_current_one`.
+
+The tester's script passed as written. Since the protocol became 3, it passes with only that header changed.
