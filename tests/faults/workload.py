@@ -54,7 +54,6 @@ RECOVERY_TIMEOUT_SECONDS = 150.0
 # A client's first run compiles its kernels, which is no part of a recovery.
 _START_TIMEOUT_SECONDS = 600.0
 _ROUND_SECONDS, _EARLY_UPLOAD_TIMEOUT_SECONDS = (0.3, 1.0, 2.0, 3.0), 5
-_MIN_CLIENT_WAIT_SECONDS = 20
 _AUDIT_RECORD_SIZE = 348
 _EMBEDDER_CHANGE_INTERVAL_ROUNDS = 7
 _BLEND_REFRESH_INTERVAL_SECONDS = 5.0
@@ -333,12 +332,7 @@ class Workload:
             if spec.embedding_space != status.embedding_space:
                 operator.change_embedder(NewEmbeddingSpace(spec.embedding_space, spec))
         duration_seconds, has_short_deadline = rng.choice(_ROUND_SECONDS) * self._time_scale, rng.random() < 0.25
-        # On a slow machine, a client needs the rest of a doomed attempt and then a whole one.
-        attempt_seconds = [firm.last_attempt_seconds for firm in self.client_firms if self._is_client_awaited(firm)]
-        client_seconds = max(_MIN_CLIENT_WAIT_SECONDS, 2 * max(attempt_seconds, default=0))
-        report = operator.open_round(
-            duration_seconds if has_short_deadline else (client_seconds + 10) * self._time_scale
-        )
+        report = operator.open_round(duration_seconds if has_short_deadline else 30 * self._time_scale)
         # A restore may have changed the space before the opening.
         space = (operator.get_status() if self.embedders else status).embedding_space
         self._open_round_id = report.round_id
@@ -352,7 +346,7 @@ class Workload:
         self._stop_event.wait(duration_seconds - (RACE_SECONDS if has_short_deadline else 0))
         if not has_short_deadline:
             wait(early_uploads, timeout=_EARLY_UPLOAD_TIMEOUT_SECONDS * self._time_scale)
-            poll_until(lambda: not any(map(self._is_client_awaited, self.client_firms)), client_seconds)
+            poll_until(lambda: not any(map(self._is_client_awaited, self.client_firms)), timeout_seconds=20)
         self._submit_uploads(firms[:LATE_FIRM_COUNT], report, space, RACE_SECONDS)
         self._stop_event.wait(rng.random() * RACE_SECONDS)
         self._open_round_id = None

@@ -159,4 +159,6 @@ def test_faulty_grader_of_one_part_of_the_log_is_reported_and_placeholders_move_
             chosen_models = {router.route(row, cost_weight=15.0).model for row in frame.embedding[:50]}
     # Nothing tells an inverted grader from models that fail for this firm, so the blend believes it.
     assert (chosen_models == {"large"}) == (fault != "inverted_feedback")
-    assert "the blend" in result.stderr
+    assert (
+        "row_count=4500 rows with a table_version" if fault == "inverted_feedback" else "placeholders"
+    ) in result.stderr

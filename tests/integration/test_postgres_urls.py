@@ -17,7 +17,7 @@ from fedrouter.errors import InvalidInputError
         ("postgresql://postgres@/postgres", {"PGHOST": "127.0.0.1", "PGPORT": "{port}"}),
         ("postgresql://postgres@localhost:{port},localhost:{port}/postgres?hostaddr=127.0.0.1,127.0.0.1", {}),
         ("postgresql://postgres@/postgres?hostaddr=127.0.0.1,127.0.0.1&port={port}", {}),
-        ("postgresql://?service=firm", {"PGSERVICEFILE": "{directory}/services"}),
+        ("postgresql://?service=firm&sslmode=disable", {"PGSERVICEFILE": "{directory}/services"}),
     ],
 )
 def test_connection_reaches_the_server_that_libpq_selects(postgres_server, tmp_path, monkeypatch, url, environment):

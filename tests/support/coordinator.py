@@ -1,13 +1,15 @@
 """Drives a coordinator's store directly, or a coordinator process over HTTP."""
 
 import contextlib
-import socket
+import os
 import subprocess
+from pathlib import Path
 
 import httpx
 import msgspec
 
 from fedrouter.cluster.layout import FEDROUTER_COMMAND
+from fedrouter.cluster.ports import allocate_port
 from fedrouter.coordinator.admin_client import AdminClient, compute_token_digest
 from fedrouter.coordinator.settings import initialize_coordinator, load_settings, open_store
 from fedrouter.coordinator.store import builds, members, retention, rounds, tables, uploads
@@ -117,8 +119,8 @@ def poll_table(credentials, served_table=None, wait_seconds=0.0, name="node"):
 
 
 def find_free_port():
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        return listener.getsockname()[1]
+    """An ephemeral port could become the source port of another test's connection before its server binds it."""
+    return allocate_port(Path(f"/proc/{os.getpid()}"))
 
 
 class CoordinatorProcess:

@@ -179,7 +179,9 @@ class PrimaryConnector:
             for endpoint in self._endpoints
             for name in ("host", "hostaddr")
         )
-        if any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
+        # Only libpq reads a service file, so its host counts as remote.
+        has_service = ("service" in parameters or "PGSERVICE" in os.environ) and "host" not in self._endpoints[0]
+        if has_service or any(_is_remote_address(address) for address in ",".join(addresses).split(",")):
             # libpq's default falls back to plain text, and never verifies the server.
             defaults["sslmode"] = os.environ.get("PGSSLMODE", "verify-full")
         has_certificate = "sslcert" in parameters or "PGSSLCERT" in os.environ

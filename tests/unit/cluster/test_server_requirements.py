@@ -53,6 +53,8 @@ def test_own_name_on_loopback_is_refused_only_with_a_remote_peer(monkeypatch):
         ("postgresql://db.example/name?sslmode=require", {}, "require"),
         ("postgresql://127.0.0.1/name", {"PGHOST": "db.example"}, None),
         ("postgresql:///name", {}, None),
+        ("postgresql:///name?service=firm", {}, "verify-full"),
+        ("postgresql:///name", {"PGSERVICE": "firm"}, "verify-full"),
     ],
 )
 def test_remote_server_is_verified_by_default(monkeypatch, url, environment, expected_mode):
