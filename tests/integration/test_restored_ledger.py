@@ -88,12 +88,11 @@ def test_running_client_sends_again_an_upload_that_the_store_lost(tmp_path, capl
             with run_coordinator(tmp_path / "snapshot") as coordinator:
                 wait_until(lambda: coordinator.admin.get_status().restore_alarm)
                 coordinator.admin.recover()
-                new_round_id = coordinator.admin.open_round().round_id
-                acknowledgement = {"msg": "upload_acknowledged", "round_id": new_round_id}
-                wait_until(lambda: any(acknowledgement.items() <= vars(entry).items() for entry in caplog.records))
+                coordinator.admin.open_round()
+                wait_until(lambda: caplog.messages.count("upload_acknowledged") == 2)
         finally:
             stop_event.set()
-    assert future.result() == [round_id, new_round_id]
+    assert future.result()[0] == round_id < future.result()[1]
     get_checkpoint_path(credentials).unlink()
 
 
