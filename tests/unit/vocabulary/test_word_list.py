@@ -506,9 +506,9 @@ def test_text_that_was_erased_before_the_filter_is_withheld_from_later_feedback(
     log = open_log(write_json_lines(tmp_path / "log.jsonl", rows + erased_rows))
     log.set_default_embedder(read_spec_fixture(1))
     fedrouter.summarize_log(log, firm_id="f", models=["a"], state_directory=tmp_path / "state")
-    erase_rows(tmp_path / "state", {"matter": ["7"]})
     with LedgerStore(tmp_path / "state").update_ledger() as ledger:
-        ledger.text_digests.count = 0  # Earlier releases recorded none.
+        ledger.text_digests.count = 0  # Earlier releases recorded none, neither in the ledger nor in an erasure.
+    erase_rows(tmp_path / "state", {"matter": ["7"]})
     query_count = summarize_text_log(tmp_path, rows).sizes.sum()
     pairs = zip(create_rows(100, 2, client=None), erased_rows, strict=True)
     repeats = [row | {"query": old_row["query"], "timestamp": "2026-02-01"} for row, old_row in pairs]
