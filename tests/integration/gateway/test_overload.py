@@ -18,7 +18,7 @@ import pytest
 
 from fedrouter.integrations.gateway.pacing import MIN_STREAM_COUNT
 from tests.support.cluster import wait_until
-from tests.support.gateway import create_completion
+from tests.support.gateway import create_completion, create_key_headers
 from tests.support.mock_upstream import encode_chunk, reply_with_answer, reply_with_events
 
 
@@ -173,3 +173,16 @@ def test_body_with_too_many_values_is_refused(gateway, upstream):
     assert send_body([{}] * 300_000).status_code == 413
     assert send_body([{"role": "user", "content": [""] * 1_100_000}]).status_code == 413
     assert send_body([{"role": "user", "content": '\\", {[' * 600_000}]).is_success
+
+
+def test_caller_without_a_budget_or_token_limit_closes_the_upstream(start_gateway, upstreams, upstream, services):
+    content = [{"type": "text", "text": "Describe it"}, {"type": "image_url", "image_url": {"url": "data:,"}}]
+    upstream.handlers[services.models[0]] = reply_with_events(encode_chunk("mock", "one"), threading.Event())
+    with start_gateway(upstreams, teams={"other": {"monthly_budget": 10}}) as gateway:
+        headers = create_key_headers(gateway, "--user=ann", "--requests-per-minute=100")
+        key = headers["authorization"].removeprefix("Bearer ")
+        messages = [{"role": "user", "content": content}]
+        client = gateway.client.with_options(api_key=key)
+        with client.chat.completions.create(model="auto", messages=messages, stream=True) as stream:
+            next(stream)
+        wait_until(lambda: upstream.cancelled_models)

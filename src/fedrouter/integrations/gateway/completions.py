@@ -380,7 +380,8 @@ class CompletionService:
     async def _read_missing_count(self, call: _Call) -> None:
         """After a cancellation, only the reply's end shows what an input of unknown size takes from the limits."""
         exchange, upstream = call.exchange, call.upstream
-        is_limited = exchange.grant.rate_limits or self._router.usage.has_budget
+        is_limited = any(limit.unit == "tokens" for limit in exchange.grant.rate_limits)
+        is_limited = is_limited or self._router.usage.has_budget_for(exchange.routing.caller)
         if is_limited and exchange.routing.profile.has_unknown_size() and upstream.has_connected():
             await upstream.read_input_count()
 
