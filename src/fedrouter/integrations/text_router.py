@@ -168,6 +168,10 @@ class TextRouter:
         record = await self._find_usage(feedback, has_cost and not needs_owner)
         if needs_owner and (record is None or record.key != key_id):
             raise AuthorizationError("no answer to this key has that short decision_id; send the whole decision_id")
+        if needs_owner and record is not None:
+            # The labels may be the key's defaults, which its caller does not know.
+            labels = {"client": feedback.client or record.client, "matter": feedback.matter or record.matter}
+            feedback = msgspec.structs.replace(feedback, **{kind: label or None for kind, label in labels.items()})
         if record is not None and record.is_substituted:
             raise ConflictError(f"the provider let another model than model={record.model} write this answer")
         if not has_cost:

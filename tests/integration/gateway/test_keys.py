@@ -181,6 +181,21 @@ def test_key_grades_another_keys_answer_only_with_the_whole_decision_id(gateway,
     assert send_grade(other, decision_id, grader="fay").is_success
 
 
+def test_key_with_default_labels_grades_its_answer_by_the_short_id(gateway, upstream):
+    key = add_key(gateway, "--user=gil", "--client=Acme Ltd", "--matter=M-9")
+    short_id = send_request(gateway, key).json()["fedrouter"]["decision_id"].partition(".")[0]
+
+    def send_grade(**fields):
+        fields |= {"decision_id": short_id, "quality": 0.5}
+        return gateway.http.post("/v1/feedback", json=fields, headers={"authorization": f"Bearer {key['key']}"})
+
+    refusal = send_grade(cost_source="privileged text")
+    assert refusal.status_code == 400 and "cost_source" in refusal.text and "privileged" not in refusal.text
+    assert [send_grade(client="Other").status_code, send_grade().status_code] == [409, 200]
+    [row] = (row for row in read_feedback_rows(gateway.data_directory) if row["query_id"] == short_id)
+    assert (row["client"], row["matter"]) == ("Acme Ltd", "M-9")
+
+
 def test_teams_budget_counts_its_earlier_spend_in_any_spelling(services, upstream, tmp_path):
     with run_gateway(tmp_path, services.federation, format_config(services)) as gateway:
         gateway.store_option = f"--data-directory={gateway.data_directory}"

@@ -65,6 +65,8 @@ def decode_json(content: bytes | memoryview | msgspec.Raw, request_type: type[Re
         if "unknown field" in reason:
             field_names = getattr(request_type, "__struct_fields__", ())
             reason = f"unknown field, expected only {', '.join(field_names)}"
+        elif reason.startswith("Invalid enum value"):
+            reason = f"unknown value - at {reason.rpartition(' - at ')[2]}"
         raise InvalidInputError(f"invalid request body: {reason}") from None
 
 
