@@ -6,7 +6,7 @@
 
 **Cause.** A reservation used routing's estimate: four bytes for a token, and 1,000 tokens for any attachment. Also, the last of `max_tokens` and `max_completion_tokens` won, all `n` answers together were capped at 131,072 tokens, and a new worker reserved 0 for a model without prices.
 
-**Fix.** A text reserves a token for each byte, and an attachment or a stored turn the model's whole context. The larger output limit applies, to each answer. A model without prices reserves the dearest call that the store knows, and at least the table's mean cost.
+**Fix.** A text reserves a token for each byte, and a file the model's whole context. The larger output limit applies, to each answer. A model without prices reserves the dearest call that the store knows, and at least the table's mean cost.
 
 A cancelled chat stream never states its usage, so a file would still count as 1,000 tokens. Under a budget or a rate limit, the gateway therefore reads on until the provider has stated the input tokens. Charging the reservation instead would put dollars into the report for a call of cents.
 

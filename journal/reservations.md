@@ -11,18 +11,20 @@ A budget cannot take money back, so it reserves a bound. None of the rejected op
 |---|---|---|
 | Text | The estimate with a margin | Digits and base64 have under two bytes for a token |
 | | **One token for each byte** | Chosen. English reserves about four times its input, for the length of the call |
-| Attachment, stored turns | The provider's token count endpoint | A second call with the text, and not every provider has one |
+| A file, unknown stored turns | The provider's token count endpoint | A second call with the text, and not every provider has one |
 | | The scope's dearest call | A burst of larger files passes |
 | | **The model's context** | Chosen. With 1,048,576 tokens at 2.50 USD and the long-context surcharge, that is 5.24 USD a call |
 | Output without a limit | The largest limit of any model, 131,072 tokens | At 75 USD a million, a key of 20 USD could run two plain questions at once |
 | | **8,192 tokens, or the model's dearest call** | Kept. Concurrent answers of a record length can exceed a budget, unless `parameters` sets a limit |
+
+An image is bounded at 50,000 tokens, and a known stored turn by its recorded size. An input's bound takes at most half of a budget's rest, because [the whole bound starved such calls](bug-reservations-starve-large-requests.md).
 
 The input that a provider's own tools add, such as search results, has no bound in the request either. It counts at the settlement.
 
 ## Token limits
 
 A bucket does take an excess back, by delaying later requests. Reserving the context would let a team with 2 million tokens a minute run one request with a file at a time.
-So a token limit reserves the estimate, and for an input of unknown size the largest count that such a request recently had under that limit. The first one reserves half of the limit, which is the most for any request. A large request thus keeps out other large ones, and no small one.
+So a token limit reserves the estimate, and for an input of unknown size the largest count that such a request recently had under that limit. The first one reserves its bound. No request reserves over a third of the limit.
 
 ## Cost
 

@@ -5,7 +5,9 @@ import math
 
 from msgspec.structs import replace
 
+from fedrouter.formats.usage import Caller
 from fedrouter.integrations.model_choice import ModelChoice
+from fedrouter.integrations.usage.leases import Reservation
 from fedrouter.integrations.usage.recorder import BudgetExhaustedError
 from fedrouter.policy.decision import apply_defaults, find_models_beyond_limit
 from fedrouter.router.options import DecisionReason
@@ -47,19 +49,18 @@ class BudgetedChoice(ModelChoice):
     def _has_known_cost(self, model: str) -> bool:
         return model in self._pool.tariffs or model in self._owner.usage.highest_costs
 
-    def _compute_highest_reservation(self) -> tuple[float, bool]:
-        """Also return whether some model has neither prices nor an answer in this process.
-
-        The budget admits a request before its model is known, so that no decision waits, or is made in vain.
-        """
-        pool, profile, models, amount = self._pool, self.profile, self._capable_models, 0.0
-        for model in pool.get_dearest_models(models, profile):
-            amount = max(amount, pool.compute_max_cost(model, profile))
+    async def _reserve_budget(self, caller: Caller, likely_amount: float) -> Reservation | None:
+        """The budget admits a request before its model is known, so that no decision waits, or is made in vain."""
+        pool, profile, models, usage = self._pool, self.profile, self._capable_models, self._owner.usage
         unpriced_models = tuple(itertools.filterfalse(pool.tariffs.__contains__, models))
         unknown_costs = [pool.mean_costs[name] for name in unpriced_models if not self._has_known_cost(name)]
-        models = unpriced_models if profile.max_output_tokens else models
-        highest_costs = map(self._owner.usage.highest_costs.get, models, itertools.repeat(0.0))
-        return max(amount, 0.0, *highest_costs, *unknown_costs), bool(unknown_costs)
+        unlimited_models = unpriced_models if profile.max_output_tokens else models
+        highest_costs = map(usage.highest_costs.get, unlimited_models, itertools.repeat(0.0))
+        min_amount = amount = max([0.0, *highest_costs, *unknown_costs])
+        for model in pool.get_dearest_models(models, profile):
+            amount = max(amount, pool.compute_max_cost(model, profile))
+            min_amount = max(min_amount, pool.compute_max_cost(model, profile, is_estimate=True))
+        return await usage.reserve_budget(caller, amount, likely_amount, bool(unknown_costs), min_amount)
 
     def _compute_reservation(self, model: str) -> float:
         """Return what the call can cost at most, as far as that is known before its answer."""

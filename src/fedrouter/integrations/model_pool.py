@@ -19,7 +19,7 @@ _RESERVED_OUTPUT_TOKENS = 8192
 # Some clients send a huge limit to mean none. Reserving that would make every other request wait.
 _MAX_RESERVED_OUTPUT_TOKENS = 131_072
 # This bounds the input of a model without `context_tokens`.
-ASSUMED_CONTEXT_TOKENS = 1_048_576
+_ASSUMED_CONTEXT_TOKENS = 1_048_576
 _CACHE_SIZE = 1024
 _get_output_shape = operator.attrgetter("max_output_tokens", "answer_count", "service_tiers")
 _OutputShape = tuple[int, int, tuple[str, ...]]
@@ -91,19 +91,18 @@ class ModelPool:
         return providers
 
     def get_context_tokens(self, model: str) -> int:
-        return self.models[model].context_tokens or ASSUMED_CONTEXT_TOKENS
+        return self.models[model].context_tokens or _ASSUMED_CONTEXT_TOKENS
 
     @functools.cached_property
     def mean_costs(self) -> dict[str, float]:
         """The table's expected cost of a typical request."""
         return {name: estimate.cost for name, estimate in self.table.estimate_models(None).items()}
 
-    def compute_max_cost(self, model: str, profile: RequestProfile) -> float:
-        """Return what the call can cost at the model's prices, or 0 without any."""
+    def compute_max_cost(self, model: str, profile: RequestProfile, is_estimate: bool = False) -> float:
+        """Return what the call can cost at the model's prices, or 0 without any. `is_estimate` concerns the input."""
         max_cost = 0.0
-        input_tokens = self.get_context_tokens(model)
-        if not profile.has_unknown_size():
-            input_tokens = min(input_tokens, profile.max_input_tokens)
+        input_tokens = profile.estimated_tokens if is_estimate else profile.max_input_tokens
+        input_tokens = min(input_tokens, self.get_context_tokens(model))
         for output_tokens, tiers in self._get_limits(model, _get_output_shape(profile)):
             usage = TokenUsage(input_tokens, 0, output_tokens, service_tiers=tiers)
             max_cost = max(max_cost, compute_call_cost(usage, self.tariffs[model].prices).amount)

@@ -28,7 +28,13 @@ from fedrouter.integrations.rules.conversations import (
 from fedrouter.integrations.rules.provider_errors import ErrorKind
 from fedrouter.integrations.rules.providers import ModelEndpoint
 from fedrouter.integrations.rules.request_fields import find_field_use
-from fedrouter.integrations.rules.request_profile import RequestProfile, compute_identifier_keys, create_profile
+from fedrouter.integrations.rules.request_profile import (
+    ATTACHMENT_FEATURES,
+    UNBOUNDED_TOKENS,
+    RequestProfile,
+    compute_identifier_keys,
+    create_profile,
+)
 from fedrouter.integrations.rules.stalls import PendingCall
 from fedrouter.integrations.text_router import TextRouter
 from fedrouter.integrations.usage.costs import Tariff, compute_usage, estimate_usage
@@ -108,7 +114,12 @@ class RoutedRequest(BudgetedChoice):
                 profile = replace(self.profile, input_tokens=self.profile.estimated_tokens)
                 profile = self._add_stored_tokens(profile, turn)
                 routed_profile = profile if self._options.input_tokens is None else self.profile
-                self.profile = replace(routed_profile, estimated_tokens=profile.input_tokens)
+                max_tokens = profile.max_input_tokens
+                if profile.has_stored_turns and turn.token_count:
+                    max_tokens += BYTES_PER_TOKEN * turn.token_count - UNBOUNDED_TOKENS
+                self.profile = replace(
+                    routed_profile, estimated_tokens=profile.input_tokens, max_input_tokens=max_tokens
+                )
                 if not self._errors:
                     self.refusal_scope = get_refusal_scope(self.profile, self._header_lines)
         return self.previous_turn
@@ -173,8 +184,7 @@ class RoutedRequest(BudgetedChoice):
             self._rejected_preferences, may_be_stale = (), False
             try:
                 if owner.usage.has_budget:
-                    amount, is_unknown = self._compute_highest_reservation()
-                    self._reservation = await owner.usage.reserve_budget(self.caller, amount, likely_amount, is_unknown)
+                    self._reservation = await self._reserve_budget(self.caller, likely_amount)
                 await owner.decisions.add_item(self)
             except BudgetExhaustedError as error:
                 if likely_amount < math.inf:
@@ -349,10 +359,12 @@ class RoutedRequest(BudgetedChoice):
         return replace(profile, input_tokens=input_tokens, droppable_tokens=input_tokens - profile.input_tokens)
 
     def _count_stored_tokens(self, prompt_tokens: int, answer: Answer) -> int:
-        """Only the provider's count shows what is left after a truncation."""
+        """Only the provider's count shows what is left after a truncation, and what an attachment adds."""
         answer_tokens = len("".join(answer.text_parts).encode(errors="replace")) // BYTES_PER_TOKEN
         if self.profile.may_truncate and answer.usage.input_tokens is not None:
             prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, 0)
+        elif answer.usage.input_tokens and not self.profile.features.isdisjoint(ATTACHMENT_FEATURES):
+            prompt_tokens = max(answer.usage.input_tokens - self.profile.repeated_tokens, prompt_tokens)
         return prompt_tokens + answer_tokens
 
     def _create_record(self, decision: DecisionReport, answer: Answer | None, tariff: Tariff | None) -> UsageRecord:

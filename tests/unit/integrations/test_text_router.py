@@ -25,7 +25,7 @@ from fedrouter.integrations.gateway.settings import UpstreamSettings
 from fedrouter.integrations.messages import RoutingSettings
 from fedrouter.integrations.routed_request import Attempt, RoutedRequest
 from fedrouter.integrations.rules.answers import Answer
-from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.apis import CHAT_API, RESPONSES_API
 from fedrouter.integrations.rules.capabilities import ModelSettings, list_stated_prices
 from fedrouter.integrations.rules.circuits import PROVIDER_SCOPE
 from fedrouter.integrations.rules.restrictions import read_options
@@ -163,6 +163,7 @@ def reserve_call(text_router, **fields):
         ({"max_completion_tokens": 5000, "max_tokens": 1}, 3016 + 5000),
         ({"max_tokens": 100_000, "n": 3}, 3016 + 300_000),
         ({"max_tokens": 1, "messages": [{"role": "user", "content": [{"type": "file"}]}]}, 2 * 1_048_576 + 1.5),
+        ({"max_tokens": 1, "messages": [{"role": "user", "content": [{"type": "image_url"}]}]}, 54_032 + 1),
     ],
 )
 def test_budget_reserves_an_upper_bound(open_text_router, fields, expected_tokens):
@@ -203,6 +204,26 @@ def test_cancelled_call_with_digits_counts_at_the_providers_tokens(open_text_rou
     routing, attempt = start_turn(open_text_router(1), [{"role": "user", "content": "0123456789" * 1000}])
     routing.end_attempt(attempt, may_be_billed=True)
     assert routing.records[-1].input_tokens >= 10_000
+
+
+def test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound(open_text_router):
+    (text_router := open_text_router(1)).usage.set_firm_budget(1)
+    messages = [{"role": "user", "content": [{"type": "file"}]}]
+    amounts = [reserve_call(text_router, **fields) for fields in ({}, {"messages": messages}, {})]
+    assert amounts == pytest.approx([0.011208, 0.5, 0.011208])
+
+
+def test_stored_turns_reserve_by_the_providers_count_of_their_attachments(open_text_router):
+    def start_response(**fields):
+        routing = RoutedRequest(text_router, RESPONSES_API, fields, RouteOptions())
+        return routing, asyncio.run(routing.start_attempt(MESSAGES))
+
+    text_router = open_text_router(1)
+    routing, attempt = start_response(input=[{"role": "user", "content": [{"type": "input_file"}]}])
+    (answer := Answer(RESPONSES_API)).usage.read_usage({"input_tokens": 20_000, "output_tokens": 1})
+    routing.record_turn(attempt, ["resp_0123456789"], answer)
+    profile = start_response(input="Go on", previous_response_id="resp_0123456789")[0].profile
+    assert 20_000 <= profile.estimated_tokens <= profile.max_input_tokens <= 81_000
 
 
 def test_new_worker_reserves_the_dearest_call_for_a_model_without_prices(open_text_router):

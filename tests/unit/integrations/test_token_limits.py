@@ -57,10 +57,29 @@ def test_request_without_a_call_takes_nothing_and_a_large_one_keeps_out_no_small
     async def send_requests():
         for _ in range(200):
             limiter.settle_request(LIMITS, await limiter.reserve_tokens(LIMITS, large), large, [])
-        return [await is_admitted(limiter, profile) for profile in (large, large, create_request(100))]
+        return [await is_admitted(limiter, profile) for profile in (large, large, create_request(100), large, large)]
 
     limiter, large = create_limiter(), create_request(10**9, "lease " * 10**6)
-    assert asyncio.run(send_requests()) == [True, False, True]
+    assert asyncio.run(send_requests()) == [True, True, True, True, False]
+
+
+def test_small_requests_do_not_overtake_a_large_one_that_waits():
+    async def send_request(profile):
+        amounts = await limiter.reserve_tokens(LIMITS[:1], profile)
+        admitted_profiles.append(profile)
+        await asyncio.sleep(0.01)
+        limiter.settle_request(LIMITS[:1], amounts, profile, [create_record("d", 0.0)])
+
+    async def send_small_requests():
+        while large not in admitted_profiles:
+            await send_request(create_request(8000))
+
+    async def send_requests():
+        await asyncio.wait_for(asyncio.gather(*(send_small_requests() for _ in range(12)), send_request(large)), 30)
+
+    limiter, large, admitted_profiles = create_limiter(), create_request(None, [{"type": "file"}]), []
+    asyncio.run(send_requests())
+    assert admitted_profiles.index(large) < 24
 
 
 def test_reservation_holds_on_another_worker_until_it_is_settled(postgres_database_url):
@@ -70,7 +89,7 @@ def test_reservation_holds_on_another_worker_until_it_is_settled(postgres_databa
 
     async def send_requests():
         await exchange_reports()
-        amounts = await first.reserve_tokens(LIMITS, profile)
+        amounts, *_ = [await first.reserve_tokens(LIMITS, profile) for _ in range(3)]
         await exchange_reports()
         assert not await is_admitted(second, profile)
         first.settle_request(LIMITS, amounts, profile, [create_record("d", 0.0)])

@@ -7,7 +7,7 @@ import asyncio
 import math
 import secrets
 import time
-from collections import Counter, deque
+from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from typing import Literal, NamedTuple
 
@@ -18,7 +18,7 @@ from fedrouter.firm_store.keys import Limits
 from fedrouter.firm_store.rates import delete_old_rate_reports, exchange_rate_reports, load_rate_reports
 from fedrouter.formats.usage import UsageRecord
 from fedrouter.http.server.messages import HttpError
-from fedrouter.integrations.model_pool import ASSUMED_CONTEXT_TOKENS, get_reserved_output_tokens
+from fedrouter.integrations.model_pool import get_reserved_output_tokens
 from fedrouter.integrations.rules.request_profile import RequestProfile
 
 Unit = Literal["requests", "tokens"]
@@ -29,6 +29,8 @@ _RESERVED_PREFIX = "reserved "
 # Another worker's reservations count for this long after its report.
 _REPORT_SECONDS = 3.0
 _POLL_INTERVAL_SECONDS, _RESERVATION_TIMEOUT_SECONDS = 0.05, 60.0
+# A reservation is at most this part of a limit, so that a large request keeps no other out.
+_MIN_CONCURRENT_COUNT = 3
 # Each later request of an unknown size multiplies the largest count so far by this.
 _INPUT_DECAY_FACTOR = 0.9
 # Each batch has its sequence number, and the amounts by the limit's name.
@@ -66,6 +68,7 @@ class RateLimiter:
         self._reserved_tokens, self._other_reserved_tokens = Counter[str](), Counter[str]()
         self._reservations_by_worker: dict[str, tuple[float, dict[str, int]]] = {}
         self._exchange_time = -math.inf
+        self._queues = defaultdict[str, asyncio.Lock](asyncio.Lock)
         # By limit, the largest recent input of a request whose size only the provider knows.
         self._largest_inputs: dict[str, float] = {}
         self._sequences_by_worker: dict[str, int] | None = None
@@ -85,22 +88,17 @@ class RateLimiter:
     async def reserve_tokens(self, limits: Sequence[RateLimit], profile: RequestProfile) -> dict[str, int]:
         """`admit_request`, once the open requests leave room for this one. Pass the result to `settle_request`."""
         self.admit_request(limits)  # So that a limit on requests also bounds those that wait.
-        token_limits = [limit for limit in limits if limit.unit == "tokens"]
-        deadline = self._get_time() + _RESERVATION_TIMEOUT_SECONDS
+        amounts: dict[str, int] = {}
         try:
-            while True:
-                amounts = {limit.name: self._compute_reservation(limit, profile) for limit in token_limits}
-                full_limits = [limit for limit in token_limits if not self._has_room(limit, amounts[limit.name])]
-                if not full_limits:
-                    break
-                if self._get_time() >= deadline:
-                    raise _create_error(full_limits[0], "is reserved by open requests", 1.0)
-                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-                self._check_buckets(token_limits)
+            for limit in limits:
+                if limit.unit == "tokens":
+                    if self._queues[limit.name].locked() or not self._has_room(limit):
+                        await self._wait_for_room(limit)
+                    amounts[limit.name] = self._compute_reservation(limit, profile)
+                    self._reserved_tokens[limit.name] += amounts[limit.name]
         except BaseException:
-            self._count_requests(limits, -1)
+            self.settle_request(limits, amounts, profile, ())
             raise
-        self._reserved_tokens.update(amounts)
         return amounts
 
     def settle_request(
@@ -161,19 +159,31 @@ class RateLimiter:
                 self._add_own_amount(limit, request_count, self._get_time())
 
     def _compute_reservation(self, limit: RateLimit, profile: RequestProfile) -> int:
-        """At most half of the limit, so that one large request keeps out only other large ones."""
         input_tokens: float = profile.estimated_tokens
         if profile.has_unknown_size():
-            input_tokens = max(input_tokens, self._largest_inputs.get(limit.name, ASSUMED_CONTEXT_TOKENS))
+            input_tokens = max(input_tokens, self._largest_inputs.get(limit.name, profile.max_input_tokens))
         token_count = input_tokens + profile.answer_count * get_reserved_output_tokens(profile.max_output_tokens)
-        return math.ceil(min(token_count, limit.amount_per_minute / 2))
+        return math.ceil(min(token_count, limit.amount_per_minute / _MIN_CONCURRENT_COUNT))
 
-    def _has_room(self, limit: RateLimit, token_count: int) -> bool:
+    def _has_room(self, limit: RateLimit) -> bool:
+        """The request's own size does not count, or smaller ones would keep a large one out for good."""
         now, reserved_tokens = self._get_time(), self._reserved_tokens[limit.name]
         if now < self._exchange_time + _REPORT_SECONDS:
             reserved_tokens += self._other_reserved_tokens[limit.name]
         used_tokens = max(self._empty_times.get(limit.name, now) - now, 0) * limit.amount_per_minute / 60
-        return not reserved_tokens or used_tokens + reserved_tokens + token_count < limit.amount_per_minute
+        return not reserved_tokens or used_tokens + reserved_tokens < limit.amount_per_minute
+
+    async def _wait_for_room(self, limit: RateLimit) -> None:
+        """Requests pass in the order of their arrival."""
+        try:
+            async with asyncio.timeout(_RESERVATION_TIMEOUT_SECONDS), self._queues[limit.name]:
+                while True:
+                    self._check_buckets([limit])
+                    if self._has_room(limit):
+                        return
+                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+        except TimeoutError:
+            raise _create_error(limit, "is reserved by open requests", 1.0) from None
 
     def _add_other_amounts(self, worker_id: str, amounts: Mapping[str, int], now: float) -> None:
         for name in amounts.keys() & self._limits.keys():

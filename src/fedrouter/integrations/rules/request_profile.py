@@ -19,6 +19,10 @@ from fedrouter.integrations.rules.shared_map import compute_key
 TOKENS_PER_ATTACHMENT = 1000
 # A provider's markup around a message or a part has at most this many tokens.
 _MAX_MARKUP_TOKENS = 8
+# Providers scale an image down before they count it.
+_MAX_IMAGE_TOKENS = 50_000
+# `max_input_tokens` has this for each part that only the model's context bounds.
+UNBOUNDED_TOKENS = 2**31
 # That of OpenAI's API.
 _MAX_ANSWER_COUNT = 128
 
@@ -72,7 +76,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
     `is_deferred` means that the request asks for the provider's spare capacity, so it may wait long.
 
     A caller can replace `input_tokens`, so only routing uses it. `estimated_tokens` is the size by the request's own
-    content, and `max_input_tokens` what a provider can count for it at most, unless it `has_unknown_size`.
+    content, and `max_input_tokens` what a provider can count for it at most.
 
     `stored_keys` are those of the IDs that only an earlier answer can have given, and `claimed_keys` those of the other
     stored objects, such as a conversation. `tagged_model_hash` is from the ID of a tool call whose result it returns.
@@ -141,6 +145,8 @@ class _ContentReader:
                     self.features.add(_FEATURES_BY_ATTACHMENT_TYPE[kind])
                     if not _is_text_document(value):
                         size += TOKENS_PER_ATTACHMENT * BYTES_PER_TOKEN
+                        is_image = _FEATURES_BY_ATTACHMENT_TYPE[kind] == "image"
+                        self.other_size += _MAX_IMAGE_TOKENS if is_image else UNBOUNDED_TOKENS
                         continue
                 for key in value:
                     if key in _IGNORED_KEYS:
@@ -225,6 +231,7 @@ def create_profile(api: Api, fields: Mapping[str, Any], key_id: str = "") -> Req
     if api is RESPONSES_API and "reasoning" in reader.features:
         claimed_keys += compute_identifier_keys([entry.get("id") for entry in messages if _is_stored_reasoning(entry)])
     input_tokens = reader.size // BYTES_PER_TOKEN or 1
+    reader.other_size += UNBOUNDED_TOKENS * (bool(stored_ids) + bool(item_ids) + ("prompt" in reader.features))
     return RequestProfile(
         input_tokens, max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)) if earlier_keys else (), bool(result_ids), bool(stored_ids), bool(item_ids),

@@ -57,6 +57,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
 
     `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
+    `min_amount` is `max_cost` with an estimate of the input in place of its bound.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
     """
 
@@ -67,6 +68,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     scope: str = ""
     is_held: bool = False
     is_unknown: bool = False
+    min_amount: float = math.inf
     likely_amount: float = math.inf
     max_amount: float = 0.0
     max_output_tokens: int = 0
@@ -249,11 +251,16 @@ class Leases:
 
 
 def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
-    """A key holds no more of its team's or firm's budget than its own, or than the dearest call so far."""
-    limit, highest_cost = math.inf, 0.0
+    """A bound must not keep other calls out, so two limits apply. Neither goes below the dearest call so far.
+
+    A key holds no more of its team's or firm's budget than its own, and the bound of an input at most half of a rest.
+    """
+    limit, rest, highest_cost = math.inf, math.inf, 0.0
     for account in reservation.accounts.values():
         limit, highest_cost = min(limit, account.limit), max(highest_cost, account.highest_cost)
-    return max(min(max_cost, max(limit, highest_cost)), highest_cost * reservation.is_unknown)
+        rest = min(rest, account.unspent_amount - account.lost_amount)
+    max_amount = max(min(limit, max(rest / 2, reservation.min_amount)), highest_cost)
+    return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
 
 
 def _compute_room(account: _Account, state: ScopeState) -> float:

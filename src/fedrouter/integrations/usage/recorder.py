@@ -121,8 +121,9 @@ class UsageRecorder:
             )
 
     async def reserve_budget(
-        self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False
-    ) -> Reservation | None:
+        self, caller: Caller, amount: float, likely_amount: float = math.inf, is_unknown: bool = False,
+        min_amount: float = math.inf,
+    ) -> Reservation | None:  # fmt: skip
         """Return once the caller's budgets cover `amount`, or raise BudgetExhaustedError.
 
         This waits while calls in progress can spend the rest. Pass the result to `start_call` or `release_budget`.
@@ -133,6 +134,7 @@ class UsageRecorder:
         with writer.mutex:
             reservation = writer.leases.create_reservation(get_month(self.get_time()), caller.list_scopes(), amount)
             reservation.likely_amount, reservation.is_unknown = likely_amount, is_unknown
+            reservation.min_amount = min_amount
             verdict = writer.leases.request_reservation(reservation, start_time, not writer.can_renew())
         attempt_index = 0
         try:

@@ -1,0 +1,16 @@
+# A request with an image starved under an unspent budget or token limit
+
+**Found by** an independent tester, as a regression of [the upper bounds](reservations.md).
+
+**How it showed.** Under a budget of 5 USD with 0.02 spent, a request with a small image waited 60 s and got 503, while 33 plain ones passed it. Once it ran, it kept all others out. Under a token limit that was 12% used, it got 429 in the same way.
+
+**Cause.** Any attachment reserved the model's context, which exceeded the budget, so the call had to run alone, and steady traffic never left that moment. Under a token limit it needed half of the limit free, and nothing queued.
+
+**Fix.** An image has a bound of its own, and a known stored turn has its recorded size. An input's bound takes at most half of a budget's rest, or the dearest call if that is more. So one such call runs beside small ones, and only a record call can exceed the budget.
+A token limit admits while the reservations leave any room, in the order of arrival, and one request reserves at most a third.
+
+A queue for budgets was the other option. One long call would then hold up the large request, and that all others.
+
+**Cost.** Under a budget whose rest is below two contexts, requests with files still run one at a time.
+
+**Test.** `test_call_with_a_file_runs_beside_others_under_a_budget_below_its_bound` and `test_small_requests_do_not_overtake_a_large_one_that_waits`.
