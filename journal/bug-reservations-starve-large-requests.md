@@ -9,6 +9,8 @@
 **Fix.** An image has a bound of its own, and a known stored turn has its recorded size. An input's bound takes at most half of a budget's rest, or the dearest call if that is more. So one such call runs beside small ones, and only a record call can exceed the budget.
 A token limit admits while the reservations leave any room, in the order of arrival, and one request reserves at most a third.
 
+The same tester found that the plug-in's text completions reserved a context too. Their field `prompt` had passed for the Responses API's stored template (`test_prompt_is_a_stored_template_only_in_the_responses_api`).
+
 A queue for budgets was the other option. One long call would then hold up the large request, and that all others.
 
 **Cost.** Under a budget whose rest is below two contexts, requests with files still run one at a time.

@@ -102,7 +102,7 @@ class Callers:
         """One in five requests returns to a key whose budget is spent."""
         index = self._rng.randint(0, self._limited_index) if self._rng.random() < 0.2 else self._limited_index
         call = await self._run_chat(self._settings.limited_keys[index], size=MIN_PROMPT_SIZE)
-        if call.status == 402 and index == self._limited_index:
+        if call.is_over_budget() and index == self._limited_index:
             self._limited_index = min(index + 1, len(self._settings.limited_keys) - 1)
 
     async def _probe_block(self):

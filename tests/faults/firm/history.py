@@ -51,6 +51,10 @@ class Call(Event):
     table_version: int = 0
     avoided_models: tuple[str, ...] = ()
 
+    def is_over_budget(self):
+        """A budget is spent, or only a silent worker's lease is left of it."""
+        return self.status == 402 or (self.status == 503 and self.error.endswith("lists as a gap"))
+
 
 class Delivery(Event):
     """The provider received the text of `request_id` at `end_time`, and bills `cost` for it."""

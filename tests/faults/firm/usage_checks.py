@@ -63,7 +63,7 @@ def check_budgets_hold(timeline):
 
 
 def check_budgets_refuse_only_when_spent(timeline):
-    """The lease of a silent worker counts as spent, so this skips each budget that was in use around a fault."""
+    """The lease of a silent worker stays reserved, so this skips each budget that was in use around a fault."""
     budgets, faults = timeline.budgets, timeline.get_events(Fault)
     faults = [fault for fault in faults if fault.role in ("gateway", "store")]
     highest_costs, disturbed_scopes = Counter(), set()
@@ -73,7 +73,7 @@ def check_budgets_refuse_only_when_spent(timeline):
             disturbed_scopes.update(list_scopes(call) if overlaps(call, faults) else ())
     if not _is_firm_budget_small(timeline):
         disturbed_scopes.discard("firm")
-    for call in (call for call in timeline.gateway_calls if call.status == 402):
+    for call in (call for call in timeline.gateway_calls if call.is_over_budget()):
         if not any(
             scope in disturbed_scopes or timeline.billed_costs[scope] + highest_costs[scope] >= budgets[scope]
             for scope in budgets.keys() & list_scopes(call)

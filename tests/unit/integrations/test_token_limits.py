@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from fedrouter.firm_store.core import FirmStore
 from fedrouter.http.server.messages import HttpError
 from fedrouter.integrations.gateway.rate_limits import RateLimit, RateLimiter
-from fedrouter.integrations.rules.apis import CHAT_API
+from fedrouter.integrations.rules.apis import CHAT_API, COMPLETIONS_API, RESPONSES_API
 from fedrouter.integrations.rules.request_profile import create_profile
 from tests.support.usage import create_record
 
@@ -61,6 +61,12 @@ def test_request_without_a_call_takes_nothing_and_a_large_one_keeps_out_no_small
 
     limiter, large = create_limiter(), create_request(10**9, "lease " * 10**6)
     assert asyncio.run(send_requests()) == [True, True, True, True, False]
+
+
+@pytest.mark.parametrize(("api", "expected"), [(COMPLETIONS_API, False), (RESPONSES_API, True)])
+def test_prompt_is_a_stored_template_only_in_the_responses_api(api, expected):
+    profile = create_profile(api, {"prompt": "Draft a lease"})
+    assert (profile.has_unknown_size(), profile.max_input_tokens > 1000) == (expected, expected)
 
 
 def test_small_requests_do_not_overtake_a_large_one_that_waits():

@@ -33,8 +33,6 @@ _FEATURES_BY_ATTACHMENT_TYPE = {
     "video_url": "video",
 }
 ATTACHMENT_FEATURES = frozenset(_FEATURES_BY_ATTACHMENT_TYPE.values())
-# `prompt` names a template that the provider stores.
-_UNKNOWN_SIZE_FEATURES = ATTACHMENT_FEATURES | {"prompt"}
 SYSTEM_FIELDS = ("system", "instructions")
 _SYSTEM_ROLES = ("system", "developer")
 _OUTPUT_LIMIT_FIELDS = ("max_completion_tokens", "max_tokens", "max_output_tokens")
@@ -110,7 +108,7 @@ class RequestProfile(msgspec.Struct, frozen=True, gc=False):
 
     def has_unknown_size(self) -> bool:
         """Return whether only the provider can count the input."""
-        return self.has_provider_state() or not self.features.isdisjoint(_UNKNOWN_SIZE_FEATURES)
+        return self.max_input_tokens >= UNBOUNDED_TOKENS or self.has_provider_state() or "image" in self.features
 
     def is_exchange(self) -> bool:
         """Return whether another model than that of the previous turn may be unable to continue."""
@@ -231,7 +229,8 @@ def create_profile(api: Api, fields: Mapping[str, Any], key_id: str = "") -> Req
     if api is RESPONSES_API and "reasoning" in reader.features:
         claimed_keys += compute_identifier_keys([entry.get("id") for entry in messages if _is_stored_reasoning(entry)])
     input_tokens = reader.size // BYTES_PER_TOKEN or 1
-    reader.other_size += UNBOUNDED_TOKENS * (bool(stored_ids) + bool(item_ids) + ("prompt" in reader.features))
+    has_stored_template = api is RESPONSES_API and "prompt" in reader.features
+    reader.other_size += UNBOUNDED_TOKENS * (bool(stored_ids) + bool(item_ids) + has_stored_template)
     return RequestProfile(
         input_tokens, max_output_tokens, frozenset(reader.features), key,
         tuple(dict.fromkeys(earlier_keys)) if earlier_keys else (), bool(result_ids), bool(stored_ids), bool(item_ids),
