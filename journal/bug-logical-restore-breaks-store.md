@@ -11,7 +11,7 @@ primary key, which `pg_restore` adds after all rows. A store with two owner rows
 
 A delay before the refill would only move the fault to a slower operator. Refilling in another schema would lose what was acknowledged meanwhile.
 
-**Cost.** Nodes no longer refill an empty database by themselves. A command, a client's upload or a node without the marker creates the tables, so those must stay away
+**Cost.** Nodes no longer refill an empty database by themselves. `gateway key add`, a new client process or a node without the marker creates the tables, so those must stay away
 during a restore.
 
 **Test.** `test_pg_restore_beside_a_running_and_a_restarting_node_succeeds` in `tests/integration/router/test_store_membership.py`.

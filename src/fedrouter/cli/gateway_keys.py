@@ -72,7 +72,7 @@ def add_keys(
         team, monthly_budget, requests_per_minute, tokens_per_minute, allowed_models, client, matter
     )
     entries = [generate_key(fields | {"user": name, "role": role.value}) for name in dict.fromkeys(names or [None])]
-    with _open_store(store_url, data_directory) as store:
+    with _open_store(store_url, data_directory, may_create=True) as store:
         store.run(save_keys, [key for key, _ in entries])
     rows = [{"key_id": key.key_id, "user": key.user, "team": key.team, "key": secret} for key, secret in entries]
     print_result(rows if users_file or len(rows) > 1 else rows[0], as_json)
@@ -141,13 +141,13 @@ def revoke_keys(
     _change_keys(store_url, data_directory, key_ids, users, {"is_revoked": True}, as_json)
 
 
-def _open_store(store_url: str | None, data_directory: Path | None) -> "FirmStore":
+def _open_store(store_url: str | None, data_directory: Path | None, may_create: bool = False) -> "FirmStore":
     """A key in a store that no gateway reads would never work, and a revocation there would have no effect."""
     from fedrouter.router.state.named_store import open_named_store
 
     if not store_url and data_directory is not None and not data_directory.is_dir():
         raise InvalidInputError(f"data_directory={str(data_directory)!r} does not exist; start the gateway first")
-    return open_named_store(store_url, data_directory)
+    return open_named_store(store_url, data_directory, is_reader=not may_create)
 
 
 def _change_keys(

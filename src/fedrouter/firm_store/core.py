@@ -206,13 +206,14 @@ class FirmStore:
         except ProgrammingError as error:
             raise InvalidInputError(f"the role in store_url cannot use the firm store: {_get_reason(error)}") from None
         self._store_id = store_id
+        _opened_urls.add(self._url)
         self._prepared_topics.add(topic)
 
     def _check_creation(self) -> None:
         """New tables would make the `pg_restore` fail that may be about to fill this database."""
         if self.is_shared and self._is_reader:
-            raise NotFoundError("the database of store_url is empty, so no node has used it; check the store URL")
-        if self.is_shared and (self._store_id or (self._data_directory and is_member(self._data_directory))):
+            raise NotFoundError("the firm store holds no table, because its database is empty; check the store URL")
+        if self.is_shared and (self._url in _opened_urls or (self._data_directory and is_member(self._data_directory))):
             raise StoreUnavailableError(
                 "the database of store_url is empty, but has held the firm store; restore its backup, or else delete "
                 f"{SHARED_MARKER_NAME} in one node's data directory and restart that node"
@@ -245,5 +246,6 @@ def _detach_stores() -> None:
         store._start_in_process()
 
 
+_opened_urls: set[str | None] = set()  # `client run` opens its store again for each round.
 _stores: "weakref.WeakSet[FirmStore]" = weakref.WeakSet()
 os.register_at_fork(after_in_child=_detach_stores)

@@ -10,7 +10,7 @@ import pytest
 from fedrouter.cluster.store.programs import find_postgres_directory
 from fedrouter.errors import ConflictError
 from fedrouter.firm_store import controls, erasures
-from fedrouter.firm_store.core import FirmStore
+from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.formats.erasure_log import create_erasure_entry
 from fedrouter.formats.messages import MAX_BLOCK_COUNT, Block
 from fedrouter.router.in_process import Router
@@ -139,9 +139,14 @@ def test_pg_restore_beside_a_running_and_a_restarting_node_succeeds(firm, tmp_pa
 
     nodes = firm.start_nodes("running", "restarting")
     firm.run_command("router", "block", model := get_first_answer(nodes[0])["model"])
+    with FirmStore(firm.store_url) as store:
+        store.get_store_id()
     programs, dump_path = find_postgres_directory(), tmp_path / "dump"
     subprocess.run([programs / "pg_dump", "-Fc", "-f", dump_path, firm.store_url], check=True)
     run_statement(firm.store_url, "ALTER SCHEMA public RENAME TO lost; CREATE SCHEMA public")
+    with FirmStore(firm.store_url) as store, pytest.raises(StoreUnavailableError, match="is empty"):
+        store.get_store_id()  # As the next round of a running client.
+    firm.run_command("gateway", "key", "list", expected_status=1)
     nodes[1].kill()
     nodes[1].start()
     for section in ("pre-data", "data", "post-data"):
