@@ -26,7 +26,7 @@ from fedrouter.http.poll_reply import decode_poll_reply
 from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.policy.table_delta import apply_table_delta
 from tests.support.cluster import wait_until
-from tests.support.coordinator import authorize, poll_table, run_coordinator
+from tests.support.coordinator import authorize, create_poll, poll_table, run_coordinator
 from tests.support.samples import create_summary
 
 _firm_indices = itertools.count()
@@ -137,7 +137,7 @@ def test_revocation_takes_effect_at_once_and_no_token_is_stored(coordinator):
 
 @pytest.mark.parametrize(
     ("stated_version", "advice"),
-    [(None, "upgrade fedrouter"), ("2", "upgrade fedrouter here"), ("4", "the operator must")],
+    [(None, "upgrade fedrouter"), ("4", "the operator must")],
 )
 def test_member_with_another_protocol_version_is_refused_and_listed(coordinator, stated_version, advice):
     admin, (firm, other) = coordinator.admin, add_firms(coordinator, 2)
@@ -173,6 +173,16 @@ def test_member_with_another_protocol_version_is_refused_and_listed(coordinator,
     poll_table(firm, proof, name="edge")
     coordinator.upload(firm, round_id)
     wait_until(lambda: get_listing() == ([("current", version)], []))
+
+
+def test_previous_protocol_version_serves_nodes_and_stops_a_client_before_it_reads_its_log(coordinator):
+    firm = add_firms(coordinator, 1)[0]
+    headers = {"authorization": f"Bearer {firm.token}", PROTOCOL_HEADER_NAME: "2"}
+    assert send_unversioned(coordinator, "GET", "/v1/federation", headers=headers).status_code == 426
+    with CoordinatorConnection(firm, retry_seconds=0) as connection:
+        poll = msgspec.json.encode(create_poll(connection, "edge", None, 0.0))
+    assert send_unversioned(coordinator, "POST", "/v1/tables/poll", content=poll, headers=headers).is_success
+    wait_until(lambda: coordinator.admin.list_firms()[0].is_outdated)
 
 
 def test_upload_in_the_current_format_needs_no_protocol_version(coordinator):

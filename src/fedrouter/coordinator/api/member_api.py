@@ -49,7 +49,10 @@ from fedrouter.formats.table import MAX_TABLE_SIZE
 MAX_MESSAGE_SIZE = 64 << 10
 _MAX_POLL_SIZE = 1 << 20  # For the longest list of blocks.
 _POLL_PATH = "/v1/tables/poll"
-_CLIENT_PATHS = "/v1/federation", "/v1/ledger", "/v1/rounds/"
+_STATUS_PATH = "/v1/federation"
+_CLIENT_PATHS = _STATUS_PATH, "/v1/ledger", "/v1/rounds/"
+# It has the same messages, but its client would upload newer feedback rows without the firm's word list.
+_PREVIOUS_PROTOCOL_VERSION = 2
 _ALL_ROLES: tuple[Role, ...] = ("firm", "node", "admin")
 
 logger = logging.getLogger(__name__)
@@ -72,7 +75,7 @@ class MemberApi:
         self._body_timeout_seconds = body_timeout_seconds
         self._upload_slots = upload_slots
         self.endpoints = [
-            Endpoint("GET", "/v1/federation", _ALL_ROLES, self.get_status, None, FederationStatus),
+            Endpoint("GET", _STATUS_PATH, _ALL_ROLES, self.get_status, None, FederationStatus),
             Endpoint(
                 "POST",
                 "/v1/ledger",
@@ -115,7 +118,8 @@ class MemberApi:
         version = get_protocol_version(request, PROTOCOL_VERSION if caller.role == "admin" and not is_poll else 1)
         if caller.role == "firm" and request.url.path.startswith(_CLIENT_PATHS):
             self._distributor.record_client(caller, version)
-        if version == PROTOCOL_VERSION:
+        starts_upload = caller.role == "firm" and request.url.path == _STATUS_PATH
+        if version == PROTOCOL_VERSION or (version == _PREVIOUS_PROTOCOL_VERSION and not starts_upload):
             return
         if is_poll:
             with suppress(InvalidInputError, RetryLaterError):
