@@ -16,6 +16,7 @@ from fedrouter.client.upload.pass_inputs import DIRECTORY_NAME
 from fedrouter.client.uploader import upload_log
 from fedrouter.coordinator.admin_client import AdminClient
 from fedrouter.errors import ConflictError, LedgerError
+from fedrouter.formats import admin_messages as api
 from fedrouter.formats.credentials import load_credentials
 from fedrouter.formats.federation import get_time_ms
 from fedrouter.formats.summary import Summary
@@ -31,6 +32,7 @@ class Firm:
     def __init__(self, directory, admin, store_url=None):
         self.store_url = store_url
         self.directory, self._admin, self.credentials = directory, admin, admin.add_firm("firm", 100)
+        self.call_admin = admin.call
         (directory / "logs").mkdir()
 
     def upload_file(self, seed, state_name="state", new_model=None, **options):
@@ -120,6 +122,15 @@ def test_backup_repeats_an_upload_that_used_a_table_from_within_its_round(firm, 
     if not has_record:
         shutil.rmtree(firm.directory / "logs" / DIRECTORY_NAME)
     firm.upload_file(None, "backup")
+    assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
+
+
+@pytest.mark.parametrize("change", ["price", "floor"])
+def test_backup_repeats_an_upload_after_a_later_change(firm, change):
+    firm.upload_file(1)
+    if change == "price":
+        firm.call_admin(api.SET_PRICE, api.NewPrice(MODELS[0], 2.0, 0, confirm=True))
+    firm.upload_file(None, "backup", settings=ReleaseSettings(min_cell_size=8 if change == "floor" else 5))
     assert firm.read_uploads("backup")[:-1] == firm.read_uploads("state")
 
 

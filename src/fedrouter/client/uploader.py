@@ -26,7 +26,7 @@ from fedrouter.client.summarize.summarizer import (
     open_source,
     update_ledger,
 )
-from fedrouter.client.upload.pass_inputs import save_pass_inputs
+from fedrouter.client.upload.pass_inputs import PassInputs, save_pass_inputs
 from fedrouter.client.upload.replay import replay_lost_uploads
 from fedrouter.client.upload.session import LedgerSession, fetch_status, fetch_table, open_session
 from fedrouter.client.upload.trusted_key import TrustedKey
@@ -226,8 +226,10 @@ def create_round_summary(
 def _catch_up_ledger(
     session: LedgerSession, log: PathLike | LogSource, log_config: PathLike | None, settings: ReleaseSettings
 ) -> None:
-    def summarize_again(ledger: Ledger, source: LogSource, now_ms: int | None) -> Summary:
-        return create_round_summary(session, ledger, source, apply_federation_floors(session, settings), now_ms)[0]
+    def summarize_again(ledger: Ledger, source: LogSource, inputs: PassInputs) -> Summary:
+        limits = msgspec.structs.asdict(inputs.limits) if inputs.limits else {}
+        earlier_settings = replace(apply_federation_floors(session, settings), **limits)
+        return create_round_summary(session, ledger, source, earlier_settings, inputs.start_ms)[0]
 
     replay_lost_uploads(session, log, log_config, summarize_again)
 
@@ -268,11 +270,8 @@ def _prepare_upload(
         session.store.save_upload(prepared.sequence, prepared.content)
         # No backup can repeat a first upload, and a shared store needs no backup.
         is_repeatable = prepared.sequence > 1 and not session.store.is_shared
-        if is_repeatable and isinstance(log, str | os.PathLike) and hasattr(source, "list_file_sizes"):
-            assert hasattr(source, "list_key_ids")
-            save_pass_inputs(
-                Path(log), header.releases[-1], now_ms, session.status, source.list_file_sizes(), source.list_key_ids()
-            )
+        if is_repeatable and isinstance(log, str | os.PathLike):
+            save_pass_inputs(Path(log), source, header.releases[-1], now_ms, session.status, settings)
     session.advance_ledger(header)
     receipt, content_digest = session.find_latest_receipt(header), header.releases[-1].content_digest
     digests = {release.upload_digest for release in header.releases[:-1] if release.content_digest == content_digest}

@@ -11,6 +11,9 @@ from pathlib import Path
 import msgspec
 
 from fedrouter.client.ledger.state import Release
+from fedrouter.client.log_source import LogSource
+from fedrouter.client.settings import ReleaseSettings
+from fedrouter.formats.federation import ModelSpec
 from fedrouter.formats.files import create_private_directory, write_file_atomically
 from fedrouter.formats.messages import FederationStatus
 from fedrouter.formats.signatures import compute_digest
@@ -22,8 +25,17 @@ _MAX_RECORD_COUNT = 100
 logger = logging.getLogger(__name__)
 
 
+class Limits(msgspec.Struct, frozen=True):
+    """The fields of ReleaseSettings that the command line or the federation can change between uploads."""
+
+    min_centroid_size: int
+    min_cell_size: int
+    max_age_days: float | None
+    expired_round_count: int | None
+
+
 class PassInputs(msgspec.Struct, frozen=True):
-    """The times at which the pass started and ended, the status that it used, and where each of the log's files ended.
+    """The times at which the pass started and ended, its status and settings, and where each of the log's files ended.
 
     A record of version 1 has only `sizes`.
     """
@@ -34,6 +46,9 @@ class PassInputs(msgspec.Struct, frozen=True):
     table_version: int | None = None
     discarded_periods: tuple[tuple[int, int], ...] = ()
     key_ids: list[bytes] | None = None  # Of the feedback keys.
+    models: tuple[ModelSpec, ...] = ()
+    tasks: tuple[str, ...] = ()
+    limits: Limits | None = None
 
     def get_file_size(self, log: Path, path: Path) -> int:
         """Return 0 for a later file."""
@@ -41,11 +56,21 @@ class PassInputs(msgspec.Struct, frozen=True):
 
 
 def save_pass_inputs(
-    log: Path, release: Release, start_ms: int, status: FederationStatus, sizes: dict[Path, int], key_ids: list[bytes]
+    log: Path, source: LogSource, release: Release, start_ms: int, status: FederationStatus, settings: ReleaseSettings
 ) -> None:
     """The upload does not depend on this, so a read-only log is no error."""
-    keyed_sizes = {_compute_key(log, path): size for path, size in sizes.items()}
-    inputs = PassInputs(keyed_sizes, start_ms, release.time_ms, status.table_version, status.discarded_periods, key_ids)
+    assert hasattr(source, "list_file_sizes") and hasattr(source, "list_key_ids")
+    inputs = PassInputs(
+        sizes={_compute_key(log, path): size for path, size in source.list_file_sizes().items()},
+        start_ms=start_ms,
+        end_ms=release.time_ms,
+        table_version=status.table_version,
+        discarded_periods=status.discarded_periods,
+        key_ids=source.list_key_ids(),
+        models=(status.open_round or status).models,
+        tasks=status.tasks,
+        limits=Limits(*(getattr(settings, name) for name in Limits.__struct_fields__)),
+    )
     try:
         directory = create_private_directory(_get_directory(log))
         write_file_atomically(directory / f"{release.upload_digest}.v2.json", msgspec.json.encode(inputs))

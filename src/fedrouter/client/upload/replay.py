@@ -33,12 +33,11 @@ def replay_lost_uploads(
     session: LedgerSession,
     log: PathLike | LogSource,
     log_config: PathLike | None,
-    summarize_again: Callable[[Ledger, LogSource, int | None], Summary],
+    summarize_again: Callable[[Ledger, LogSource, PassInputs], Summary],
 ) -> None:
     """Stop at the first upload that differs. `check_ledger` then refuses the ledger, which is still an old one.
 
-    `summarize_again` must use `session.status`, which this sets to that of each lost round. Its last argument is
-    the time of the lost pass, if that is known.
+    `summarize_again` must use `session.status`, which this sets to that of each lost round.
     """
     status = session.status
     try:
@@ -79,11 +78,11 @@ def _list_earlier_statuses(
     status: FederationStatus, upload: AcknowledgedUpload, inputs: PassInputs | None
 ) -> list[FederationStatus]:
     """Return the recorded status of `upload`, or else one for each table that was in force during its round."""
-    status = replace(
-        status, open_round=OpenRound(upload.receipt.round_id, upload.end_ms, upload.models), table_digest=None
-    )
+    open_round = OpenRound(upload.receipt.round_id, upload.end_ms, (inputs and inputs.models) or upload.models)
+    status = replace(status, open_round=open_round, table_digest=None)
     if inputs and inputs.start_ms:
-        return [replace(status, table_version=inputs.table_version, discarded_periods=inputs.discarded_periods)]
+        periods = inputs.discarded_periods
+        return [replace(status, table_version=inputs.table_version, discarded_periods=periods, tasks=inputs.tasks)]
     return [replace(status, table_version=version) for version in (upload.table_version, *upload.later_table_versions)]
 
 
@@ -114,12 +113,12 @@ def _replay_upload(
     upload: AcknowledgedUpload,
     source: LogSource,
     inputs: PassInputs,
-    summarize_again: Callable[[Ledger, LogSource, int | None], Summary],
+    summarize_again: Callable[[Ledger, LogSource, PassInputs], Summary],
 ) -> bool:
     """Commit the pass if it gives the bytes of `upload`, and return whether it did."""
     store, status, receipt = session.store, session.status, upload.receipt
     try:
-        ledger, content = store.run_pass(lambda ledger: summarize_again(ledger, source, inputs.start_ms).to_bytes())
+        ledger, content = store.run_pass(lambda ledger: summarize_again(ledger, source, inputs).to_bytes())
     except InvalidLogError:
         return False
     if compute_digest(content) != receipt.upload_digest:
