@@ -6,7 +6,7 @@
 
 **Cause.** LiteLLM ends such a stream normally, and adds `finish_reason="stop"` to a chat. Nothing watched a call in progress.
 
-**Fix.** A stream without its last event, or with an ending that no provider sent, is a failure. The wrapper cancels and retries a call once, when the gateway would hedge it and the model has answered nobody for 60 s. A real hedge would need two calls in one LiteLLM metadata dictionary.
+**Fix.** A stream without its last event, or with an ending that no provider sent, is a failure. The wrapper cancels and retries a call once, when the gateway would hedge it, and the model is skipped and has answered nobody for 60 s. A lone call still waits for the timeout. A real hedge would need two calls in one LiteLLM metadata dictionary.
 
 **Cost.** The check reads private attributes of LiteLLM 1.116. A long answer that is taken for a hang is lost and paid for.
 

@@ -31,7 +31,7 @@ from fedrouter.integrations.text_router import TextRouter
 # LiteLLM retries this status, and starts no cooldown for it.
 _RETRIED_STATUS = 409
 _MAX_CAUSE_COUNT = 16
-# Unlike a hedge, a cancellation loses a slow answer, so the model must have answered nobody for this long.
+# Unlike a hedge, a cancellation loses a slow answer, so the model must be skipped, and silent for this long.
 MIN_HANG_SECONDS = 60.0
 
 
@@ -73,7 +73,8 @@ class PendingAttempt:
         if not self.is_sent or self.has_ended or self.has_content:
             return False
         is_silent = now - max(call.start_time, call.latency.last_answer_time) >= MIN_HANG_SECONDS
-        return is_silent and call.needs_hedge(owner.get_failing_endpoints(), self.timeout_seconds, now)
+        names = owner.get_failing_endpoints()
+        return is_silent and call.endpoint_name in names and call.needs_hedge(names, self.timeout_seconds, now)
 
     def read_event(self, data: bytes) -> EventKind:
         if (kind := self.answer.read_event(data)) is EventKind.CONTENT and not self.has_content:

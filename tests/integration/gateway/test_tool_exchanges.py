@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import re
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -12,7 +13,7 @@ import pytest
 
 from fedrouter.integrations.rules.apis import APIS, CHAT_API, RESPONSES_API
 from tests.support.gateway import clear_shared_memory, clear_volatile_state, create_completion
-from tests.support.mock_upstream import reply_with_answer, reply_with_error
+from tests.support.mock_upstream import reply_with_answer, reply_with_error, reply_with_events
 
 QUESTION = {"role": "user", "content": "Draft a lease"}
 
@@ -60,6 +61,15 @@ def test_slow_answers_move_no_tool_result(start_gateway, upstream, services):
             executor.submit(create_completion, gateway, "Other", routing={"allowed_models": services.models[1:]})
         assert list(executor.map(finish_exchange, range(8))) == [model] * 8
     assert [json.loads(body)["model"] for _, body in upstream.requests if b"tool_call_id" in body] == [model] * 8
+
+
+def test_tool_result_leaves_a_hanging_model_at_its_timeout(start_gateway, upstream, services):
+    upstreams, model = {name: {"base_url": upstream.url} for name in services.models}, services.models[1]
+    upstreams[model]["timeout_seconds"], upstream.handlers[model] = 8, reply_with_answer("call_abcdefghij")
+    with start_gateway(upstreams) as gateway:
+        messages = start_exchange(gateway, CHAT_API, model)
+        upstream.handlers[model] = reply_with_events(threading.Event())
+        assert send_request(gateway, CHAT_API, messages).json()["fedrouter"]["failed_models"] == [model]
 
 
 @pytest.mark.parametrize("is_stream", [False, True])

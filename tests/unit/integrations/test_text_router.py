@@ -118,6 +118,7 @@ def test_tool_exchange_keeps_its_model_when_every_model_is_skipped(tmp_path, mod
     assert (attempt.decision.model, attempt.decision.reasons) == (model, ("held_for_tool_exchange",))
     assert attempt.call in text_router.stalls.take_stalled_calls(now := time.monotonic() + 299)
     assert [attempt.call.needs_hedge("ab", 600, now + offset) for offset in (0, 1)] == [False, True]
+    assert not attempt.call.needs_hedge((), 600, now + 300)
 
 
 @pytest.fixture

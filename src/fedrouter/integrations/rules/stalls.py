@@ -38,10 +38,11 @@ class PendingCall(msgspec.Struct, eq=False):
     def needs_hedge(self, failing_names: Container[str], timeout_seconds: float, now: float) -> bool:
         """One call cannot open a circuit, so it is also hedged once half of `timeout_seconds` has passed.
 
-        Slow answers open a circuit too, so a held call always gets that time.
+        Slow answers open a circuit too, so a held call needs both.
         """
         hedge_time = self.start_time + max(timeout_seconds / 2, _MIN_LONE_HEDGE_SECONDS)
-        return self.has_stalled and (now >= hedge_time or (self.endpoint_name in failing_names and not self.is_held))
+        conditions = now >= hedge_time, self.endpoint_name in failing_names
+        return self.has_stalled and (all(conditions) if self.is_held else any(conditions))
 
     def is_counted(self) -> bool:
         """Return whether its stall counts as a failure. An answer can take far longer than its tool calls."""
