@@ -6,7 +6,8 @@
 
 **Cause.** No stored vector recorded the word list that made it.
 
-**Fix.** The ledger and the cache record it, as [the design](word-list-of-stored-vectors.md) describes.
+**Fix.** The ledger and the cache record it, as [the design](word-list-of-stored-vectors.md) describes. The first version recorded only words that today's log used,
+so a firm that also redacted the party in its log still uploaded it. Another tester (a model) found that. A listed word now counts without a use.
 
 **Cost.** After a new party, one pass reads the whole log. Unacknowledged groups with its word are lost.
 

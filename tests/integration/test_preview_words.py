@@ -61,8 +61,8 @@ def test_preview_decodes_what_the_second_upload_adds(tmp_path):
         assert set(matter.facts) <= set(pending_preview.words.decoded_words)
 
 
-@pytest.mark.parametrize("is_same_round", [True, False])
-def test_party_that_is_listed_after_a_failed_upload_is_in_no_later_one(tmp_path, is_same_round):
+@pytest.mark.parametrize(("is_same_round", "is_redacted"), [(True, False), (False, False), (True, True)])
+def test_party_that_is_listed_after_a_failed_upload_is_in_no_later_one(tmp_path, is_same_round, is_redacted):
     def create_rows(row_count, word):
         return [
             {"query": text, "model": "small", "quality": generator.random(), "cost": 0.01}
@@ -88,8 +88,11 @@ def test_party_that_is_listed_after_a_failed_upload_is_in_no_later_one(tmp_path,
         if not is_same_round:
             admin.close_round()
             admin.open_round(600)
+        if is_redacted:
+            log_path.write_text(log_path.read_text().replace("walnut", "[REDACTED]"))
         options = {"log_config": write_config(tmp_path, 'party_list = "parties.txt"')}
         preview = preview_upload(log_path, credentials, state_directory, **options)
         result = upload_log(log_path, credentials, state_directory, approved_digest=preview.content_digest, **options)
-    assert preview.words.removed_words["party"] == ["walnut"] and result.statistics.released_query_count > 500
+    assert is_redacted or preview.words.removed_words["party"] == ["walnut"]
+    assert result.statistics.released_query_count > 500
     assert compute_word_score(max(state_directory.glob("uploads/*.summary")).read_bytes()) < MIN_WORD_SCORE

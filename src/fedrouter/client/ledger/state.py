@@ -201,7 +201,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `first_table_version` is the table that was in force at the first pass.
     `mixed_bills` has, per model, decaying sums over the cells whose rows paid different shares of the list price: their
     number, their bills, and their mean shares times their list prices.
-    `party_words` likewise holds the parties' words that the log used at the latest pass. No waiting vector and no
+    `party_words` likewise holds the parties' listed or used words at the latest pass. No waiting vector and no
     undisclosed group holds one. `has_party_list` means that the file `party_list` had a name then.
     """
 

@@ -5,7 +5,7 @@
 
 import numpy as np
 
-from fedrouter.client.identity.row_identifier import find_text_queries
+from fedrouter.client.identity.row_identifier import key_text_digests
 from fedrouter.client.ledger.groups import count_grouped_queries, sum_groups
 from fedrouter.client.ledger.state import FIXED_POINT_SCALE, NO_INDEX, Ledger, LedgerHeader
 from fedrouter.client.log_source import FileLogSource, LogSource
@@ -14,7 +14,7 @@ from fedrouter.numerics.clustering import assign_clusters
 
 
 def find_new_party_words(header: LedgerHeader, source: LogSource) -> Array:
-    """Return the hashes of the parties' words that the log uses, and that the list of the latest pass did not have."""
+    """Return the hashes of the listed or used words of parties that the list of the latest pass did not have."""
     party_words = source.get_party_words() if isinstance(source, FileLogSource) else b""
     return np.setdiff1d(np.frombuffer(party_words, "<u4"), np.frombuffer(header.party_words, "<u4"))
 
@@ -54,12 +54,10 @@ def _retire_undisclosed_groups(ledger: Ledger, source: FileLogSource, word_hashe
     if not (is_undisclosed & (groups["is_erased"] == 0)).any():
         return
     digests, has_word = source.search_texts(word_hashes)
-    queries, may_hold_word = find_text_queries(ledger, digests), np.zeros(ledger.queries.count, np.bool_)
-    # A text that has left the log may have any word.
-    may_hold_word[ledger.text_digests.values["query"]] = True
-    may_hold_word[queries[queries != NO_INDEX]] = False
-    may_hold_word[queries[(queries != NO_INDEX) & has_word]] = True
-    indices = np.unique(ledger.queries.values["group"][may_hold_word])
+    texts, keys = ledger.text_digests.values, key_text_digests(ledger, digests)
+    # A text that has left the log may have any word, even if its query is still there with a redacted text.
+    may_hold_word = ~np.isin(texts["hash"], keys) | np.isin(texts["hash"], keys[has_word])
+    indices = np.unique(ledger.queries.values["group"][texts["query"][may_hold_word]])
     indices = indices[indices >= 0]
     indices = indices[is_undisclosed[indices]]
     groups["is_erased"][indices], ledger.group_means.values[indices] = True, 0

@@ -183,10 +183,12 @@ class WordCounts:
         keep_rates = np.concatenate([constant_rates, keep_rates[is_thinned]])
         common = np.flatnonzero((word_rows == 0) & ~is_general & (use_counts > 0))
         common = common[np.argsort(-use_counts[common], kind="stable")[:_MAX_COMMON_WORD_COUNT]]
+        # A listed word counts without a use, because the firm may have redacted it in the log.
+        is_recorded = (use_counts > 0) | (party_buckets == np.iinfo(np.uint64).max).all(axis=0)
         return WordList(
             self._word_filter, word_rows, keep_rates, uses, self._sparse_text_count.item() / max(text_count, 1),
             np.sort(lexicon.word_hashes[common]).tobytes() if shows_vocabulary else None,
-            np.sort(lexicon.word_hashes[conditions[RemovalReason.PARTY] & (use_counts > 0)]).tobytes(),
+            np.sort(lexicon.word_hashes[conditions[RemovalReason.PARTY] & is_recorded]).tobytes(),
         )  # fmt: skip
 
 
