@@ -33,11 +33,12 @@ def test_cost_follows_the_length_although_most_firms_do_not_show_it(change_rows)
         assert costs == pytest.approx([expected_cost] * 3, rel=0.08)
 
 
-_FEW_SOURCES_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fitted input price needs 5 sources")
+_FEW_SOURCES_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a fitted input price needs 3 sources")
 
 
 @pytest.mark.parametrize(
-    ("output_tokens", "firm_count"), [(0, 12), (200, 12), (2000, 12), pytest.param(0, 4, marks=_FEW_SOURCES_MARK)]
+    ("output_tokens", "firm_count"),
+    [(0, 12), (200, 12), (2000, 12), (0, 4), (200, 4), pytest.param(0, 2, marks=_FEW_SOURCES_MARK)],
 )
 def test_cost_follows_the_length_without_list_prices(output_tokens, firm_count):
     class UnlistedLoop(ClosedLoop):

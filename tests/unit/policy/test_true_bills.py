@@ -12,6 +12,7 @@ from fedrouter.client.ledger.state import Ledger
 from fedrouter.client.logs import open_log
 from fedrouter.formats.federation import PriceChange
 from fedrouter.policy.builder import build_table_data
+from fedrouter.policy.builder.bills import Bills, detect_billed_changes
 from fedrouter.policy.derivation import derive_table_data
 from tests.support.billed_federation import PRICE_HISTORIES, BilledFederation
 from tests.support.client_logs import create_rows, summarize_rows
@@ -30,6 +31,7 @@ from tests.unit.policy.test_token_costs import (
 )
 
 TOLERANCE = 0.15
+_STRADDLING_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a period holds both prices")
 
 
 def check_costs(federation, **request):
@@ -71,6 +73,20 @@ def test_costs_are_true_for_mixed_logs_with_and_without_the_prompts_length(seed)
 @pytest.mark.parametrize("price_history", PRICE_HISTORIES[1:])
 def test_costs_are_true_under_every_price_history(price_history, price_factor):
     check_costs(BilledFederation(104, price_history=price_history, price_factor=price_factor).run_rounds())
+
+
+@pytest.mark.parametrize(
+    ("price_history", "price_factor"),
+    [
+        ("on time", 0.3),
+        ("backdated", 3),
+        ("wrong", 3),
+        ("never", 3),
+        pytest.param("early", 0.3, marks=_STRADDLING_MARK),
+    ],
+)
+def test_costs_are_true_under_price_histories_without_any_tokens(price_history, price_factor):
+    check_costs(BilledFederation(104, ("dollars",), price_history, price_factor).run_rounds())
 
 
 def test_costs_are_true_with_and_without_tags():
@@ -174,6 +190,35 @@ def test_dollars_at_list_prices_keep_one_stated_discount_on_all_models(table, tm
     assert get_costs(table.apply_blend(blend), None) == pytest.approx(LIST_COSTS / 2, rel=0.1)
 
 
+@pytest.mark.parametrize("has_tokens", [True, False])
+def test_bills_that_are_rounded_to_cents_are_no_surcharge(table, has_tokens):
+    log = remove_tokens(create_log(10), not has_tokens)
+    log = log.replace_columns(cost=log.cost.round(2))
+    assert get_costs(blend_log(table, log[log.cost > 0]), None) == pytest.approx(LIST_COSTS, rel=0.1)
+
+
+def test_surcharge_on_a_few_long_prompts_enters_the_mean_cost(table):
+    log = create_log(10, row_count=6000)
+    is_long = np.arange(6000) % 20 == 0
+    log = log.replace_columns(input_tokens=np.where(is_long, 60_000, log.input_tokens))
+    tokens, prices = (
+        [log.input_tokens, log.cached_tokens, log.output_tokens],
+        LIST_PRICES[np.searchsorted(NAMES, log.model)],
+    )
+    log = log.replace_columns(cost=(prices.T * tokens).sum(axis=0) * (1 + is_long) / 1e6)
+    mean_bills = [log.cost[log.model == name].mean() for name in NAMES]
+    assert get_costs(blend_log(table, log), None) == pytest.approx(mean_bills, rel=0.1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dollars equal those of longer answers")
+def test_dollars_of_long_prompts_price_an_untried_model_with_long_answers():
+    table = build_from_logs(create_log(seed, length_factors=[1, 1, 1, 4]) for seed in range(6))
+    log = create_log(10, models=NAMES[:3])
+    extra_costs = 9 * log.input_tokens * LIST_PRICES[np.searchsorted(NAMES, log.model), 0] / 1e6
+    blended = blend_log(table, remove_tokens(log.replace_columns(cost=log.cost + extra_costs)))
+    assert get_costs(blended, None)[3] == pytest.approx(LIST_PRICES[3] @ [0.03, 0, 0.002], rel=TOLERANCE)
+
+
 def test_dollar_sums_price_the_topics_that_no_token_sum_has():
     logs = [create_log(seed) for seed in range(5)]
     long_rows = [create_rows(600, 20 + seed, [2], NAMES, 32) for seed in range(6)]
@@ -230,10 +275,10 @@ def test_feedback_without_tokens_shows_a_price_that_nobody_enters(initial_loop, 
     assert loop.list_changes() == [("first", "cost")] * (factor != 1)
 
 
-def test_new_discount_of_a_minority_that_alone_uses_a_model_does_not_lower_its_price(initial_loop):
-    loop = copy.deepcopy(initial_loop)
-    loop.cost_factors[0] = 0.3
-    loop.route_period()
-    loop.logs[5:] = [log[(log.table_version < 0) | (log.model != "first")] for log in loop.logs[5:]]
-    loop.publish_table()
-    assert get_loop_cost(loop.table) == pytest.approx(1, rel=0.04) and loop.list_changes() == []
+@pytest.mark.parametrize(("discounted_count", "expected_sizes"), [(8, []), (11, [-0.7])])
+def test_lower_bills_are_a_cut_only_for_most_of_the_firms_that_paid_more(discounted_count, expected_sizes):
+    """All 20 firms paid in full in their first logs. Only those with the lower bills have used the model since."""
+    rows = sorted([(firm, 0, 1.0) for firm in range(20)] + [(firm, 10, 0.3) for firm in range(discounted_count)])
+    firms, periods, ratios = map(np.array, zip(*rows, strict=True))
+    changes = detect_billed_changes(Bills(0 * firms, firms, periods, ratios, firms < 0), POOL, (), 40, 20)
+    assert [change.size for change in changes] == pytest.approx(expected_sizes)

@@ -14,7 +14,7 @@ from fedrouter.numerics.grouping import compute_group_means
 from fedrouter.policy.builder.evidence import Evidence
 from fedrouter.policy.builder.model.design import MIN_COST, Design
 from fedrouter.policy.builder.model.shrinkage import Floats
-from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, compute_medians
+from fedrouter.policy.builder.screening import MAX_FAULTY_FIRM_COUNT, MIN_SCREENED_FIRM_COUNT, compute_medians
 from fedrouter.policy.derivation import was_free
 from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE, MAX_INPUT_SHARE, get_cache_savings
 
@@ -172,7 +172,9 @@ def _estimate_input_prices(design: Design, cells: NDArray[np.intp]) -> Floats:
     prices, source_counts = compute_medians(slopes), slopes.count(axis=0)
     max_prices = compute_medians(np.ma.masked_array(max_prices, slopes.mask))
     errors = _MEDIAN_ERROR_FACTOR * compute_medians(np.ma.abs(slopes - prices)) / np.sqrt(np.maximum(source_counts, 1))
-    is_known = (source_counts > 2 * MAX_FAULTY_FIRM_COUNT) & (2 * errors < prices)
+    # The sources that may be false must be a minority. A small federation needs most of its firms instead.
+    min_count = np.clip(design.firm_count // 2 + 1, MIN_SCREENED_FIRM_COUNT, 2 * MAX_FAULTY_FIRM_COUNT + 1)
+    is_known = (source_counts >= min_count) & (2 * errors < prices)
     return np.where(is_known, np.minimum(prices, _MAX_PROMPT_SHARE * max_prices), 0)
 
 

@@ -27,7 +27,7 @@ _USUAL_VARIANCES, _EXCEPTION_VARIANCE = np.array([0.02, 0.01, 0.05]) ** 2, 1.0
 _DEGREES_OF_FREEDOM = 4.0
 # Exceptions are chosen again after each of the steps in between, for one kind of factor at a time.
 _FIRST_STEP_COUNT, _SELECTION_STEP_COUNT, _LAST_STEP_COUNT = 4, 9, 2
-_MAX_STEP = 1.0
+_MAX_STEP, _NOISE_DEVIATION_COUNT = 1.0, 2.0
 _LENGTH_GRID = np.arange(-80, 81) / 20
 
 
@@ -125,7 +125,23 @@ def _minimize_loss(observations: Observations, prior: Prior, factors: Floats, is
         firm[0] * prior.firm_precision * firm[0, :, None] / 2,
         own * own / prior_variances / 2 + is_exception * _get_exception_losses(own, prior),
     )
-    return Fit(factors, float(sum_pairwise(np.concatenate([entry.ravel() for entry in losses]))))
+    loss = float(sum_pairwise(np.concatenate([entry.ravel() for entry in losses])))
+    return Fit(_match_totals(observations, factors, errors), loss)
+
+
+def _match_totals(observations: Observations, factors: Floats, errors: Floats) -> Floats:
+    """Add to each paid share what the fit leaves of the group's total bill for counted tokens, beyond its noise.
+
+    A few sums, such as those of prompts with a surcharge, can be outliers and yet hold much of the spend.
+    """
+    groups, values, variances, is_bill, _, loadings = observations
+    values = values * is_bill * (loadings[0, :, PROMPT_LENGTH] + loadings[1, :, ANSWER_LENGTH] == 0)
+    totals, expected, squares = (
+        np.bincount(groups, column, len(factors)) + 1e-30
+        for column in (values, values / compute_exp(errors), values * values * variances)
+    )
+    steps, noise = compute_log(totals / expected), _NOISE_DEVIATION_COUNT * np.sqrt(squares) / totals
+    return np.asarray(factors + np.outer(steps - np.clip(steps, -noise, noise), np.arange(FACTOR_COUNT) == PAID_SHARE))
 
 
 def _get_exception_losses(factors: Floats, prior: Prior) -> Floats:

@@ -32,6 +32,7 @@ _SELECTION_DEVIATION, _MIN_DEVIATION = 0.1, 0.005
 _POOLED_ROW_COUNT = 4
 # Rows with counts are summed by the binary exponent of their prompt's length over their answer's.
 _MAX_EXPONENT = 24
+_ROUNDING_UNITS, _MIN_UNIT_SHARE = (1e-2, 1e-3, 1e-4, 1e-5), 0.25
 
 
 class Usage(NamedTuple):
@@ -83,9 +84,23 @@ def measure_usage(table: TableData, rows: Predictions, details: RowDetails, tabl
     costs = (counts[0] * arrays.input_token_costs[models] + counts[1]) * answer_factors
     is_false = (rows.observed_costs > 0) & (rows.observed_costs * MAX_COST_RATIO < costs)
     is_false &= 2 * np.count_nonzero(is_false) < np.count_nonzero(rows.observed_costs * costs)
+    is_false |= _find_rounded_bills(rows.observed_costs, models)
     counts, table_counts = counts * ~is_false, np.array([table_prompts, table_answers])
     lengths = np.array(list(map(_estimate_lengths, counts, table_counts, (0 * models, models))))
     return Usage(models, times_ms, versions, rows.observed_costs * ~is_false, counts, table_counts, lengths)
+
+
+def _find_rounded_bills(bills: Floats, models: Array) -> Array:
+    """Return the rows of each model that often costs one unit of the last decimal of a log with rounded costs.
+
+    The rows that were rounded to 0 are skipped as unknown, so the others are too long and were rounded up.
+    """
+    is_rounded, counts = np.zeros(len(bills), np.bool_), np.bincount(models, bills > 0)
+    for unit in _ROUNDING_UNITS:
+        multiples = np.rint(bills / unit) * (np.abs(bills / unit - np.rint(bills / unit)) < 1e-4)
+        if (multiples == 2).any() and 2 * np.count_nonzero(multiples) > np.count_nonzero(bills):
+            is_rounded |= (np.bincount(models, multiples == 1) > _MIN_UNIT_SHARE * counts)[models] & (multiples > 0)
+    return is_rounded
 
 
 def _estimate_lengths(counts: Floats, expected: Floats, labels: Array) -> Floats:
