@@ -7,7 +7,8 @@
 **Cause.** The stated size replaced the request's own in its profile, from which the reservation, the estimate of an unanswered call and the rate limit were all computed.
 
 **Fix.** The profile keeps three sizes: the one for routing, an estimate from the content, and an upper bound. Only routing reads the first. An estimate ends at the model's context, and `n` at 128, which is OpenAI's limit.
-A key holds at most its own budget of its team's and the firm's, so its reservation cannot stop other callers. My first version let 20 keys with tiny budgets overrun the firm's with their first calls, so the cap is now at least the dearest call.
+The loose part of a reservation takes at most half of the rest of the key's budget, also from its team's and the firm's, so it cannot stop other callers.
+My first version capped the whole reservation at the key's budget. An independent tester then spent 11 USD of a team's 4 through ten keys of 0.25 USD, so the estimated input and the output limit are now always held (`test_first_calls_of_keys_with_tiny_budgets_stay_within_the_firms`).
 
 **Cost.** A request that states a size asks the table once more for its expected cost. A larger `n` gets 400.
 

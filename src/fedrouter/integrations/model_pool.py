@@ -99,12 +99,16 @@ class ModelPool:
         return {name: estimate.cost for name, estimate in self.table.estimate_models(None).items()}
 
     def compute_max_cost(self, model: str, profile: RequestProfile, is_estimate: bool = False) -> float:
-        """Return what the call can cost at the model's prices, or 0 without any. `is_estimate` concerns the input."""
+        """Return what the call can cost at the model's prices, or 0 without any.
+
+        `is_estimate` takes the estimated input, and for all answers together the longest output of one.
+        """
         max_cost = 0.0
         input_tokens = profile.estimated_tokens if is_estimate else profile.max_input_tokens
         input_tokens = min(input_tokens, self.get_context_tokens(model))
         for output_tokens, tiers in self._get_limits(model, _get_output_shape(profile)):
-            usage = TokenUsage(input_tokens, 0, output_tokens, service_tiers=tiers)
+            token_count = min(output_tokens, _MAX_RESERVED_OUTPUT_TOKENS) if is_estimate else output_tokens
+            usage = TokenUsage(input_tokens, 0, token_count, service_tiers=tiers)
             max_cost = max(max_cost, compute_call_cost(usage, self.tariffs[model].prices).amount)
         return max_cost
 

@@ -129,17 +129,16 @@ def test_wait_for_a_call_that_never_ends_times_out(open_recorder, monkeypatch):
 
 def test_key_holds_no_more_of_the_firms_budget_than_its_own(open_recorder):
     recorder = open_recorder(100, key_a=5)
-    asyncio.run(start_call(recorder, 1e6, Caller(key="a")))
+    assert asyncio.run(recorder.reserve_budget(Caller(key="a"), 1e6, min_amount=1)).amount <= 5
     asyncio.run(asyncio.wait_for(start_call(recorder, 90), 30))
 
 
-def test_first_calls_of_keys_with_tiny_budgets_stay_within_the_firms(open_recorder, firm_store, tmp_path):
+def test_first_calls_of_keys_with_tiny_budgets_stay_within_the_firms(open_recorder):
     async def spend_concurrently():
         callers = [Caller(key=str(index)) for index in range(20)]
         return sum(await asyncio.gather(*(spend_budget(recorder, 1, 1.0, caller, 0.2) for caller in callers)))
 
-    write_records(firm_store, tmp_path, [create_record("d-0", 1.0)])
-    recorder = open_recorder(5, **{f"key_{index}": 0.1 for index in range(20)})
+    recorder = open_recorder(4, **{f"key_{index}": 0.1 for index in range(20)})
     assert asyncio.run(spend_concurrently()) == 4
 
 

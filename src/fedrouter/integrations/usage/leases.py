@@ -57,7 +57,7 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
 
     `likely_amount` replaces the scope's dearest call as the estimate of a last call, if it is lower. A refusal sets
     `max_amount`, below which a call may still be admitted, and `max_output_tokens` to the scopes' longest answer.
-    `min_amount` is `max_cost` with an estimate of the input in place of its bound.
+    `min_amount` is the cost of the estimated input and the output limit.
     With `is_unknown`, nothing bounds the cost, so `amount` rises to the dearest call of any writer.
     """
 
@@ -251,15 +251,15 @@ class Leases:
 
 
 def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
-    """A bound must not keep other calls out, so two limits apply. Neither goes below the dearest call so far.
+    """A loose bound must not keep other calls out, so it takes at most half of any of its budgets' rests.
 
-    A key holds no more of its team's or firm's budget than its own, and the bound of an input at most half of a rest.
+    The amount never falls below `min_amount` or the dearest call so far.
     """
-    limit, rest, highest_cost = math.inf, math.inf, 0.0
+    rest, highest_cost = math.inf, 0.0
     for account in reservation.accounts.values():
-        limit, highest_cost = min(limit, account.limit), max(highest_cost, account.highest_cost)
+        highest_cost = max(highest_cost, account.highest_cost)
         rest = min(rest, account.unspent_amount - account.lost_amount)
-    max_amount = max(min(limit, max(rest / 2, reservation.min_amount)), highest_cost)
+    max_amount = max(rest / 2, reservation.min_amount, highest_cost)
     return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
 
 
