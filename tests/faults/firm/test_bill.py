@@ -30,7 +30,8 @@ KEY_BUDGET, TEAM_BUDGET, TOKENS_PER_MINUTE = 1.0, 1.5, 60_000
 IDLE_SECONDS = 3
 GATEWAY_NAMES, CLIENTS = ("first", "second"), ("Acme", "Beta")
 KEY_OPTIONS = {
-    "free": [],
+    # It is never spent. Without any limit, a cancelled call with a file would count at an estimate.
+    "free": ["--monthly-budget=10000"],
     "limited": [f"--monthly-budget={KEY_BUDGET}"],
     "tax-1": ["--team=tax"],
     "tax-2": ["--team=tax"],
