@@ -27,13 +27,13 @@ The searches stay, but only propose a query. Rows of one window are compared thr
 |---|---|
 | Release every new text | Not built. It releases an edited copy with a later timestamp, which the merge had stopped |
 | Hold every wide match | Not built. A vector log that is embedded again would lose all its sums until the firm answers, and afterwards too |
-| A new text replaces an absent one if their values agree up to rounding | 1 of 20 generated seeds merged two different rows by chance. Texts now need exactly equal values |
+| A new text replaces an absent one if their values agree up to rounding | 1 of 20 generated seeds merged two different rows by chance. Texts now need their timestamp, or two of: the ID, the exact score, the exact cost |
 | A wide match of a missing query may add a model without an equal ID | That is similarity alone. Removed |
 | Stop holding once the firm has explained the absent row | Not built. An excluded row that returns edited would be released |
 
 ## Measurements
 
-`test_rows_are_conserved` failed in all 32 histories before, and passes. In 2,000 histories with rewritten copies (`python -m benchmarks.client.copies`), none releases a copy that 0.4.0 withheld, and 6 withhold one that it released. 192 of them hold a new row, against 91.
+`test_rows_are_conserved` failed in all 32 histories before, and passes. In 2,000 histories with rewritten copies (`python -m benchmarks.client.copies`), none releases a copy that 0.4.0 withheld, and 6 withhold one that it released. 191 of them hold a new row, against 91.
 
 A first pass over 500,000 rows of dimension 256 in memory, in CPU seconds on one thread of a busy machine. Three runs each, with both versions at the same time. This includes the recorded [periods and prices](row-periods.md).
 

@@ -185,6 +185,10 @@ class FileLogSource(LogSource, Protocol):
         """Return a hash of each text that the passes so far have read with an erased identifier."""
         ...
 
+    def get_cut_rows(self) -> list[tuple[int, LogBatch]]:
+        """Return each last row that the latest `read_segments` skipped only for its missing line break, by segment."""
+        ...
+
     def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
         """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""
         ...

@@ -4,6 +4,7 @@ from contextlib import suppress
 from dataclasses import replace
 
 import numpy as np
+import pandas as pd
 import pytest
 from hypothesis import HealthCheck, Phase, given, settings
 from hypothesis import strategies as st
@@ -29,6 +30,7 @@ from tests.support.client_logs import (
     resolve_holds,
     summarize_rows,
 )
+from tests.support.logs import create_question
 from tests.unit.client.test_suspected_duplicates import create_fixed_matter
 
 ROWS = create_rows(300, dimension=64).replace_columns(timestamp=np.arange(300))
@@ -173,8 +175,8 @@ def test_check_warns_that_a_sorted_log_without_keys_will_be_held(tmp_path, is_so
 class TextRows:
     """`rows` with the digests of `texts`, as the reader of a text log gives them."""
 
-    def __init__(self, rows, texts):
-        self._rows, self.embedding = rows.replace_columns(query_id=""), rows.embedding
+    def __init__(self, rows, texts, has_ids=False):
+        self._rows, self.embedding = rows if has_ids else rows.replace_columns(query_id=""), rows.embedding
         self._digests = np.array([compute_text_digest(str(text)) for text in texts], np.uint64)
 
     def estimate_row_count(self):
@@ -244,6 +246,47 @@ def test_edited_texts_with_similar_vectors_are_not_released_again(keeps_original
     with suppress(InvalidLogError):
         summarize_rows(TextRows(rows, range(600)[300 * (not keeps_original) :][: len(rows)]), ledger)
     assert find_withheld_queries(ledger).tolist() == [False] * 300 + [True] * len(copies)
+
+
+@pytest.mark.parametrize("case", ["repeats", "rounded", "regraded", "siblings"])
+def test_names_that_are_replaced_in_place_are_not_held_if_the_rows_keep_their_ids(case):
+    rows, texts = ROWS.replace_columns(timestamp=-1), np.arange(300)
+    if case == "repeats":
+        rows += rows[:40].replace_columns(query_id=OTHER_VALUES.query_id[:40], quality=0.6, cost=0.02)
+        texts = np.append(texts, texts[:40])
+    elif case == "siblings":
+        rows += OTHER_VALUES.replace_columns(embedding=ROWS.embedding)
+        texts = np.arange(600)
+    rows = ROWS if case == "regraded" else rows
+    summarize_rows(TextRows(rows, texts, True), ledger := Ledger())
+    query_count = ledger.queries.count
+    edits = {"rounded": {"cost": rows.cost.round(5)}, "regraded": {"quality": rows.quality / 2}}.get(case, {})
+    summary = summarize_rows(TextRows(rows.replace_columns(**edits), 1000 + texts, True), ledger)
+    assert (ledger.queries.count, ledger.header.holds) == (query_count, [])
+    assert summary.list_entries()["count"].sum() > 0.9 * query_count
+
+
+@pytest.mark.parametrize("content", ["embedding", "query"])
+def test_known_row_that_becomes_the_last_of_a_csv_file_without_a_line_break_stays_in_the_log(tmp_path, content):
+    (tmp_path / "logs").mkdir()
+    options = {"firm_id": "firm", "models": MODELS, "state_directory": tmp_path / "state"}
+    options |= {"embedder": "default"} if content == "query" else {}
+
+    def write_rows(name, rows, start, line_break):
+        texts = [create_question(start + index) for index in range(len(rows))]
+        columns = {content: texts if content == "query" else rows.embedding.round(4).tolist(), "model": rows.model}
+        text = pd.DataFrame(columns | {"quality": rows.quality, "cost": rows.cost}).to_csv(index=False)
+        (tmp_path / "logs" / name).write_text(text.removesuffix("\n") + line_break)
+
+    write_rows("1.csv", ROWS, 0, "\n")
+    summarize_log(tmp_path / "logs", **options)
+    write_rows("1.csv", ROWS, 0, "")
+    for count in (150, 300):
+        write_rows("2.csv", OTHER_VALUES[:count], 1000, "")
+        summarize_log(tmp_path / "logs", **options)
+        ledger = LedgerStore(tmp_path / "state").load_ledger()
+        assert ledger.count_log_rows() == 300 + count - 1
+        assert "departed_rows" not in [hold.cause for hold in ledger.header.holds]
 
 
 def test_declared_key_with_other_texts_and_values_is_refused_although_the_vectors_are_equal():

@@ -35,6 +35,14 @@ def test_csv_that_ends_at_any_byte_of_its_last_row_gives_only_whole_rows(tmp_pat
         assert batch.cost == pytest.approx(0.0125) and problems.keys() <= {"incomplete_line"}
 
 
+@pytest.mark.parametrize("footer", ["", " \n", "Exported by the records system\n"])
+def test_stray_quote_is_refused_whatever_ends_the_file(tmp_path, footer):
+    lines = format_csv([ROW | {"embedding": "1 2 3 4 5 6 7 8"}] * 9).splitlines(keepends=True)
+    (tmp_path / "log.csv").write_text("".join([*lines[:3], '"', *lines[3:], footer]))
+    with pytest.raises(InvalidLogError, match=r"log\.csv:4: a cell starts with a quote"):
+        read_log(tmp_path / "log.csv")
+
+
 def test_cut_last_row_of_joined_scores_gives_no_score(tmp_path):
     rows = [{"query_id": name, **ROW, "quality": None} for name in "xy"]
     (tmp_path / "scores.csv").write_text("query_id,score\nx,0.75\ny,0.")

@@ -14,7 +14,7 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.encoding import compute_signatures
 from fedrouter.client.identity.key_index import KeyIndex
-from fedrouter.client.identity.key_table import MAX_SAME_ID_DISTANCE, NEW_QUERY
+from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE, MAX_SAME_ID_DISTANCE, NEW_QUERY
 from fedrouter.client.identity.missing_queries import MAX_MISSING_DISTANCE, MissingQueries
 from fedrouter.client.identity.query_index import QueryIndex, find_earlier_rows
 from fedrouter.client.identity.similar_rows import HAS_KEY, HAS_TEXT, IS_LOGGED, Matches, SimilarRows
@@ -117,6 +117,7 @@ class RowIdentifier:
         self._ledger, self._has_kept_row, self._is_missing = ledger, has_kept_row, ~has_kept_row
         self._index = QueryIndex(ledger, expected_row_count, self._is_missing, executor)
         self._texts, self._declared = KeyIndex(ledger.text_digests), create_declared_index(ledger)
+        self._query_ids = KeyIndex(ledger.query_ids) if ledger.header.row_identity == "timestamp" else self._declared
         self._is_keyed = ledger.header.row_identity in ("query_id", "timestamp")
         self._similar = SimilarRows(ledger, has_kept_row, _get_declared_keys(ledger) if self._is_keyed else None)
         self._has_text = np.zeros(ledger.queries.count, np.bool_)
@@ -200,6 +201,15 @@ class RowIdentifier:
             matches = self._link_previous_embeddings(window.previous_embeddings[rows])
             rows, matches = rows[matches != NO_INDEX], matches[matches != NO_INDEX]
             queries[rows], is_open[rows] = matches, False
+        if window.query_id_hashes is not None and window.text_digests is not None and self._is_missing.any():
+            # Of several texts with one vector, the index finds the oldest. An edit belongs to the one with its ID.
+            rows = np.flatnonzero(is_open & (queries != NO_INDEX) & (window.text_digests != 0))
+            matches = self._query_ids.find_queries(window.query_id_hashes[rows]) if len(rows) else rows
+            is_known = (matches != NO_INDEX) & (matches < len(self._has_kept_row))
+            rows, matches = rows[is_known], matches[is_known]
+            distances = np.bitwise_count(signatures[rows] ^ self._ledger.signatures.values[matches]).sum(axis=1)
+            is_edit = (distances <= MAX_DUPLICATE_DISTANCE) & ~self._has_kept_row[matches]
+            queries[rows[is_edit]] = matches[is_edit]
         is_leader, is_indexed = leaders == np.arange(len(leaders)), queries != NO_INDEX
         queries[~is_leader] = NEW_QUERY
         self._index.match_missing_queries(signatures, queries)

@@ -29,6 +29,22 @@ class Matches(NamedTuple):
     known_count: int
 
 
+def _compare_values(window: Window, signatures: Array, rows: Array, evaluations: Array) -> tuple[Array, Array]:
+    """Return which `rows`, alone or with their repeats, have about the values of `evaluations`, and how many equal."""
+    digests = 0 if window.text_digests is None else window.text_digests
+    keys = extend_keys(np.where(digests, digests, signatures[:, 0] ^ signatures[:, 1]), window.model_indices)
+    labels, has_values = np.unique(keys, return_inverse=True)[1], ~np.isnan(window.quality)
+    counts, own, means = np.maximum(np.bincount(labels, has_values), 1), evaluations.copy(), evaluations.copy()
+    for name, values in (("logged_quality", window.quality), ("logged_cost", window.cost.astype(np.float32))):
+        own[name], means[name] = (
+            values[rows],
+            (np.bincount(labels, np.where(has_values, values, 0)) / counts)[labels[rows]],
+        )
+    is_close = np.any([np.logical_and(*compare_logged_values(new, evaluations)) for new in (own, means)], axis=0)
+    names = "logged_quality", "logged_cost"
+    return is_close, np.max([sum(new[name] == evaluations[name] for name in names) for new in (own, means)], axis=0)
+
+
 class SimilarRows:
     """One pass. `declared_keys` is the ledger's table of the declared column, if there is one."""
 
@@ -144,17 +160,25 @@ class SimilarRows:
             links = links[indices[links] != NO_INDEX]
         found, is_return = np.flatnonzero(indices != NO_INDEX), has_same_id & ~has_other_text
         old = evaluations[indices[found]]
-        new, times_ms = old.copy(), window.timestamps_ms[rows[found]]
-        new["logged_quality"], new["logged_cost"] = window.quality[rows[found]], window.cost[rows[found]]
-        has_other_time = (old["label_kinds"] & DATED_BIT > 0) & (times_ms >= 0) & (times_ms != old["time_ms"])
-        is_return[found] = np.logical_and(*compare_logged_values(new, old)) & ~has_other_time
-        # Another text must have exactly those values. Those of a vector may have been exported again with it.
-        is_exact = (new["logged_quality"] == old["logged_quality"]) & (new["logged_cost"] == old["logged_cost"])
-        is_return[found] &= is_exact | ~has_other_text[found]
-        row_counts, has_repeats = count_current_rows(ledger)[indices[found]], np.zeros(len(rows), np.bool_)
-        is_return[found] &= row_counts == 0
-        # The ledger has only the mean of a query's repeats.
-        has_repeats[found] = (old["row_count"] > np.maximum(row_counts, 1)) & ~has_other_text[found]
+        times_ms, is_text, row_counts = (
+            window.timestamps_ms[rows[found]],
+            has_other_text[found],
+            count_current_rows(ledger)[indices[found]],
+        )
+        is_dated = (old["label_kinds"] & DATED_BIT > 0) & (times_ms >= 0)
+        has_same_time, has_same_key = is_dated & (times_ms == old["time_ms"]), has_same_id[found]
+        is_close, exact_counts = _compare_values(window, signatures, rows[found], old)
+        # Rounded values agree by chance too often, so another text needs its time, or two of its ID and exact values.
+        is_equal = (is_close & (~is_text | (exact_counts + has_same_key + 2 * has_same_time >= 2))) | (
+            has_same_key & has_same_time
+        )
+        is_return[found] = is_equal & (has_same_time | ~is_dated) & (row_counts == 0)
+        # The ledger has only the mean of a query's repeats, and some of them may be in another window.
+        has_repeats, is_edit = (
+            np.zeros(len(rows), np.bool_),
+            has_same_key & (has_same_time | ~is_dated) & (row_counts == 0),
+        )
+        has_repeats[found] = (old["row_count"] > np.maximum(row_counts, 1)) & (~is_text | is_edit)
         pairs = extend_keys(queries.astype(np.uint64), models)
         is_return &= ~np.isin(pairs, extend_keys(identified.astype(np.uint64), window.model_indices))
         returns = np.flatnonzero(is_return)

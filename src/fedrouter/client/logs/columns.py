@@ -78,6 +78,11 @@ class RawBatch:
         """Return the cells of a field, all null if the file lacks it."""
         return self.cells[name] if name in self.cells else pa.nulls(len(self.row_numbers), pa.string())
 
+    def take_rows(self, rows: NDArray[np.intp]) -> "RawBatch":
+        """Return only the cells and the numbers of these readable rows."""
+        cells = {name: column.take(rows) for name, column in self.cells.items()}
+        return RawBatch(self.segment, self.row_numbers[rows], cells)
+
     def check_rows(self) -> Self:
         """Return the batch, or raise InvalidLogError if it has a malformed row."""
         for number, problem in self.unreadable_rows.items():

@@ -73,6 +73,7 @@ class QuoteScanner:
         return True
 
     def _has_taken_rows(self) -> bool:
-        """Return whether the lines of the open last cell look like rows, and not like a text that is being written."""
+        """Return whether at least half of the open last cell's lines look like rows, and not like a text."""
         lines = [line for line in self._text_after_quote.split("\n")[1:-1] if line]
-        return bool(lines) and all(line.count(chr(self._delimiter)) + 1 >= self._min_field_count for line in lines)
+        row_count = sum(line.count(chr(self._delimiter)) + 1 >= self._min_field_count for line in lines)
+        return 0 < len(lines) <= 2 * row_count

@@ -35,11 +35,9 @@ class ReleaseFilter:
             mark_rows(problems, is_unterminated & ~is_erased, problem)
         return problems
 
-    def mark_cut_rows(self, labels: RowLabels, is_unterminated: NDArray[np.bool_], problems: NDArray[np.uint8]) -> None:
-        """Mark a last CSV row without a line break. A cut value would stay in its sum, and only the writer knows."""
-        if is_unterminated.any() and not self._is_reset:
-            is_erased = self.find_erased_rows(labels, None, len(problems))
-            mark_rows(problems, is_unterminated & ~is_erased, Problem.INCOMPLETE_LINE)
+    def find_cut_rows(self, labels: RowLabels, is_unterminated: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return a last CSV row without a line break. A cut value would stay in its sum, and only the writer knows."""
+        return is_unterminated & ~self.find_erased_rows(labels, None, len(is_unterminated)) & (not self._is_reset)
 
     def mark_undecided_rows(self, labels: RowLabels, problems: NDArray[np.uint8]) -> None:
         """Mark the unlabeled rows, if the firm has not said what to do with them."""

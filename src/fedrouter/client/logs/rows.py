@@ -74,6 +74,7 @@ class ConvertedBatch:
     is_erased: NDArray[np.bool_]
     query_cells: pa.Array
     has_excerpts: bool
+    cut_row: LogBatch | None  # What a last row that is skipped for lack of its line break would be.
 
     @cached_property
     def inputs(self) -> Mapping[int, str]:
@@ -220,7 +221,7 @@ class RowConverter:
     def convert_batch(self, batch: RawBatch) -> ConvertedBatch:
         batch, labels = add_token_counts(batch), self.read_labels(batch)
         problems = self.filter_rows(batch, labels)
-        self.release_filter.mark_cut_rows(labels, batch.row_numbers == batch.unterminated_row, problems)
+        cut_row = self._skip_cut_row(batch, labels, problems) if batch.unterminated_row else None
         model_indices, name_counts = self.convert_models(batch, problems)
         quality = self.convert_quality(batch, problems)
         cost = self._convert_costs(batch, model_indices, problems)
@@ -260,13 +261,22 @@ class RowConverter:
             self.release_filter.find_erased_rows(labels, fields.get("query_id_hashes"), len(problems)),
             batch.get_cells("query"),
             batch.get_cells("excerpt").null_count < len(problems),
+            cut_row,
         )
+
+    def _skip_cut_row(self, batch: RawBatch, labels: RowLabels, problems: NDArray[np.uint8]) -> LogBatch | None:
+        """Mark a row that may be cut, and return it if it is otherwise usable."""
+        is_cut = self.release_filter.find_cut_rows(labels, batch.row_numbers == batch.unterminated_row)
+        if not len(rows := np.flatnonzero(is_cut & (problems == Problem.NONE))):
+            return None
+        problems[rows] = Problem.INCOMPLETE_LINE
+        row = self.convert_batch(batch.take_rows(rows)).add_text_digests().select_usable_rows()
+        return row if len(row.quality) else None
 
     def convert_excluded_rows(self, batch: RawBatch) -> tuple[NDArray[np.float32], list[str], NDArray[np.uint64]]:
         """Return the excluded rows' valid embeddings, texts and text digests. Only an inline embedder gets a text."""
         rows = np.flatnonzero(np.isin(self.filter_rows(batch, self.read_labels(batch)), EXCLUSION_PROBLEMS))
-        cells = {name: column.take(rows) for name, column in batch.cells.items()}
-        excluded_batch = RawBatch(batch.segment, batch.row_numbers[rows], cells)
+        excluded_batch = batch.take_rows(rows)
         embeddings, problems, texts = self._convert_embeddings(excluded_batch, np.zeros(len(rows), np.uint8))
         self._embed_texts(texts, embeddings)
         has_embedding, digests = problems == Problem.NONE, read_recorded_digests(excluded_batch)

@@ -164,6 +164,7 @@ class FileLog:
         self._free_models: list[str] = []
         self._cut_embeddings: list[NDArray[np.float32]] = []
         self._unembedded_digests: list[int] = []
+        self._cut_rows: list[tuple[int, LogBatch]] = []
         self._get_max_size: Callable[[Path], int] | None = None
         self._key_ids: Collection[bytes] | None = None
         self._listed_parts = self._list_parts()
@@ -416,6 +417,7 @@ class FileLog:
         self, models: Sequence[str], embedding_space: EmbeddingSpace, selection: SegmentSelection | None
     ) -> Iterator[tuple[int, LogBatch]]:
         """Yield rows for the ledger. They include erased rows that have a vector, so that it retires their sums."""
+        self._cut_rows = []
         main_records = {
             index: record
             for index, record in (selection or {}).items()
@@ -442,6 +444,7 @@ class FileLog:
                 batch = self._add_earlier_vectors(batch, batch.texts, space, self._unfiltered_embedder)
             elif batch.python_cells:
                 batch = self._add_earlier_vectors(batch, batch.python_cells, embedding_space, self.embedder)
+            self._cut_rows += [(index, batch.cut_row)] if batch.cut_row else []
             yield from ((index, rows) for rows in batch.list_ledger_rows())
         if sample:
             listing, arrays = self._create_listing(models, embedding_space), sample.export_arrays()
@@ -582,6 +585,9 @@ class FileLog:
                 self._cut_embeddings += list(batch.rows.embeddings[rows])
                 batch.omit_rows(rows.tolist(), Problem.INCOMPLETE_LINE)
             yield index, batch
+
+    def get_cut_rows(self) -> list[tuple[int, LogBatch]]:
+        return self._cut_rows
 
     def take_cut_embeddings(self) -> list[NDArray[np.float32]]:
         """Return and forget the vectors of the omitted last rows that had an erased label but no line break."""

@@ -11,6 +11,7 @@ from typing import Any, get_args
 import numpy as np
 from threadpoolctl import ThreadpoolController
 
+from fedrouter.client.identity.cut_rows import keep_known_row
 from fedrouter.client.identity.encoding import compute_origin, encode_rows
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.identity.row_identifier import RowIdentifier
@@ -28,7 +29,7 @@ from fedrouter.client.ledger.registration import (
     select_candidates,
 )
 from fedrouter.client.ledger.state import NO_INDEX, GrowableArray, Ledger, WithholdReason
-from fedrouter.client.log_source import LogBatch, LogSource
+from fedrouter.client.log_source import FileLogSource, LogBatch, LogSource
 from fedrouter.client.settings import ReleaseSettings
 from fedrouter.client.summarize.clusters import ClusterSet, create_proposal
 from fedrouter.client.summarize.predictions import Predictor
@@ -122,6 +123,8 @@ def _ingest_changed_segments(
                     settings.report_progress(row_count, row_count_estimate)
         needs_full_read = ingestion.finish_pass()
     log_read.finish(ledger)
+    for index, row in source.get_cut_rows() if isinstance(source, FileLogSource) else ():
+        keep_known_row(ledger, row, log_read.changes.unread[index].segment_id)
     return int(np.count_nonzero(~np.isnan(ledger.rows.values["quality"][kept_row_count:]))), needs_full_read
 
 
