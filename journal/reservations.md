@@ -37,3 +37,6 @@ CPU µs per request, as the median and range of three runs of `benchmarks.gatewa
 | Keys with budgets | 968 (875 to 995) | 914 (872 to 994) |
 
 Timed alone, a request's profile takes 4 µs before and after, and two rate limits 7 µs in place of 3.
+
+The firm campaign at full load, with a lost gateway disk and a lost primary, found no violation. Its callers sent 248 to 284 requests a second during the faults, with up to 1,651 open streams, on a machine with twice as many busy processes as cores.
+It shows the price of the bound for text. Two keys got their month's demand within seconds, and admitted a quarter as many calls at once. So 1,668 of their requests waited 60 s and got 503, before the budgets were spent.
