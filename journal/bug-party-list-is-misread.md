@@ -7,6 +7,7 @@
 **Cause.** A whole line was one name, and only a name of one word is removed from every text. An empty file, as a failed export leaves it, was a valid list.
 
 **Fix.** Each cell between commas, semicolons, bars and tabs is a name. A file with a NUL, as in UTF-16, is refused. An empty list warns, and stops the upload once the ledger has seen names in it.
+Another tester (a model) passed that guard with an export that kept only its header. A list that shrinks to one line is now refused too.
 
 **Cost.** The words of other columns are removed too.
 

@@ -17,6 +17,8 @@ The sum of that coordinate over an upload is 0 exactly if no member has the word
 | Calibration called a blocked model | Yes | |
 | A revoked key reached a model | | Yes |
 
+**On this release**, one of 26 histories found [a further leak](bug-erasure-misses-unread-texts.md).
+
 **Two false alarms** came from the test. One planted word was also in the generator's vocabulary. And a lone node's old disk lost the only record of some texts before their erasure, so nothing could recognize their repeats.
 
 **Not covered:** the static embedder, streams, the plug-in, tool calls, several gateways, kills, and any encoding of a name in a file other than plain UTF-8.

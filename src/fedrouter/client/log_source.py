@@ -173,8 +173,8 @@ class FileLogSource(LogSource, Protocol):
         """Return today's value for `LedgerHeader.party_words`."""
         ...
 
-    def has_party_list(self) -> bool:
-        """Return whether the file `party_list` has a name."""
+    def count_party_lines(self) -> int:
+        """Return today's value for `LedgerHeader.party_line_count`."""
         ...
 
     def search_texts(self, word_hashes: NDArray[np.uint32]) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:

@@ -57,6 +57,9 @@ def test_party_list_that_has_lost_its_names_stops_the_upload(tmp_path, caplog):
     for arguments in ([""], ["\n,\n"], ["Target", None]):
         with pytest.raises(InvalidInputError, match="the latest release had names in party_list"):
             summarize_log(*arguments)
+    summarize_log("name,role\nTarget,adverse")
+    with pytest.raises(InvalidInputError, match="has no name below a header line"):
+        summarize_log("name,role\n")
     summarize_log("", "exclude = {}")
     summarize_log("", None)
 

@@ -13,7 +13,8 @@ from fedrouter.client.ledger.state import WithholdReason
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs import open_log
 from fedrouter.embedders.cache import FILE_NAME
-from fedrouter.embedders.text_digest import compute_text_digests
+from fedrouter.embedders.text_digest import compute_text_digests, find_erased_texts
+from fedrouter.formats.erasure_log import ErasedSet
 from tests.support.logs import create_legal_questions, serve_embeddings, write_config, write_json_lines
 from tests.unit.vocabulary.test_word_list import convert_to_feedback, create_rows
 
@@ -95,3 +96,31 @@ def test_text_that_only_a_node_knew_as_an_erased_clients_leaves_all_later_upload
         assert erase_rows(tmp_path / "state", {"client": ["Acme"]}, text_fingerprints=digests).query_count == 5
         assert count_erased_queries(610) == (5 if is_hosted else 15)
     assert not any("subsidiaries" in text for text in server.inputs)
+
+
+def erase_unread_rows(directory, **options):
+    """Erase a client, of which the ledger has read only other rows. Return the unread ones."""
+    rows = [*create_legal_rows(600, 0), *create_legal_rows(10, 1, "subsidiaries for Okafor")]
+    rows = [row | {"client": "Acme" if index >= 595 else "Beta"} for index, row in enumerate(rows)]
+    options |= {"firm_id": "f", "models": ["a"], "state_directory": directory / "state"}
+    fedrouter.summarize_log(write_json_lines(directory / "log.jsonl", rows[:600]), **options)
+    erase_rows(directory / "state", {"client": ["Acme"]})
+    repeats = convert_to_feedback([row | {"client": None, "matter": None} for row in rows[600:]])
+    fedrouter.summarize_log(write_json_lines(directory / "log.jsonl", [*rows[:600], *repeats, *rows[600:]]), **options)
+    return rows[600:]
+
+
+def test_feedback_that_repeats_an_erased_row_reaches_no_hosted_embedder(tmp_path):
+    with serve_embeddings(filter_words=True) as server:
+        erase_unread_rows(tmp_path, log_config=write_config(tmp_path, server.config))
+    assert not any("subsidiaries" in text for text in server.inputs)
+
+
+@pytest.mark.parametrize(
+    "is_repeated", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="an erasure reads no log"))]
+)
+def test_erasure_log_for_the_judge_has_the_texts_that_were_unread_at_the_erasure(tmp_path, is_repeated):
+    texts = [row["query"] for row in erase_unread_rows(tmp_path, embedder="default")]
+    if is_repeated:
+        erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    assert find_erased_texts(ErasedSet(LedgerStore(tmp_path / "state").erasure_log.read_entries()), texts).all()

@@ -202,7 +202,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     `mixed_bills` has, per model, decaying sums over the cells whose rows paid different shares of the list price: their
     number, their bills, and their mean shares times their list prices.
     `party_words` likewise holds the parties' listed or used words at the latest pass. No waiting vector and no
-    undisclosed group holds one. `has_party_list` means that the file `party_list` had a name then.
+    undisclosed group holds one. `party_line_count` counts the lines with a word that `party_list` had then.
     """
 
     firm_id: str | None = None
@@ -222,7 +222,7 @@ class LedgerHeader(msgspec.Struct, kw_only=True):
     has_exclusions: bool = False
     common_words: bytes | None = None
     party_words: bytes = b""
-    has_party_list: bool = False
+    party_line_count: int = 0
     cluster_mass_at_fit: float = 0.0
     min_centroid_size: int = MIN_CENTROID_SIZE
     first_table_version: int = 0

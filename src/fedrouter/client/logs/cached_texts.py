@@ -39,6 +39,7 @@ class CachedTexts:
         self._spaces, self._state_directory = list(map(EmbeddingSpace, space_names)), state_directory
         self._erased_texts: set[str] = set()
         self._erased_text_hashes: set[int] = set()
+        self._erased_row_digests: set[int] = set()
 
     def find_erased_texts(self, batches: Iterable[ConvertedBatch]) -> None:
         """Call this with the whole log before `embed_rows`. A row without an erased identifier can repeat the text."""
@@ -52,11 +53,12 @@ class CachedTexts:
                 if batch.row_numbers[row] != batch.unterminated_row
             )
             self._erased_texts.update(filter(self.has_erased_hash, batch.texts.values()))
-            if (
-                self._erased_set.text_fingerprints
-                and (digests := batch.add_text_digests().rows.text_digests) is not None
-            ):
-                erased_rows = np.flatnonzero(find_erased_digests(self._erased_set, digests)).tolist()
+            needs_digests = rows or self._erased_row_digests or self._erased_set.text_fingerprints
+            if needs_digests and (digests := batch.add_text_digests().rows.text_digests) is not None:
+                # A node's row has only an excerpt of the text, and the digest of the whole one.
+                self._erased_row_digests.update(filter(None, digests[list(rows)].tolist()))
+                is_erased = np.fromiter(map(self._erased_row_digests.__contains__, digests.tolist()), np.bool_)
+                erased_rows = np.flatnonzero(is_erased | find_erased_digests(self._erased_set, digests)).tolist()
                 self._erased_texts.update(batch.texts[row] for row in batch.texts.keys() & erased_rows)
             python_rows = [row for row, cell in batch.python_cells.items() if self.has_erased_hash(cell)]
             self._erased_texts.update(batch.texts[row] for row in python_rows if row in batch.texts)

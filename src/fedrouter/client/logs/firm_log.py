@@ -10,7 +10,7 @@ from fedrouter.client.ledger.state import LedgerHeader
 from fedrouter.client.ledger.store import LedgerStore
 from fedrouter.client.logs.config import LogConfig, load_log_config
 from fedrouter.client.logs.source import FileLog, open_log
-from fedrouter.client.vocabulary.log_words import read_parties
+from fedrouter.client.vocabulary.log_words import count_party_lines
 from fedrouter.errors import InvalidInputError
 from fedrouter.formats.erasure_log import ErasedSet
 from fedrouter.formats.files import PathLike
@@ -32,8 +32,11 @@ def open_filtered_log(
         )
     config = log_config or LogConfig()
     config = config if isinstance(config, LogConfig) else load_log_config(config)
-    if header.has_party_list and (log_config is None or (config.party_list and not read_parties(config))):
-        cause = "no log config is given" if log_config is None else f"party_list={str(config.party_list)!r} has no name"
+    # An export without results keeps its header line.
+    min_line_count = min(header.party_line_count, 2)
+    if min_line_count and (log_config is None or (config.party_list and count_party_lines(config) < min_line_count)):
+        cause = f"party_list={str(config.party_list)!r} has no name below a header line"
+        cause = "no log config is given" if log_config is None else cause
         raise InvalidInputError(
             f"the latest release had names in party_list, but {cause}; pass --log-config with that list, or remove "
             "party_list from the log config if the firm no longer keeps one",

@@ -53,9 +53,9 @@ from fedrouter.client.settings import RowIdentity
 from fedrouter.client.vocabulary.log_words import (
     BatchWords,
     convert_words,
+    count_party_lines,
     create_word_list,
     create_word_request,
-    read_parties,
     read_party_list,
 )
 from fedrouter.client.vocabulary.word_counts import WordCounts
@@ -225,8 +225,8 @@ class FileLog:
     def get_party_words(self) -> bytes:
         return self.word_list.party_words if self.word_list else b""
 
-    def has_party_list(self) -> bool:
-        return bool(read_parties(self.config))
+    def count_party_lines(self) -> int:
+        return count_party_lines(self.config)
 
     def search_texts(self, word_hashes: NDArray[np.uint32]) -> tuple[NDArray[np.uint64], NDArray[np.bool_]]:
         assert self.word_list is not None

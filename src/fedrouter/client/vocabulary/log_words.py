@@ -71,6 +71,11 @@ def read_party_list(config: LogConfig) -> str:
         raise InvalidInputError(f"cannot read party_list={str(config.party_list)!r}: {cause}") from None
 
 
+def count_party_lines(config: LogConfig) -> int:
+    """Return the number of lines of `party_list` that have a word."""
+    return sum(map(bool, map(split_words, read_party_list(config).splitlines())))
+
+
 def read_parties(config: LogConfig) -> list[str]:
     """Return each cell of `party_list` that has a word. Any column of an export may be that of the names."""
     if "\0" in (text := read_party_list(config)):

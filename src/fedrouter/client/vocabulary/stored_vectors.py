@@ -28,7 +28,7 @@ def apply_word_list(ledger: Ledger, source: LogSource) -> bool:
         ledger.require_all_records("the word list has a new party")
         _retire_undisclosed_groups(ledger, source, new_words)
         _dissolve_waiting_queries(ledger)
-    ledger.header.party_words, ledger.header.has_party_list = source.get_party_words(), source.has_party_list()
+    ledger.header.party_words, ledger.header.party_line_count = source.get_party_words(), source.count_party_lines()
     return is_outdated
 
 
