@@ -47,4 +47,5 @@ A first pass over 500,000 rows of dimension 256 in memory, in CPU seconds on one
 
 - Rows that 0.4.0 has merged stay merged, because the ledger recorded their digests under the wrong query.
 - Feedback and a logged row with similar vectors and equal values still count as one request.
+- With a declared key, a noisy repeat of a vector under a new key is its own query. An erasure of the first does not cover one that was logged before it without the erased label.
 - [Copies that rewrite their keys](bug-rewritten-copies-are-released-again.md) are released again.
