@@ -6,7 +6,8 @@
 
 **Cause.** The expiry came from the file's time, and was corrected only by an offset to the coordinator's clock.
 
-**Fix.** The offset to the store's clock counts too.
+**Fix.** On a node that has never heard a coordinator, the offset to the store's clock counts instead. The first fix used it on every node. A tester then showed that a brief step of
+the store's clock kept records for 400 more days (`test_fast_clock_of_the_store_extends_no_retention`).
 
 **Cost.** One read a minute.
 

@@ -7,7 +7,7 @@ from collections.abc import Collection, Mapping
 from typing import Annotated, Any, Literal
 
 import msgspec
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 from sqlalchemy import Column, Connection, Table, Text, delete, insert, select
 
 from fedrouter.errors import InvalidInputError, NotFoundError
@@ -49,20 +49,36 @@ class KeySettings(Limits, frozen=True, kw_only=True):
 
 
 class GatewayKey(KeySettings, frozen=True, kw_only=True):
-    """`revision` grows with each change. A revoked key is kept, so that no old copy brings it back."""
+    """A revoked key is kept, so that no old copy brings it back.
+
+    A setting's revision grows with each change. It is in `revisions`, or else `revision`, which release 0.4 raised.
+    `user_revocation_time` is when all keys of `user` were revoked.
+    """
 
     key_id: str
     digest: str
     creation_time: int
     revision: int = 0
     is_revoked: bool = False
+    revisions: dict[str, int] = {}
+    user_revocation_time: int = 0
 
     def has_user(self, users: Collection[str]) -> bool:
         """Letter case is ignored, so that a revocation misses none of a user's keys."""
         return self.user is not None and self.user.casefold() in map(str.casefold, users)
 
-    def supersedes(self, other: "GatewayKey | None") -> bool:
-        return other is None or (self.is_revoked, self.revision) > (other.is_revoked, other.revision)
+    def get_revision(self, name: str) -> int:
+        return self.revisions.get(name, self.revision)
+
+    def merge_copy(self, other: "GatewayKey | None") -> "GatewayKey":
+        """Return this key with each setting that `other` has changed later. A revoked copy prevails."""
+        if other is None or other == self:
+            return self
+        if self.is_revoked or other.is_revoked:
+            return max(self, other, key=lambda key: (key.is_revoked, key.user_revocation_time))
+        names = [name for name in KeySettings.__struct_fields__ if other.get_revision(name) > self.get_revision(name)]
+        revisions = self.revisions | {name: other.get_revision(name) for name in names}
+        return replace(self, **{name: getattr(other, name) for name in names}, revisions=revisions)
 
 
 _decode_key = msgspec.json.Decoder(GatewayKey).decode
@@ -90,9 +106,10 @@ def load_keys(connection: Connection, known_state_id: str | None = None) -> tupl
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
 def save_keys(connection: Connection, keys: Collection[GatewayKey]) -> None:
-    """Store those of `keys` that are new, or that supersede the stored ones."""
+    """Store those of `keys` that are new, and the later changes of the others."""
     stored_keys = {key.key_id: key for key in _select_keys(connection)}
-    _write_keys(connection, [key for key in keys if key.supersedes(stored_keys.get(key.key_id))])
+    merged_keys = (stored_keys.get(key.key_id, key).merge_copy(key) for key in keys)
+    _write_keys(connection, [key for key in merged_keys if key != stored_keys.get(key.key_id)])
 
 
 @TOPIC.procedure("exclusive", LONG_TIMEOUT_SECONDS)
@@ -106,14 +123,30 @@ def change_keys(
         raise NotFoundError("a key ID is unknown; `fedrouter gateway key list` shows the IDs")
     if unknown_users := sorted(user for user in users if not any(key.has_user([user]) for key in stored_keys)):
         raise NotFoundError(f"users={unknown_users} have no key")
-    keys = [
-        # The time keeps a change on a restored store above the lost ones.
-        _convert_key({**asdict(key), **changes, "revision": max(key.revision + 1, get_time_ms())})
-        for key in stored_keys
-        if key.key_id in key_ids or key.has_user(users)
-    ]
+    keys = []
+    for key in stored_keys:
+        if key.key_id in key_ids or key.has_user(users):
+            # The time keeps a change on a restored store above the lost ones.
+            revisions = key.revisions | {name: max(key.get_revision(name) + 1, get_time_ms()) for name in changes}
+            fields = {**asdict(key), **changes, "revisions": revisions}
+            if changes.get("is_revoked") and key.has_user(users):
+                fields["user_revocation_time"] = max(key.user_revocation_time, int(time.time()))
+            keys.append(_convert_key(fields))
     _write_keys(connection, keys)
     return keys
+
+
+def revoke_lost_keys(keys: Collection[GatewayKey], stored_ids: Collection[str]) -> list[GatewayKey]:
+    """Return, as revoked, the keys that a revocation of their user has missed because the store had lost them."""
+    times_by_user: dict[str, int] = {}
+    for key in keys:
+        if key.user is not None and key.user_revocation_time > times_by_user.get(key.user.casefold(), 0):
+            times_by_user[key.user.casefold()] = key.user_revocation_time
+    return [
+        replace(key, is_revoked=True)
+        for key in keys
+        if key.key_id not in stored_ids and key.creation_time < times_by_user.get((key.user or "").casefold(), 0)
+    ]
 
 
 def _convert_key(fields: Mapping[str, Any]) -> GatewayKey:

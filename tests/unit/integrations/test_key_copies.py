@@ -6,6 +6,7 @@ import random
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from fedrouter.firm_store.core import FirmStore, StoreUnavailableError
 from fedrouter.firm_store.keys import GatewayKey, change_keys, compute_key_digest, generate_key, load_keys, save_keys
@@ -40,6 +41,26 @@ def test_restored_store_gets_its_lost_keys_and_revocations_back(firm_store, tmp_
     expected_values = {"ann": (True, None), "bo": (False, 7), "cy": (False, None)}
     for keys in (synchronize_copy(firm_store, tmp_path / "gateway").values(), firm_store.run(load_keys)[1]):
         assert {key.user: (key.is_revoked, key.monthly_budget) for key in keys} == expected_values
+
+
+def test_commands_on_a_restored_store_keep_other_lost_changes_and_reach_lost_keys(firm_store, tmp_path):
+    old_keys = [generate_key({"user": user})[0] for user in ("ann", "bo")]
+    lost_key = replace(generate_key({"user": "Bo"})[0], creation_time=old_keys[1].creation_time - 1)
+    (tmp_path / "lost").mkdir()
+    with FirmStore(None, tmp_path / "lost") as lost_store:
+        lost_store.run(save_keys, [*old_keys, lost_key])
+        lost_store.run(change_keys, [], ["ann"], {"allowed_models": ["a"]})
+        synchronize_copy(lost_store, tmp_path / "gateway")
+    firm_store.run(save_keys, old_keys)
+    firm_store.run(change_keys, [], ["ann"], {"requests_per_minute": 600})
+    firm_store.run(change_keys, [], ["bo"], {"is_revoked": True})
+    firm_store.run(save_keys, [generate_key({"user": "BO"})[0]])
+    expected_values = {"ann": (False, ("a",), 600), "BO": (False, None, None)}
+    expected_values |= dict.fromkeys(("bo", "Bo"), (True, None, None))
+    for keys in (synchronize_copy(firm_store, tmp_path / "gateway").values(), firm_store.run(load_keys)[1]):
+        assert {
+            key.user: (key.is_revoked, key.allowed_models, key.requests_per_minute) for key in keys
+        } == expected_values
 
 
 def test_old_or_damaged_copy_undoes_no_revocation(firm_store, tmp_path):

@@ -9,7 +9,7 @@ from unittest import mock
 
 import pytest
 
-from fedrouter.firm_store import files
+from fedrouter.firm_store import audit, files
 from fedrouter.policy.table.routing_table import RoutingTable
 from fedrouter.router.audit.replay import replay_log
 from fedrouter.router.audit.segments import list_segments
@@ -210,7 +210,7 @@ def test_store_stops_growing_and_its_whole_retention_replays(open_node, postgres
 def test_store_keeps_the_records_of_a_node_with_a_slow_clock_and_no_coordinator(open_node, postgres_database_url):
     node, slow_time = open_node(10, postgres_database_url), time.time() - 40 * DAY_SECONDS
     node.run_round(0)
-    node.state.set_word(COORDINATOR_TIME_MS, 0)
+    node.state.set_word(COORDINATOR_TIME_MS, 5000)  # The running time.
     with mock.patch("time.time", lambda: slow_time), mock.patch("time.time_ns", lambda: int(1e9 * slow_time)):
         table = node.engine._switch_table(node.loader.load_table(node.engine.get_table().version))
         query = Query(RouteOptions(), None, create_embeddings(1, DIMENSION)[0])
@@ -248,3 +248,12 @@ def test_expired_streams_leave_nothing_behind(open_node):
     node.advance_clock(100 * DAY_SECONDS)
     node.retention.delete_old_files()
     assert not any(path.stat().st_size for path in node.directory.glob("audit/*"))
+
+
+@pytest.mark.replicated
+def test_fast_clock_of_the_store_extends_no_retention(open_node, postgres_database_url, monkeypatch):
+    monkeypatch.setattr(audit.get_server_time_ms, "function", lambda _: int(1000 * (time.time() + 400 * DAY_SECONDS)))
+    node = open_node(10, postgres_database_url)
+    node.run_round(time.time() - node.time)
+    ((expiry_ms,),) = run_statement(postgres_database_url, "SELECT max(expiry_ms) FROM audit_segments")
+    assert expiry_ms / 1000 < time.time() + 11 * DAY_SECONDS

@@ -13,7 +13,7 @@ import msgspec
 
 from fedrouter.errors import FedRouterError
 from fedrouter.firm_store.core import STORE_FILE_NAME, FirmStore
-from fedrouter.firm_store.keys import GatewayKey, load_keys, save_keys
+from fedrouter.firm_store.keys import GatewayKey, load_keys, revoke_lost_keys, save_keys
 from fedrouter.formats.files import write_file_atomically
 from fedrouter.router.state.locks import hold_lock, open_private_file
 
@@ -23,7 +23,7 @@ _logger = logging.getLogger(__name__)
 
 
 class _KeyFile(msgspec.Struct, frozen=True):
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     keys: list[GatewayKey]
 
 
@@ -32,7 +32,7 @@ def save_key_copy(path: Path, keys: Iterable[GatewayKey]) -> None:
     with open_private_file(f"{path}.lock") as lock_file, hold_lock(lock_file):
         saved_keys = _read_key_copy(path)
         if (merged_keys := _merge_keys(saved_keys or {}, keys)) != saved_keys:
-            write_file_atomically(path, msgspec.json.encode(_KeyFile(1, list(merged_keys.values()))))
+            write_file_atomically(path, msgspec.json.encode(_KeyFile(2, list(merged_keys.values()))))
 
 
 def _read_key_copy(path: Path) -> dict[str, GatewayKey] | None:
@@ -46,9 +46,7 @@ def _read_key_copy(path: Path) -> dict[str, GatewayKey] | None:
 
 
 def _merge_keys(keys: dict[str, GatewayKey], other_keys: Iterable[GatewayKey]) -> dict[str, GatewayKey]:
-    return keys | {
-        key.key_id: key for key in other_keys if key.key_id not in keys or not keys[key.key_id].supersedes(key)
-    }
+    return keys | {key.key_id: key.merge_copy(keys.get(key.key_id)) for key in other_keys}
 
 
 class KeyCopy:
@@ -73,7 +71,8 @@ class KeyCopy:
         if stored_keys is None:
             return False
         keys, stored_by_id = self._merge_keys(stored_keys), {key.key_id: key for key in stored_keys}
-        self._lost_keys = [key for key in keys.values() if key.supersedes(stored_by_id.get(key.key_id))]
+        keys = self._merge_keys(revoke_lost_keys(keys.values(), stored_by_id))
+        self._lost_keys = [key for key in keys.values() if key != stored_by_id.get(key.key_id)]
         self._has_news = True
         return True
 

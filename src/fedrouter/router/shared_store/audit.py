@@ -35,9 +35,12 @@ from fedrouter.router.shared_store.pacing import UploadPacer
 from fedrouter.router.shared_store.tables import store_audited_table
 from fedrouter.router.state.locks import get_file_signature
 from fedrouter.router.state.retention_clock import get_retention_time, read_clock_offset
+from fedrouter.router.state.shared_state import COORDINATOR_TIME_MS, read_stored_word
 from fedrouter.router.storage.log_files import write_content
 
 _DAY_MS = 86_400_000
+# Until a coordinator has answered, its time is only the follower's running time.
+_MIN_COORDINATOR_TIME_MS = 10**12
 # After this long, the uploader asks the store again what it has, in case that was restored from a backup.
 _CACHE_SECONDS = 60.0
 _MAX_REDACTED_CHUNK_COUNT = 256  # Of one transaction.
@@ -146,12 +149,14 @@ class AuditUploader:
                     self._pacer.record_chunk(segment.stream_id, (end - start) // record_size, start_time)
 
     def _get_write_time_ms(self, segment: Segment, status: os.stat_result) -> int:
-        """If the coordinator's clock was ahead of the node's, or the store's is, the store's clock decides."""
+        """The store's clock decides between the node's and a coordinator's that was ahead, or stands in for that."""
         if self._store_clock_ms is None:
             self._store_clock_ms = self._store.run(audit.get_server_time_ms) - time.monotonic_ns() // 1_000_000
         time_ms = status.st_mtime_ns // 1_000_000
         store_time_ms = self._store_clock_ms + time.monotonic_ns() // 1_000_000
-        offset_ms = max(1000 * read_clock_offset(self._directory, segment.get_name()), store_time_ms - get_time_ms())
+        offset_ms = 1000 * read_clock_offset(self._directory, segment.get_name())
+        if (read_stored_word(self._directory, COORDINATOR_TIME_MS) or 0) < _MIN_COORDINATOR_TIME_MS:
+            offset_ms = max(offset_ms, store_time_ms - get_time_ms())
         return max(time_ms, min(time_ms + offset_ms, store_time_ms))
 
     def _read_records(self, segment: Segment, file: FileIO, header: SegmentHeader, start: int, end: int) -> bytes:
