@@ -19,6 +19,7 @@ from fedrouter.numerics.hashing import extend_keys
 
 # What is recorded of a query or a row: a text's digest, a declared key, a row of the firm's log, a row in this pass.
 HAS_TEXT, HAS_KEY, IS_LOGGED, IS_PRESENT = 1, 2, 4, 8
+_BARRING_REASONS = WithholdReason.ERASED | WithholdReason.LEDGER_RESET | WithholdReason.BARRED_BEFORE_UPGRADE
 
 
 class Matches(NamedTuple):
@@ -98,8 +99,10 @@ class SimilarRows:
         differences = signatures[rows] ^ select_matched(ledger.signatures.values, signatures)
         distances, has_same_id = np.bitwise_count(differences).sum(axis=1), self._compare_ids(window, matches)
         has_other_text, is_logged = own_facts & facts & HAS_TEXT > 0, own_facts & facts & IS_LOGGED > 0
-        # A new key with exactly the same vector and no other text repeats a query.
-        has_other_key = (own_facts & facts & HAS_KEY > 0) & ((distances > 0) | has_other_text)
+        reasons = select_matched(ledger.queries.values["withhold_reasons"], np.zeros(len(signatures), np.uint16))
+        # A new key with the same vector and no other text repeats a query. For a barred query, a near vector does.
+        max_distances = np.where(reasons & _BARRING_REASONS.value, MAX_DUPLICATE_DISTANCE, 0)
+        has_other_key = (own_facts & facts & HAS_KEY > 0) & ((distances > max_distances) | has_other_text)
         is_stated_new = has_other_key | (has_other_text & (ledger.header.row_identity == "embedding"))
         # The query index finds a vector in a dense cloud only as a query that shares a word with it.
         is_near = (distances <= MAX_DUPLICATE_DISTANCE) | ((differences == 0).any(axis=1) & ~has_same_id & is_indexed)
@@ -116,10 +119,9 @@ class SimilarRows:
             is_same[others] = self._find_returns(
                 window, signatures, other_matches, identified, has_other_text[others], has_same_id[others]
             )
-        is_held = select_matched(ledger.queries.values["withhold_reasons"], np.zeros(len(signatures), np.uint16))
         # Texts that differ only in names share a vector. Beside its sibling, such a text is no edit of that.
         is_sibling = (
-            (distances == 0) & (facts & IS_PRESENT > 0) & (is_held & WithholdReason.SUSPECTED_DUPLICATE.value == 0)
+            (distances == 0) & (facts & IS_PRESENT > 0) & (reasons & WithholdReason.SUSPECTED_DUPLICATE.value == 0)
         )
         is_doubtful = ~is_same & ~is_stated_new & ~is_sibling & is_logged
         return is_same, is_doubtful & (ledger.header.row_identity != "embedding")

@@ -1,0 +1,28 @@
+"""A new declared key does not bring an erased query back into an upload."""
+
+import numpy as np
+
+import fedrouter
+from fedrouter.client.erasure.erase import erase_rows
+from tests.support.logs import write_config, write_json_lines
+
+
+def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path):
+    def summarize_vectors(vectors, client):
+        rows.extend(
+            {"query_id": len(rows), "embedding": vector.tolist(), "model": "a", "client": client}
+            | {"quality": generator.random(), "cost": generator.random(), "timestamp": 1_700_000_000 + len(rows)}
+            for vector in vectors
+        )
+        summary = fedrouter.summarize_log(write_json_lines(tmp_path / "log.jsonl", rows), **options)
+        cosines = summary.centroids @ topic / np.linalg.norm(summary.centroids, axis=1) / np.linalg.norm(topic)
+        return summary.sizes[cosines > 0.5].sum()
+
+    generator, rows = np.random.default_rng(5), []
+    config = write_config(tmp_path, 'row_identity = "query_id"\nembedding_space = "test"')
+    options = {"firm_id": "f", "models": ["a"], "state_directory": tmp_path / "state", "log_config": config}
+    vectors = (topic := generator.normal(size=256)) + generator.normal(size=(200, 256))
+    summarize_vectors(generator.normal(size=(600, 256)), "Beta")
+    assert summarize_vectors(vectors, "Acme") > 100
+    erase_rows(tmp_path / "state", {"client": ["Acme"]})
+    assert summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None) == 0
