@@ -275,10 +275,61 @@ def test_feedback_without_tokens_shows_a_price_that_nobody_enters(initial_loop, 
     assert loop.list_changes() == [("first", "cost")] * (factor != 1)
 
 
-@pytest.mark.parametrize(("discounted_count", "expected_sizes"), [(8, []), (11, [-0.7])])
-def test_lower_bills_are_a_cut_only_for_most_of_the_firms_that_paid_more(discounted_count, expected_sizes):
+@pytest.mark.parametrize(
+    ("discounted_count", "are_others_active", "expected_sizes"), [(8, True, []), (11, True, [-0.7]), (8, False, [-0.7])]
+)
+def test_lower_bills_are_a_cut_only_for_most_of_the_active_firms_that_paid_more(
+    discounted_count, are_others_active, expected_sizes
+):
     """All 20 firms paid in full in their first logs. Only those with the lower bills have used the model since."""
-    rows = sorted([(firm, 0, 1.0) for firm in range(20)] + [(firm, 10, 0.3) for firm in range(discounted_count)])
-    firms, periods, ratios = map(np.array, zip(*rows, strict=True))
-    changes = detect_billed_changes(Bills(0 * firms, firms, periods, ratios, firms < 0), POOL, (), 40, 20)
+    rows = [(0, firm, 0, 1.0) for firm in range(20)] + [(0, firm, 10, 0.3) for firm in range(discounted_count)]
+    rows += [(1, firm, 10, 1.0) for firm in range(20 * are_others_active)]
+    columns = list(map(np.array, zip(*sorted(rows), strict=True)))
+    changes = detect_billed_changes(Bills(*columns, np.zeros(len(rows), bool)), POOL, (), 40, 20)
     assert [change.size for change in changes] == pytest.approx(expected_sizes)
+
+
+def test_lower_bills_of_the_few_firms_that_routed_to_a_model_at_its_full_price_are_a_cut():
+    rows = [(model, firm, period, 1.0) for firm in range(20) for model, period in ((0, 0), (1, 20))]
+    rows += [(0, firm, *bill) for firm in range(8) for bill in ((10, 1.0), (20, 0.3))]
+    columns = list(map(np.array, zip(*sorted(rows), strict=True)))
+    (change,) = detect_billed_changes(Bills(*columns, np.zeros(len(rows), bool)), POOL, (), 20, 30)
+    assert change.size == pytest.approx(-0.7)
+
+
+def test_batch_rows_in_first_logs_do_not_hide_a_price():
+    logs, factors = [create_log(seed, [3, 1, 1, 1]) for seed in range(5)], np.where(np.arange(1500) % 10, 1, 0.5)
+    table = build_from_logs(log.replace_columns(cost=log.cost * factors) for log in logs)
+    assert get_costs(table)[0] == pytest.approx(3 * LIST_COSTS[0], rel=0.1)
+
+
+@pytest.mark.parametrize("prompt_factor", [0.2, 3, 8])
+def test_other_prompts_in_later_dollars_are_no_change_of_price(prompt_factor):
+    ledgers, table = [Ledger() for _ in range(6)], None
+    logs = [create_log(seed).replace_columns(timestamp=1) for seed in range(6)]
+    for _ in range(2):
+        summaries = [
+            replace(summarize_rows(logs[firm], ledgers[firm], POOL, table), firm_id=f"f{firm}") for firm in range(6)
+        ]
+        table, last_log = build_table(summaries, POOL, table), logs[0]
+        for firm in range(6):
+            rows = create_log(10 + firm).replace_columns(timestamp=2)
+            prompt_costs = rows.input_tokens * LIST_PRICES[np.searchsorted(NAMES, rows.model), 0] / 1e6
+            logs[firm] += remove_tokens(rows.replace_columns(cost=rows.cost + (prompt_factor - 1) * prompt_costs))
+    assert not table.header.model_changes
+    tokens = int(3000 * prompt_factor)
+    for input_tokens in (tokens, None):
+        costs = get_costs(blend_log(table, last_log), input_tokens)
+        assert costs == pytest.approx(LIST_PRICES @ [tokens, 0, 500] / 1e6, rel=TOLERANCE)
+
+
+def test_long_answers_of_one_model_in_topics_without_tokens_are_no_surcharge():
+    logs, queries = [create_log(seed) for seed in range(5)], create_rows(50, 99, [2, 3], NAMES, 32).embedding
+    for seed in range(5):
+        rows = create_rows(1500, 20 + seed, [2, 3], NAMES, 32)
+        costs = (LIST_COSTS * [1, 1, 1, 3])[np.searchsorted(NAMES, rows.model)]
+        logs.append(rows.replace_columns(cost=costs * np.random.default_rng(seed).gamma(4, 0.25, 1500)))
+    table = build_from_logs(logs)
+    for embeddings, factor in ((queries, 3), (logs[0].embedding[:50], 1)):
+        costs = [[entry.cost for entry in table.estimate_models(query).values()] for query in embeddings]
+        assert np.mean(costs, axis=0) == pytest.approx(LIST_COSTS * [1, 1, 1, factor], rel=TOLERANCE)

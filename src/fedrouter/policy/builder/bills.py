@@ -6,6 +6,7 @@ from typing import NamedTuple
 import numpy as np
 
 from fedrouter.formats.federation import ModelSpec
+from fedrouter.formats.period_sums import INITIAL_PERIOD
 from fedrouter.formats.table import ModelChange
 from fedrouter.numerics.arrays import Array
 
@@ -39,11 +40,13 @@ def detect_billed_changes(
 ) -> tuple[ModelChange, ...]:
     """Return a change for each model whose recent bills differ from its list prices."""
     changes = {change.model: change for change in known_changes}
+    firm_periods = np.zeros(firm_count, np.int64)
+    np.maximum.at(firm_periods, bills.firms, bills.periods)
     for index in np.unique(bills.models).tolist():
         rows = bills.select_rows(slice(*bills.models.searchsorted([index, index + 1])))
         known = changes.get(name := pool[index].name)
         known_level = float(np.log1p(known.size)) if known else 0.0
-        if (level := _estimate_level(rows, known_level, firm_count)) is None:
+        if (level := _estimate_level(rows, known_level, firm_periods)) is None:
             continue
         if abs(level) < _MIN_STEP:
             changes.pop(name, None)
@@ -62,9 +65,12 @@ def detect_billed_changes(
     return tuple(changes.values())
 
 
-def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float | None:
-    """Return the log ratio of one model's full price to its list price, or None if too few firms have bills."""
-    last_rows = bills.find_latest_rows()
+def _estimate_level(bills: Bills, known_level: float, firm_periods: Array) -> float | None:
+    """Return the log ratio of one model's full price to its list price, or None if too few firms have bills.
+
+    `firm_periods` [firm_count] are those of each firm's latest bill of any model.
+    """
+    last_rows, firm_count = bills.find_latest_rows(), len(firm_periods)
     latest = last_rows[~bills.is_mixed[last_rows]]
     if len(latest) < min(FULL_PAYER_COUNT, firm_count / 2):
         return None
@@ -79,9 +85,16 @@ def _estimate_level(bills: Bills, known_level: float, firm_count: int) -> float 
     level = float(np.quantile(levels, 0.5, method="higher"))
     if 2 * np.count_nonzero(np.abs(levels - level) < _MIN_STEP / 2) > firm_count:
         return level
-    # A discount draws its firm's traffic to the model, so a cut must show in most of the firms that paid more before.
-    first_levels = np.log(bills.ratios[bills.firms.searchsorted(bills.firms[last_rows])])
-    steps = (np.log(bills.ratios[last_rows]) - first_levels)[first_levels > level + _MIN_STEP / 2]
+    # A discount draws its firm's traffic to the model. Unless the firms with low bills had routed to it at a higher
+    # price, those that now use only other models have a vote too.
+    is_higher = np.log(bills.ratios) > level + _MIN_STEP / 2
+    user_count = np.count_nonzero(
+        np.isin(bills.firms[latest], bills.firms[is_higher & (bills.periods != INITIAL_PERIOD)]) & ~is_higher[latest]
+    )
+    if user_count < FULL_PAYER_COUNT:
+        latest = last_rows[firm_periods[bills.firms[last_rows]] >= bills.periods[latest].min()]
+    first = bills.firms.searchsorted(bills.firms[latest])
+    steps = np.log(bills.ratios[latest] / bills.ratios[first])[is_higher[first]]
     step = float(np.quantile(steps, 0.5, method="higher")) if len(steps) >= -rank else 0.0
     return max(level, min(step, known_level))
 

@@ -33,7 +33,7 @@ class CostCells(NamedTuple):
     offsets: Floats  # As in `Evidence.cell_cost_offsets`.
 
 
-def remove_paid_factors(cells: CostCells) -> Floats:
+def remove_paid_factors(cells: CostCells, bills: Bills) -> Floats:
     """Return `cells.costs`, with each firm's dollars of one model and period restated if they show another price."""
     has_tokens, values = ~np.isnan(cells.answer_costs), _compute_log_costs(cells)
     periods = np.unique(cells.periods, return_inverse=True)[1] + 1
@@ -51,6 +51,14 @@ def remove_paid_factors(cells: CostCells) -> Floats:
         errors -= compute_group_medians(errors, firms, counts * (is_reference | ~has_reference))[firms]
         steps = compute_group_medians(errors, models, is_reference)[models]
         levels, factors = levels + steps, errors - steps
+    # What a source always pays beyond the price that bills show is the length of its topics' answers.
+    sources = np.unique(combine_keys((firms, models)), return_inverse=True)[1]
+    lowest, billed_levels = np.full(sources.max() + 1, np.inf), np.zeros(models.max() + 1)
+    np.minimum.at(lowest, sources, factors + _ROW_DEVIATION / np.sqrt(counts))
+    if len(bills.ratios):
+        medians = compute_group_medians(np.log(bills.ratios), bills.models, np.ones(len(bills.ratios)))
+        billed_levels[: len(medians)] = np.maximum(medians, 0)
+    factors -= np.clip(lowest[sources] - billed_levels[models], 0, np.maximum(factors, 0))
     return np.asarray(cells.costs * np.exp(-factors * (_is_significant(factors, counts) & ~is_reference))[groups])
 
 
@@ -73,13 +81,27 @@ def add_dollar_bills(bills: Bills, cells: CostCells) -> Bills:
     counts, oldest_cells = np.bincount(groups, cells.counts[rows]), rows[np.cumsum(np.bincount(groups)) - 1]
     ratios = compute_group_means(np.exp(values - levels - sizes)[rows], groups, cells.counts[rows])
     known_ratios = last_ratios[sources[oldest_cells]]
-    ratios = np.where(_is_significant(np.log(ratios / known_ratios), counts), ratios, known_ratios)
+    steps = _remove_shared_steps(np.log(ratios / known_ratios), counts, sources[oldest_cells], firm_count)
+    ratios = known_ratios * np.exp(steps * _is_significant(steps, counts))
     models, firms, periods = (column[oldest_cells] for column in (cells.models, cells.firms, cells.periods))
     added = Bills(models, firms, periods, ratios, np.zeros(len(ratios), np.bool_)).select_rows(
         2 * counts >= _MIN_BILL_COUNT
     )
     bills = Bills._make(map(np.append, bills, added))
     return bills.select_rows(np.lexsort((bills.periods, bills.firms, bills.models)))
+
+
+def _remove_shared_steps(steps: Floats, counts: Array, sources: Array, firm_count: int) -> Floats:
+    """Reduce each of `steps` by what the latest ones of all the firm's other models show too, which is its lengths."""
+    latest = np.flatnonzero((np.diff(sources, prepend=-1) != 0) & (2 * counts >= _MIN_BILL_COUNT))
+    models, firms = np.divmod(sources, firm_count)
+    for sign in (1, -1):
+        bounds = np.full((firm_count, models.max() + 2), np.inf)
+        bounds[firms[latest], models[latest]] = (sign * steps + _ROW_DEVIATION / 2 / np.sqrt(counts))[latest]
+        lowest, second = np.sort(bounds)[firms, :2].T
+        shared = np.nan_to_num(np.where(bounds[firms, models] == lowest, second, lowest), posinf=0)
+        steps = steps - sign * np.clip(shared, 0, np.maximum(sign * steps, 0))
+    return steps
 
 
 def _group_periods(sources: Array, periods: Array, counts: Floats) -> Array:

@@ -34,8 +34,8 @@ _MEAN_FIELDS = (
 # Token sums set a model's level and show its prices if they come from most of its sources, or from this many, and hold
 # most of its samples, or this many.
 _TOKEN_SOURCE_COUNT, _TOKEN_SAMPLE_COUNT = 5, 500
-# Bills whose ratios to the list price differ by more than this factor were not paid at one price.
-_MAX_PRICE_SPREAD = 1.1
+# A first log spans a change of price if its bills vary as much as with this share of its rows at the list price.
+_MAX_LIST_PRICE_SHARE, _MIN_MIXED_DEVIATION = 0.15, 0.05
 
 
 @dataclass(frozen=True, eq=False)
@@ -208,7 +208,10 @@ def _select_token_costs(
     keys = models[rows], firms[rows], periods
     first_rows, _, (ratios,) = average_by_keys(keys, (counts * list_costs)[rows], [costs[rows] / list_costs[rows]])
     labels, cell_ratios = np.unique(combine_keys(keys), return_inverse=True)[1], costs[rows] / list_costs[rows]
-    is_mixed = np.bincount(labels, np.abs(np.log(cell_ratios / ratios[labels])) > np.log(_MAX_PRICE_SPREAD) / 2) > 0
+    squares = np.bincount(labels, counts[rows] * np.square(cell_ratios - ratios[labels]))
+    variances = squares / np.maximum(np.bincount(labels) - 1, 1)
+    is_mixed = variances > _MAX_LIST_PRICE_SHARE * (variances + np.square(ratios - 1))
+    is_mixed &= np.abs(ratios - 1) > _MIN_MIXED_DEVIATION
     rows = rows[first_rows]
     periods = cells["cell_periods"][rows]
     bills = Bills(models[rows], firms[rows], periods, ratios, is_mixed & (periods == INITIAL_PERIOD))
@@ -222,7 +225,7 @@ def _select_token_costs(
             cells["cell_input_tokens"], cells["cell_cost_offsets"],
         )  # fmt: skip
         cost_cells = CostCells(*(column[rows] for column in columns))
-        cells["cell_dollars"][rows] = remove_paid_factors(cost_cells) * ~has_tokens[rows]
+        cells["cell_dollars"][rows] = remove_paid_factors(cost_cells, bills) * ~has_tokens[rows]
         bills = add_dollar_bills(bills, cost_cells)
     return has_token_costs, bills
 

@@ -310,6 +310,7 @@ def fit_regressions(quality: Regression, cost: Regression, list_prices: Floats, 
         is_replaceable = ((cost.sources.precisions > 0) & ~has_other_unit).any(axis=0)
         quality.exclude_sources(screening.quality_errors != 0)
         quality.unpool_scores(screening.is_specialty)
+        cost.unpool_scores(screening.is_cost_specialty)
         cost.exclude_sources((screening.source_cost_errors != 0) | (has_other_unit & is_replaceable))
         if not has_families and (quality.is_converged or iteration >= _FAMILY_ITERATION):
             has_families = True

@@ -99,6 +99,7 @@ class Screening(NamedTuple):
     is_specialty: NDArray[np.bool_]  # [K, M]; the scores that explain why sources without a common region differ.
     firm_cost_errors: Floats  # [firm_count, 1]; the log ratio of all of a firm's costs to the full prices.
     source_cost_errors: Floats  # [firm_count, M]; the log ratio to the full price, beyond the firm's.
+    is_cost_specialty: NDArray[np.bool_]  # [K, M]
 
 
 def screen_sources(design: Design, quality: FittedLevels, cost: FittedLevels, list_prices: Floats) -> Screening:
@@ -127,7 +128,13 @@ def screen_sources(design: Design, quality: FittedLevels, cost: FittedLevels, li
     errors[is_disjoint] = 0
     max_count = max(_MAX_FAULTY_SHARE * len(errors), min((len(errors) - 1) // 2, MAX_FAULTY_FIRM_COUNT))
     errors *= np.count_nonzero(errors, axis=0) <= max_count
-    return Screening(errors, is_specialty, *_find_cost_errors(cost, cost_priors))
+    firm_errors, cost_errors = _find_cost_errors(cost, cost_priors)
+    is_cost_specialty = np.zeros_like(is_specialty)
+    # Dollars beside token sums hold no discount, so topics may explain their difference.
+    if (savings := -cost_errors * design.sum_by_source(design.dollars).any(axis=0)).any():
+        is_disjoint, is_cost_specialty = _find_disjoint_sources(design, -cost.sources.means, savings)
+        cost_errors[is_disjoint] = 0
+    return Screening(errors, is_specialty, firm_errors, cost_errors, is_cost_specialty)
 
 
 def _find_disjoint_sources(
@@ -159,7 +166,7 @@ def _find_disjoint_sources(
 
 
 def _find_cost_errors(cost: FittedLevels, priors: list[LevelPrior]) -> tuple[Floats, Floats]:
-    """Fit the mixture around each model's most plausible price. Return the last two fields of Screening."""
+    """Fit the mixture around each model's most plausible price. Return the two cost errors of Screening."""
     savings, counts = -cost.sources.mask_means(), cost.sources.count_sources()
     # A model's only source shows nothing of its firm.
     savings[:, counts == 1], precisions = np.ma.masked, cost.sources.precisions * (counts > 1)

@@ -32,8 +32,10 @@ def estimate_firm_lengths(design: Design, answer_costs: Array, has_token_costs: 
     for _ in range(_ITERATION_COUNT):
         means = compute_group_means(values - region_values, sources, counts)
         levels = compute_group_medians(means - lengths[firms], models, weights)[models]
-        region_values = compute_group_means(values - (levels + lengths[firms])[sources], regions, counts)[regions]
-        means = compute_group_means(values - region_values, sources, counts)
-        lengths[firms] = compute_group_medians(means - levels, firms, weights)[firms]
+        # Without what a source has beyond its firm, or the medians and the means would drift apart in separate topics.
+        excesses = means - levels - compute_group_medians(means - levels, firms, weights)[firms]
+        offsets = levels + excesses
+        region_values = compute_group_means(values - (offsets + lengths[firms])[sources], regions, counts)[regions]
+        lengths[firms] = compute_group_means(values - region_values - offsets[sources], firms[sources], counts)[firms]
         lengths[firms] -= np.median(lengths[np.unique(firms)])
     return lengths * (np.abs(lengths) > MIN_DISCOUNT)

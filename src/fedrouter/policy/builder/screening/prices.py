@@ -21,6 +21,7 @@ from fedrouter.policy.table.pricing import DEFAULT_INPUT_SHARE, MAX_INPUT_SHARE,
 # A firm's cells in one region and model count as at most this many prompts.
 _MAX_PROMPT_COUNT = 100
 _MAX_LENGTH_RATIO, _LENGTH_ITERATION_COUNT = 20.0, 4
+_MAX_SOURCE_LENGTH_RATIO = 1.3
 _FIRMS_PER_SUSPECT = 30
 # The assumed share of the prompt weighs as much as this many firms with token counts.
 _ASSUMED_FIRM_COUNT = 2
@@ -88,14 +89,21 @@ def separate_input_costs(
     is_open = ~is_counted & ~has_answers & (whole_costs * token_costs[design.models] > 0)
     if is_open.any():
         is_split = is_counted & (net_costs > 0) & (prompt_costs > 0)
-        open_costs = (whole_costs * _estimate_prompt_shares(design, token_costs, whole_costs, paid_tokens, is_split))[
-            is_open
-        ]
-        net_costs[is_open] = whole_costs[is_open] - open_costs
-        paid_shares = 1 - cached_shares[design.centroid_regions[design.centroids]] * savings
-        tokens[is_open] = open_costs / (token_costs[design.models] * paid_shares)[is_open]
+        open_costs = whole_costs * _estimate_prompt_shares(design, token_costs, whole_costs, paid_tokens, is_split)
+        open_tokens = np.divide(open_costs, token_costs[design.models], np.zeros(len(tokens)), where=is_open)
+        open_tokens *= _limit_source_lengths(design, open_tokens, design.counts * (design.dollars > 0) * is_open)
+        net_costs -= open_tokens * token_costs[design.models]
+        tokens = tokens + open_tokens / (1 - cached_shares[design.centroid_regions[design.centroids]] * savings + 1e-9)
     typical_tokens = _estimate_typical_tokens(design, tokens, design.counts * (is_counted | is_open))
     return InputCosts(token_costs, typical_tokens, cached_shares, net_costs.astype(np.float32), list_prices)
+
+
+def _limit_source_lengths(design: Design, tokens: Floats, counts: Floats) -> Floats:
+    """Return factors [C] that keep each source's mean of `tokens` near its firm's median."""
+    sums, totals = (design.sum_by_source(counts * values) for values in (tokens, 1))
+    means = np.ma.masked_array(sums, totals == 0) / totals
+    factors = (_MAX_SOURCE_LENGTH_RATIO * compute_medians(means.T)[:, None] / means).filled(1)
+    return np.asarray(np.minimum(factors, 1).ravel()[design.firm_models])
 
 
 def _estimate_typical_tokens(design: Design, tokens: Floats, counts: Floats) -> Floats:

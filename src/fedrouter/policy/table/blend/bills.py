@@ -32,6 +32,7 @@ _SELECTION_DEVIATION, _MIN_DEVIATION = 0.1, 0.005
 _POOLED_ROW_COUNT = 4
 # Rows with counts are summed by the binary exponent of their prompt's length over their answer's.
 _MAX_EXPONENT = 24
+_MIN_LATER_BILL_COUNT, _MIN_LENGTH_STEP, _MIN_PROMPT_FACTOR = 15, 1.1, 0.05
 _ROUNDING_UNITS, _MIN_UNIT_SHARE = (1e-2, 1e-3, 1e-4, 1e-5), 0.25
 
 
@@ -141,6 +142,28 @@ def price_rows(table: TableData, usage: Usage, cached_shares: Floats) -> PricedR
         group_models += [model] * int(ages.max())
     rows = np.flatnonzero((groups >= 0) & (sum_in_order(amounts * prices) > 0))
     return PricedRows(rows, groups[rows], prices[rows], np.array(group_models))
+
+
+def follow_later_prompts(usage: Usage, priced: PricedRows, cached_shares: Floats) -> tuple[Usage, float]:
+    """Return `usage` with a factor on the prompts of the rows after the last count, and that factor.
+
+    A step that their dollars show on every model is a change in the requests, and not in all prices.
+    """
+    is_counted = usage.counts[0] > 0
+    is_later = (usage.times_ms > usage.times_ms.max(initial=0, where=is_counted)) & (usage.counts[1] == 0)
+    rows, costs = priced.rows, usage.compute_amounts(cached_shares)[priced.rows] * priced.prices
+    columns = np.ones(len(rows)), usage.bills[rows], sum_in_order(costs), costs[:, 0] + costs[:, 1]
+    earlier, later = (
+        np.array([np.bincount(usage.models[rows], column * mask[rows]) for column in columns])
+        for mask in (is_counted, is_later)
+    )
+    is_compared = (earlier[0] >= MIN_BILL_COUNT) & (later[0] >= _MIN_LATER_BILL_COUNT) & (later[3] > 0)
+    earlier, later = earlier[:, is_compared], later[:, is_compared]
+    steps = later[1] / later[2] * earlier[2] / earlier[1]
+    if len(steps) < 2 or not (steps.min() > _MIN_LENGTH_STEP or steps.max() < 1 / _MIN_LENGTH_STEP):
+        return usage, 1.0
+    factor = max(1 + float(np.median((steps - 1) * later[2] / later[3])), _MIN_PROMPT_FACTOR)
+    return usage._replace(table_counts=usage.table_counts * np.where([is_later, 0 * is_later], factor, 1)), factor
 
 
 def sum_counts(usage: Usage, group_models: Array) -> Observations:

@@ -11,7 +11,15 @@ from fedrouter.numerics.elementary import compute_exp
 from fedrouter.numerics.linear_systems import sum_in_order, sum_pairwise
 from fedrouter.policy.table.blend import bill_model
 from fedrouter.policy.table.blend.bill_model import Fit, Observations, Prior, fit_factors
-from fedrouter.policy.table.blend.bills import PricedRows, Usage, measure_usage, price_rows, sum_bills, sum_counts
+from fedrouter.policy.table.blend.bills import (
+    PricedRows,
+    Usage,
+    follow_later_prompts,
+    measure_usage,
+    price_rows,
+    sum_bills,
+    sum_counts,
+)
 from fedrouter.policy.table.blend.contracts import get_unit_prices
 from fedrouter.policy.table.blend.predictions import Predictions
 from fedrouter.policy.table.blend.rows import RowDetails
@@ -52,6 +60,9 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
 
     cached_shares, shares = complete_shares(0)
     priced = price_rows(table, usage, shares)
+    usage, prompt_factor = follow_later_prompts(usage, priced, shares)
+    if prompt_factor != 1:
+        priced = price_rows(table, usage, shares)
     has_own_price = np.isin([model.name for model in pool], [model.name for model in prices])
     (factors, loss), free_fit = _fit_usage(table, usage, priced, shares, prices, has_own_price)
     if abs(step := _infer_cache_step(table, usage, priced, shares, is_stated, free_fit.factors)) > _MIN_CACHE_STEP:
@@ -64,7 +75,7 @@ def correct_costs(table: TableData, rows: Predictions, details: RowDetails, pric
     contents = {
         "costs": arrays.costs * compute_exp(answer_length + verbosities + paid_shares * ~has_own_price),
         "input_token_costs": arrays.input_token_costs * compute_exp(prompt_prices * ~has_own_price),
-        "typical_input_tokens": arrays.typical_input_tokens * compute_exp(prompt_length[0]),
+        "typical_input_tokens": arrays.typical_input_tokens * compute_exp(prompt_length[0]) * prompt_factor,
         "cached_shares": cached_shares,
     }
     return table.replace_arrays({name: np.minimum(values, MAX_MAGNITUDE) for name, values in contents.items()})
