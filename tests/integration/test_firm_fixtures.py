@@ -1,4 +1,4 @@
-"""A stored firm opens: firm store versions 1 and 2 on SQLite and PostgreSQL, audit log version 5 and blend version 4.
+"""A stored firm opens: firm store versions 1 and 2 on SQLite and PostgreSQL, audit log versions 5 and 6, and blend 4.
 
 Release 0.4.0 wrote firm-v1. After a deliberate change to the unreleased version, run
 `python -m tests.support.firm_fixtures`.
@@ -126,10 +126,11 @@ def test_shared_store_has_the_table_blocks_erasures_grades_and_ledger(firm, tmp_
 
 
 @pytest.mark.parametrize("store_url", ["sqlite"], indirect=True)
-def test_replayed_decisions_have_audit_version_5_and_a_blend_of_version_4(firm, tmp_path):
+@pytest.mark.parametrize(("firm", "expected_version"), [("firm-v1", 5), ("firm-v2", 6)], indirect=["firm"])
+def test_replayed_decisions_have_their_audit_version_and_a_blend_of_version_4(firm, tmp_path, expected_version):
     blend = load_blend(path := tmp_path / "data/firm.blend")
     assert (blend.format_version, blend.to_bytes()) == (4, path.read_bytes())
     assert blend.label_sets.size and set(blend.details.output_tokens) == {300}
     with FileIO(list_segments(path.parent)[0].get_path(path.parent)) as file:
         _, blend_digest, format_version = read_header(file).get_table_key()
-    assert blend_digest and format_version == 5
+    assert blend_digest and format_version == expected_version
