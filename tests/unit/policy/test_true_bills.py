@@ -297,6 +297,14 @@ def test_lower_bills_of_the_few_firms_that_routed_to_a_model_at_its_full_price_a
     assert change.size == pytest.approx(-0.7)
 
 
+@pytest.mark.parametrize(("batch_size", "last_count", "expected_factor"), [(8, 8, 0.95), (40, 40, 0.95), (8, 200, 0.5)])
+def test_batch_rows_at_the_end_of_a_log_are_a_price_only_if_they_last(table, batch_size, last_count, expected_factor):
+    log, indices = create_log(10, models=["a"]), np.arange(1500)
+    is_batch = (indices % (10 * batch_size) < batch_size) | (indices >= 1500 - last_count)
+    log = log.replace_columns(cost=log.cost * np.where(is_batch, 0.5, 1), timestamp=1 + indices)
+    assert get_costs(blend_log(table, log))[0] == pytest.approx(expected_factor * LIST_COSTS[0], rel=0.06)
+
+
 def test_batch_rows_in_first_logs_do_not_hide_a_price():
     logs, factors = [create_log(seed, [3, 1, 1, 1]) for seed in range(5)], np.where(np.arange(1500) % 10, 1, 0.5)
     table = build_from_logs(log.replace_columns(cost=log.cost * factors) for log in logs)

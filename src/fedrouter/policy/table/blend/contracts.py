@@ -190,9 +190,12 @@ def _find_step(times_ms: Array, levels: Floats, weights: Floats, is_counted: Arr
         return 0
     # A few rows with a fee are no new price.
     index = int(candidates[best]) + 1
-    is_moved = (levels[index:] - before[1, best] / before[0, best]) / steps[best] > 0.5
-    moved_support = _sum_support(is_counted[index:][is_moved]).max(initial=0)
-    return index if moved_support >= max(MIN_BILL_COUNT, (support[-1] - support[index - 1]) / 2) else 0
+    is_moved = (levels - before[1, best] / before[0, best]) / steps[best] > 0.5
+    moved_support = _sum_support(is_counted[index:][is_moved[index:]]).max(initial=0)
+    # Nor is a level that recurs, such as that of batch calls, until it lasts far longer than it used to.
+    run_lengths = np.diff(np.flatnonzero(np.r_[True, ~is_moved[:index], True])) - 1
+    is_lasting = len(levels) - index >= MIN_BILL_COUNT * np.sort(run_lengths)[-2:][0]
+    return index if is_lasting and moved_support >= max(MIN_BILL_COUNT, (support[-1] - support[index - 1]) / 2) else 0
 
 
 def _sum_support(is_counted: Array) -> Floats:
