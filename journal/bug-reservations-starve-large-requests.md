@@ -11,6 +11,8 @@ A token limit admits while the reservations leave any room, in the order of arri
 
 The same tester found that the plug-in's text completions reserved a context too. Their field `prompt` had passed for the Responses API's stored template (`test_prompt_is_a_stored_template_only_in_the_responses_api`).
 
+During an outage of the store, one such reservation also filled the worker's lease. A call then holds only its estimate or the dearest call (`test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage`).
+
 A queue for budgets was the other option. One long call would then hold up the large request, and that all others.
 
 **Cost.** Under a budget whose rest is below two contexts, requests with files still run one at a time.

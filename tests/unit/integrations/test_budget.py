@@ -159,6 +159,16 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monke
     asyncio.run(start_call(recorder, 5))
 
 
+def test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage(open_recorder, firm_store, tmp_path):
+    write_records(firm_store, tmp_path, [create_record("first", 0.125)])
+    commit_records(recorder := open_recorder(200))
+    with stop_store(firm_store):
+        wait_until(lambda: recorder.start_syncing().is_offline)
+        reservation = asyncio.run(recorder.reserve_budget(Caller(), 5, min_amount=0.01))
+        recorder.start_call(create_record("file", 0.01), reservation, 5)
+        asyncio.run(asyncio.wait_for(start_call(recorder, 0.125), 10))
+
+
 def test_idle_writer_admits_no_call_beyond_its_lease_during_an_outage(open_recorder, firm_store, monkeypatch):
     idle_recorder, recorder = open_recorder(18), open_recorder(18)
     assert asyncio.run(spend_budget(recorder, 1.5, 1.49)) == 12
