@@ -1,5 +1,7 @@
 # Uploads state tokens, and the node prices them
 
+The rules for bills in the blend and the builder have since been [replaced](bill-model.md).
+
 **Problem.** An upload stated dollars, which mix three things: the lengths, the list price of that day, and the firm's own discount and prompt cache.
 Four places tried to take them apart again. The client divided each row by a price factor and rescaled frozen cells, the builder guessed discounts, the
 coordinator restated tables, and the blend scaled the result. In an earlier experiment, hidden discounts on seven models raised regret from 7.0 to 14.4.
