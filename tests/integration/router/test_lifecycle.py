@@ -262,7 +262,8 @@ def test_connections_leave_descriptors_for_the_audit_log(tmp_path):
         stack.callback(node.kill)
         publisher.publish_table(1)
         node.start().wait_for_version(1)
-        client = stack.enter_context(httpx.Client(headers={"authorization": f"Bearer {TOKEN}"}, timeout=60))
+        headers, limits = {"authorization": f"Bearer {TOKEN}"}, httpx.Limits(keepalive_expiry=60)
+        client = stack.enter_context(httpx.Client(headers=headers, limits=limits, timeout=60, trust_env=False))
         assert client.get(f"{node.url}/readyz").is_success
         connections = [stack.enter_context(socket.create_connection(("127.0.0.1", node.port))) for _ in range(300)]
         connections[175].settimeout(60)
