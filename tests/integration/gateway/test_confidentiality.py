@@ -97,7 +97,8 @@ def test_exclusion_and_erasure_reach_every_copy_and_nothing_else(tmp_path):
         upstream.handlers["judge"] = reply_with_json({"choices": [{"message": {"content": '{"score": 0.5}'}}]})
         prices = {"base_url": upstream.url, "input_price": 1, "output_price": 2}
         config = {"upstreams": dict.fromkeys(("small", "large", "judge"), prices), "node": {"exploration_rate": 0}}
-        config["judge"] = {"model": "judge", "sample_rate": 1, "log_config": "log.toml"}
+        # The first upload precedes the data directory, so it delivers no erasures.
+        config["judge"] = {"model": "judge", "sample_rate": 1, "log_config": "log.toml", "waits_for_client": False}
         assert run_round().sizes.sum() == 200
         with run_gateway(tmp_path, federation, format_toml(config)) as gateway:
             decision_ids = [
