@@ -1,13 +1,18 @@
 """A new declared key does not bring an erased query back into an upload."""
 
 import numpy as np
+import pytest
 
 import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from tests.support.logs import write_config, write_json_lines
 
 
-def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path):
+_EARLIER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is a query of its own")
+
+
+@pytest.mark.parametrize("precedes_erasure", [False, pytest.param(True, marks=_EARLIER_MARK)])
+def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path, precedes_erasure):
     def summarize_vectors(vectors, client):
         rows.extend(
             {"query_id": len(rows), "embedding": vector.tolist(), "model": "a", "client": client}
@@ -24,5 +29,7 @@ def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path):
     vectors = (topic := generator.normal(size=256)) + generator.normal(size=(200, 256))
     summarize_vectors(generator.normal(size=(600, 256)), "Beta")
     assert summarize_vectors(vectors, "Acme") > 100
+    if precedes_erasure:
+        summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None)
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
     assert summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None) == 0
