@@ -1,4 +1,4 @@
-"""docs/known-issues.md names exactly the tests that are expected to fail."""
+"""The README's known issues name exactly the tests that are expected to fail."""
 
 import re
 import subprocess
@@ -12,4 +12,4 @@ def test_each_expected_failure_is_listed_and_no_other_test():
     command = [sys.executable, "-m", "pytest", "--collect-only", "-q", "-m", "xfail", "-p", "no:cacheprovider"]
     output = subprocess.check_output(command, cwd=ROOT, text=True)
     marked_names = set(re.findall(r"^tests/\S+::(test_\w+)", output, re.MULTILINE))
-    assert set(re.findall(r"`(test_\w+)`", (ROOT / "docs/known-issues.md").read_text())) == marked_names
+    assert set(re.findall(r"`(test_\w+)`", (ROOT / "README.md").read_text())) == marked_names

@@ -7,7 +7,6 @@ import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from tests.support.logs import write_config, write_json_lines
 
-
 _EARLIER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is a query of its own")
 
 
