@@ -346,3 +346,19 @@ def test_long_answers_of_one_model_in_topics_without_tokens_are_no_surcharge():
     for embeddings, factor in ((queries, 3), (logs[0].embedding[:50], 1)):
         costs = [[entry.cost for entry in table.estimate_models(query).values()] for query in embeddings]
         assert np.mean(costs, axis=0) == pytest.approx(LIST_COSTS * [1, 1, 1, factor], rel=TOLERANCE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it passes for one more batch job")
+def test_lasting_discount_is_a_price_after_two_batch_jobs(table):
+    log, indices = create_log(10, models=["a"]), np.arange(1500)
+    is_discounted = np.isin(indices // 125, [1, 4]) | (indices >= 1200)
+    log = log.replace_columns(cost=log.cost * np.where(is_discounted, 0.5, 1), timestamp=1 + indices)
+    assert get_costs(blend_log(table, log))[0] == pytest.approx(0.5 * LIST_COSTS[0], rel=TOLERANCE)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it passes for shorter prompts")
+def test_discount_on_all_models_in_later_dollars_applies_to_a_stated_length(table):
+    later_rows = create_log(11).replace_columns(timestamp=2)
+    later_rows = remove_tokens(later_rows.replace_columns(cost=0.6 * later_rows.cost))
+    costs = get_costs(blend_log(table, create_log(10).replace_columns(timestamp=1) + later_rows), 20_000)
+    assert costs == pytest.approx(0.6 * LIST_PRICES @ [20_000, 0, 500] / 1e6, rel=TOLERANCE)

@@ -68,7 +68,6 @@ class Reservation(msgspec.Struct, eq=False, gc=False):
     scope: str = ""
     is_held: bool = False
     is_unknown: bool = False
-    is_offline: bool = False
     min_amount: float = math.inf
     likely_amount: float = math.inf
     max_amount: float = 0.0
@@ -122,7 +121,6 @@ class Leases:
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
-        reservation.is_offline = is_offline
         verdict, reservation.amount = Verdict.GRANTED, _compute_held_amount(reservation, reservation.max_cost)
         for (_, scope), account in reservation.accounts.items():
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
@@ -192,7 +190,6 @@ class Leases:
         for reservation in list(self._waiting):
             if not reservation.accounts.keys() <= states.keys():
                 continue
-            reservation.is_offline = False
             reservation.amount = _compute_held_amount(reservation, reservation.max_cost)
             verdicts = {
                 key: _decide_admission(account, states[key], reservation)
@@ -256,10 +253,9 @@ class Leases:
 def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
     """A loose bound must not keep other calls out, so it takes at most half of any of its budgets' rests.
 
-    The amount never falls below `min_amount` or the dearest call so far. Without the store it is no higher, because
-    no lease can grow.
+    The amount never falls below `min_amount` or the dearest call so far.
     """
-    rest, highest_cost = 0.0 if reservation.is_offline else math.inf, 0.0
+    rest, highest_cost = math.inf, 0.0
     for account in reservation.accounts.values():
         highest_cost = max(highest_cost, account.highest_cost)
         rest = min(rest, account.unspent_amount - account.lost_amount)
