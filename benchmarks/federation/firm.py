@@ -1,6 +1,7 @@
 """A firm's machine: `client run`, `router serve` and an application's open-loop load, through all rounds."""
 
 import asyncio
+import gc
 import itertools
 import json
 import subprocess
@@ -14,10 +15,12 @@ import pyarrow.compute
 import pyarrow.parquet
 
 import fedrouter
-from benchmarks.federation.plan import FEDROUTER, ROUND_NAMES
-from benchmarks.federation.sampling import SampledProcess
+from benchmarks.federation.plan import FAULT_ROUND_ID, FEDROUTER, ROUND_NAMES
+from benchmarks.federation.sampling import SampledProcess, freeze_processes
 from fedrouter.client.evaluation.blend_sample import create_blend
 from fedrouter.errors import FedRouterError
+from fedrouter.formats.messages import Progress, ProgressPoll
+from fedrouter.http.transport import CoordinatorConnection, decode_reply
 from fedrouter.router.serving.warm_up import SERVER_KERNELS
 from fedrouter.simulation.demo.firm_tasks import DemoFirm, score_own_router
 from fedrouter.simulation.legal import LegalWorld, attach_embeddings
@@ -75,15 +78,16 @@ def generate_logs(plan, firm_index, directory):
 
 
 async def send_load(client, texts, rate, rng, samples):
-    """Append each request's scheduled time, its latency, and its table version or 0 for a failure."""
+    """Append each request's scheduled time, its latency, how late it was sent, and its version or 0 for a failure."""
 
     async def route_text(text, scheduled_time):
+        send_delay = time.time() - scheduled_time
         try:
             version = (await client.route_text(text)).table_version
         except FedRouterError as error:
             print(error, flush=True)
             version = 0
-        samples.append((scheduled_time, time.time() - scheduled_time, version))
+        samples.append((scheduled_time, time.time() - scheduled_time, send_delay, version))
 
     scheduled_time, tasks = time.time(), set()
     for text in itertools.cycle(texts):
@@ -102,6 +106,15 @@ def list_blends(client):
     return [event for event in client.list_events("blend_refreshed") if event["blend_digest"]]
 
 
+def wait_for_round(credentials, round_id):
+    progress = Progress()
+    with CoordinatorConnection(credentials) as connection:
+        while progress.round_id < round_id:
+            progress = decode_reply(
+                connection.send_request("POST", "/v1/progress", ProgressPoll(progress, 2)), Progress
+            )
+
+
 async def follow_rounds(plan, firm, node, client, url):
     """Return the load's samples, and the score of the node's last table and blend."""
     simulation, samples = firm.simulation, []
@@ -110,12 +123,18 @@ async def follow_rounds(plan, firm, node, client, url):
         simulation.sample_queries(TEST_QUERY_COUNT),
     )
     rate, rng = plan.decision_rate * simulation.row_count / sum(plan.row_counts), np.random.default_rng(firm.index)
+    # A collection of the simulation's objects would delay the load.
+    gc.freeze()
     await wait_until(lambda: node.list_events("table activated"))
     async with fedrouter.AsyncRouterClient([url], token=(firm.node_directory / "token").read_text().strip()) as router:
         load = asyncio.create_task(send_load(router, texts.texts, rate, rng, samples))
         await wait_until(lambda: list_blends(client))
         for path in (firm.directory / "new").iterdir():
             path.rename(firm.log_directory / path.name)
+        if plan.is_firm_lost(firm.index):
+            await asyncio.to_thread(wait_for_round, plan.load_credentials("firm", firm.index), FAULT_ROUND_ID)
+            await asyncio.sleep(rng.uniform(0, 2))
+            freeze_processes(client, node)
         await wait_until(lambda: len(list_blends(client)) >= len(ROUND_NAMES))
         await asyncio.sleep(FINAL_LOAD_SECONDS)
         load.cancel()
@@ -128,6 +147,10 @@ async def follow_rounds(plan, firm, node, client, url):
     return samples, score_choices(np.stack(choices), attach_embeddings(queries))
 
 
+def round_milliseconds(seconds):
+    return (2 ** (np.rint(16 * np.log2(np.maximum(1000 * seconds, 0.01))) / 16)).astype(np.float16)
+
+
 def run_firm(plan, firm_index, directory, output_directory, port):
     firm, output = DemoFirm(plan.world, firm_index, None, directory), Path(output_directory, f"firm-{firm_index}")
     node_arguments = ["--credentials", plan.get_credentials_path("node", firm_index)]
@@ -135,9 +158,11 @@ def run_firm(plan, firm_index, directory, output_directory, port):
     client_arguments = [firm.log_directory, "--credentials", plan.get_credentials_path("firm", firm_index)]
     client_arguments += ["--state-directory", firm.state_directory, "--data-directory", firm.node_directory]
     firm.node_directory.mkdir(exist_ok=True)
+    serve_arguments = [*node_arguments, f"--port={port}"]
+    sampling = {"interval_seconds": 0.5, "flush_path": directory / "flush-probe"}
     with (
         SampledProcess(output.with_suffix(".client.log"), "client", "run", *client_arguments) as client,
-        SampledProcess(output.with_suffix(".node.log"), "router", "serve", *node_arguments, f"--port={port}") as node,
+        SampledProcess(output.with_suffix(".node.log"), "router", "serve", *serve_arguments, **sampling) as node,
     ):
         client.process.nice(CLIENT_NICENESS)
         requests, score = asyncio.run(follow_rounds(plan, firm, node, client, f"http://127.0.0.1:{port}"))
@@ -149,17 +174,18 @@ def run_firm(plan, firm_index, directory, output_directory, port):
     own_score = score_own_router(firm)
     comparison = compare_scores(score, own_score)
     record["regrets"] = score.mean_regret, own_score.mean_regret, comparison.error_bars.item()
-    times, latencies, versions = np.array(requests).reshape(-1, 3).T
+    times, latencies, send_delays, versions = np.array(requests).reshape(-1, 4).T
     record["load_start_time"] = times.min().item()
     # Sorted within each second and in steps of 4%, a latency compresses to a few bits.
-    seconds, milliseconds = (times - times.min()).astype(np.uint16), 2 ** (np.rint(16 * np.log2(1000 * latencies)) / 16)
+    seconds, milliseconds = (times - times.min()).astype(np.uint16), round_milliseconds(latencies)
     order = np.lexsort((milliseconds, seconds))
     np.savez_compressed(
         output.with_suffix(".npz"),
         record=np.frombuffer(msgspec.json.encode(record), np.uint8),
         client=client.samples,
-        node=node.samples[::10],
+        node=node.samples,
+        send_delay_ms=np.sort(round_milliseconds(send_delays)),
         request_seconds=seconds[order],
-        request_ms=milliseconds[order].astype(np.float16),
+        request_ms=milliseconds[order],
         request_versions=versions[order].astype(np.int64),
     )

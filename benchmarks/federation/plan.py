@@ -16,13 +16,16 @@ from fedrouter.formats.credentials import load_credentials
 from fedrouter.simulation.legal import LegalWorld
 
 ROUND_NAMES = ("first", "1% new", "unchanged")
+FAULT_ROUND_ID = 2
 FEDROUTER = (sys.executable, "-m", "fedrouter")
 
 
 @dataclass(frozen=True)
 class Plan:
     directory: Path
-    host: str
+    # One for each coordinator. Several share the store at `database_url`, and the last of them is lost.
+    hosts: list[str]
+    database_url: str | None
     port: int
     firm_count: int
     scale: float
@@ -39,6 +42,13 @@ class Plan:
     def row_counts(self):
         return json.loads((self.directory / "row-counts.json").read_text())
 
+    @property
+    def has_faults(self):
+        return len(self.hosts) > 1
+
+    def is_firm_lost(self, firm_index):
+        return self.has_faults and firm_index % 5 == 2
+
     def get_credentials_path(self, role, firm_index):
         return self.directory / "credentials" / f"{role}-{firm_index}.json"
 
@@ -53,12 +63,13 @@ def load_plan(directory):
 def write_plan(plan):
     (plan.directory / "credentials").mkdir(parents=True)
     authority, world = CertificateAuthority(), plan.world
-    certificate, key = authority.issue_certificate("coordinator", [plan.host], is_client=False)
+    certificate, key = authority.issue_certificate("coordinator", plan.hosts, is_client=False)
     (plan.directory / "coordinator.pem").write_bytes(certificate + key)
     admin = initialize_coordinator(
         plan.directory / "coordinator",
         world.model_specs,
-        [f"https://{plan.host}:{plan.port}"],
+        [f"https://{host}:{plan.port - index}" for index, host in enumerate(plan.hosts)],
+        database_url=plan.database_url,
         embedder=resolve_embedder("default"),
         ca_certificate=authority.certificate.decode(),
     )
