@@ -1,6 +1,7 @@
 """The compiled decision function equals its NumPy specification, bit for bit, on every path."""
 
 import dataclasses
+import functools
 import sys
 from concurrent.futures import ThreadPoolExecutor
 
@@ -14,7 +15,7 @@ from fedrouter.formats.table import NO_EVIDENCE_MARGIN, TableData
 from fedrouter.numerics import matrix_product
 from fedrouter.numerics.arrays import QUERY_ZERO_POINT
 from fedrouter.numerics.compilation import njit
-from fedrouter.policy.table import kernels, packing, reference
+from fedrouter.policy.table import kernels, packing, projections, reference
 from fedrouter.policy.table import routing_table as table_module
 from fedrouter.policy.table.reference_decisions import decide_rows
 from fedrouter.policy.table.routing_table import RoutingTable
@@ -101,6 +102,27 @@ def test_matching_pursuit_equals_the_reference(
         assert decisions.tobytes() == expected_decisions.tobytes()
     is_unchanged = decisions == RoutingTable(plain_data).decide(embeddings, parameters)[1]
     assert not is_unchanged[~estimates.is_unfamiliar].any() and is_unchanged[estimates.is_unfamiliar].all()
+
+
+@pytest.mark.parametrize(
+    ("dimension", "feature_count", "atom_count"), [(256, 12, 373), (3, 0, 2), (64, 5, 512), (1500, 3, 0)]
+)
+@pytest.mark.parametrize("is_extreme", [False, True])
+def test_projector_gives_the_reference_estimates(monkeypatch, dimension, feature_count, atom_count, is_extreme):
+    data = add_input_costs(add_tasks(create_difficult_table(14, dimension, feature_count)))
+    data = add_atoms(data, atom_count) if atom_count else data
+    if is_extreme:
+        data = change_table(data, atom_means=-1e9, atom_overlaps=-128)
+    queries, tasks = reference.quantize_embeddings(create_embeddings(700, dimension)), np.arange(700) % 3
+    queries[::5] //= 3
+    queries[1] = -128
+    monkeypatch.setattr(projections, "_MIN_PRODUCT_COUNT", 0)
+    monkeypatch.setattr(projections, "project_queries", None)
+    project = projections.create_projector(data.arrays)
+    for rows, models in ((slice(None), None), (slice(None, None, 2), np.arange(350) % 14), (slice(0), None)):
+        compute = functools.partial(reference.compute_estimates, data, queries[rows], task_numbers=tasks[rows])
+        for values, expected in zip(compute(models=models, project=project), compute(models=models), strict=True):
+            assert (values.dtype, values.tobytes()) == (expected.dtype, expected.tobytes())
 
 
 def test_lengths_give_the_reference_costs_and_exclude_small_contexts(batch_path):

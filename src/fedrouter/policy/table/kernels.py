@@ -120,28 +120,43 @@ def _compute_scores(features: Array, means: Array, slopes: Array, model_count: i
 
 
 @compile_inline
-def _add_atom_scores(
-    features: Array, means: Array, overlaps: Array, ramps: Array, atom_scores: Array, variant: int, values: Array,
-    scores: Array,
-) -> None:  # fmt: skip
-    """A key holds a value and the complement of its index, so that one vectorized maximum finds the best atom."""
+def start_pursuit(features: Array, means: Array, values: Array) -> Any:
+    """Fill `values`, and return the best atom's key, which is positive if that atom is present.
+
+    A key holds a value and the complement of its index, so that one vectorized maximum finds the best atom.
+    """
     best_key, limit = np.int32(-(2**31)), np.float32(MAX_ATOM_VALUE)
     for atom in range(len(values)):
         value = (features[atom] - means[atom]) * np.float32(ATOM_VALUE_SCALE)
         values[atom] = np.int32(min(max(value, -limit), limit))
         best_key = max(best_key, np.int32(np.int32(values[atom] * MAX_ATOM_COUNT) - np.int32(atom)))
+    return best_key
+
+
+@compile_inline
+def subtract_best_atom(key: Any, overlaps: Array, ramps: Array, values: Array) -> tuple[Any, Any, Any]:
+    """Return the atom of a positive `key`, its presence, and the best key among the remaining `values`."""
+    best_atom = np.uint64(-key % MAX_ATOM_COUNT)
+    best_value, best_key = values[best_atom], np.int32(-(2**31))
+    presence = (np.float32(best_value) - ramps[best_atom, 0]) * ramps[best_atom, 1]
+    for atom in range(len(values)):
+        values[atom] -= np.int32(np.int32(best_value * np.int32(overlaps[best_atom, atom])) >> OVERLAP_SHIFT)
+        best_key = max(best_key, np.int32(np.int32(values[atom] * MAX_ATOM_COUNT) - np.int32(atom)))
+    return best_atom, min(max(presence, np.float32(0)), np.float32(1)), best_key
+
+
+@compile_inline
+def _add_atom_scores(
+    features: Array, means: Array, overlaps: Array, ramps: Array, atom_scores: Array, variant: int, values: Array,
+    scores: Array,
+) -> None:  # fmt: skip
+    best_key = start_pursuit(features, means, values)
     for _ in range(ATOM_STEP_COUNT):
         if best_key <= 0:
             return
-        best_atom = np.uint64(-best_key % MAX_ATOM_COUNT)
-        best_value, best_key = values[best_atom], np.int32(-(2**31))
-        presence = (np.float32(best_value) - ramps[best_atom, 0]) * ramps[best_atom, 1]
-        presence = min(max(presence, np.float32(0)), np.float32(1))
+        atom, presence, best_key = subtract_best_atom(best_key, overlaps, ramps, values)
         for column in range(atom_scores.shape[2]):
-            scores[column] += presence * atom_scores[best_atom, variant, column]
-        for atom in range(len(values)):
-            values[atom] -= np.int32(np.int32(best_value * np.int32(overlaps[best_atom, atom])) >> OVERLAP_SHIFT)
-            best_key = max(best_key, np.int32(np.int32(values[atom] * MAX_ATOM_COUNT) - np.int32(atom)))
+            scores[column] += presence * atom_scores[atom, variant, column]
 
 
 @compile_inline

@@ -50,6 +50,21 @@ class Estimates(NamedTuple):
     output_cost: NDArray[np.float32]  # The part of `cost` that does not depend on the prompt's length.
 
 
+class Projections(NamedTuple):
+    """The part of the estimates of n queries that depends on no model."""
+
+    regions: NDArray[np.int64]
+    is_unfamiliar: NDArray[np.bool_]
+    features: NDArray[np.float32]  # [n, feature_count]
+    task_features: NDArray[np.float32]
+    # [step_count, n]; from matching pursuit. An atom with a presence of 0 is arbitrary.
+    atoms: Array
+    presences: NDArray[np.float32]
+
+
+Projector = Callable[[NDArray[np.int8]], Projections]
+
+
 def quantize_embeddings(embeddings: NDArray[np.float32]) -> NDArray[np.int8]:
     """Scale each row so that its largest magnitude is 127, and round half to even."""
     values = np.asarray(embeddings, np.float32).astype(np.float64)
@@ -89,29 +104,37 @@ def multiply_queries(queries: NDArray[np.int8], vectors: NDArray[np.int8]) -> Ar
     return queries.astype(dtype) @ vectors.T.astype(dtype) if len(vectors) else np.zeros((len(queries), 0), dtype)
 
 
+def project_queries(arrays: TableArrays, queries: NDArray[np.int8]) -> Projections:
+    inverse_norms, region_scores = compute_inverse_norms(queries), multiply_queries(queries, arrays.region_vectors)
+    regions = region_scores.argmax(axis=1)
+    is_unfamiliar = region_scores[np.arange(len(regions)), regions] * inverse_norms < arrays.min_region_scores[regions]
+    features, task_features, atom_features = (
+        (multiply_queries(queries, vectors) * inverse_norms[:, None]).astype(np.float32)
+        for vectors in (arrays.feature_vectors, arrays.task_vectors, arrays.atom_vectors)
+    )
+    steps = list(_pursue_atoms(arrays, atom_features))
+    atoms, presences = (np.array([step[index] for step in steps]) for index in range(2))
+    return Projections(regions, is_unfamiliar, features, task_features, atoms, presences)
+
+
 def compute_estimates(
     table: TableData, embeddings: Array, input_tokens: ArrayLike = 0, is_unfamiliar: Any = False,
     cached_tokens: ArrayLike = UNKNOWN_CACHED_TOKENS, models: NDArray[np.intp] | None = None,
-    task_numbers: ArrayLike = NO_TASK, multiply: Callable[[Array, Array], Array] = multiply_queries,
+    task_numbers: ArrayLike = NO_TASK, project: Projector | None = None,
 ) -> Estimates:  # fmt: skip
     """`input_tokens` is one length or one per query. A value below 1 stands for the region's typical length.
 
     `cached_tokens` count up to that length. If unknown, they are the region's usual share of it.
     A query for which `is_unfamiliar` holds gets the cooperative-wide estimates, whatever its embedding.
     With `models` [n], the estimates are [n, 1], of that model alone. `embeddings` of dtype int8 are already quantized.
+    `project` replaces `project_queries`; for many rows, pass the result of `projections.create_projector`.
     """
     arrays = table.arrays
     queries = embeddings if embeddings.dtype == np.int8 else quantize_embeddings(embeddings)
-    inverse_norms = compute_inverse_norms(queries)
-    region_scores = multiply(queries, arrays.region_vectors)
-    regions = region_scores.argmax(axis=1)
-    best_scores = region_scores[np.arange(len(regions)), regions]
+    projections = project(queries) if project else project_queries(arrays, queries)
+    regions, features, task_features = projections.regions, projections.features, projections.task_features
     is_ignored, select = np.reshape(is_unfamiliar, (-1, 1)), partial(_select_models, models)
-    is_unfamiliar = is_unfamiliar | (best_scores * inverse_norms < arrays.min_region_scores[regions])
-    features, task_features, atom_features = (
-        (multiply(queries, vectors) * inverse_norms[:, None]).astype(np.float32)
-        for vectors in (arrays.feature_vectors, arrays.task_vectors, arrays.atom_vectors)
-    )
+    is_unfamiliar = is_unfamiliar | projections.is_unfamiliar
     rows, numbers = (
         np.where(is_unfamiliar, len(arrays.region_vectors), regions),
         np.broadcast_to(task_numbers, len(regions)),
@@ -135,7 +158,7 @@ def compute_estimates(
         positions += offset[:, None] * arrays.curvature_directions[groups, index]
     for index, position in enumerate(np.minimum(np.abs(positions), MAX_CURVATURE_POSITION).T):
         quality_scores += (position * position - 1)[:, None] * select(arrays.quality_curvatures, groups, index)
-    for atoms, presences in _pursue_atoms(arrays, atom_features):
+    for atoms, presences in zip(projections.atoms, projections.presences, strict=True):
         quality_scores += (presences * ~is_unfamiliar)[:, None] * select(arrays.atom_scores, atoms, 1 * is_tagged)
     return _apply_links(table, regions, is_unfamiliar, quality_scores, cost_scores, input_tokens, cached_tokens, models)
 

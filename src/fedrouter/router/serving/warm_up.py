@@ -9,6 +9,7 @@ from collections.abc import Sequence
 from fedrouter.embedders.static import KERNEL_LOADERS
 from fedrouter.numerics.compilation import KernelLoader, compile_in_background
 from fedrouter.policy.table.kernels import load_model_choice
+from fedrouter.policy.table.projections import load_atom_pursuit
 from fedrouter.policy.table.quantization import load_quantization
 from fedrouter.policy.table.region_products import has_fast_product, load_region_selection
 from fedrouter.policy.table.region_search import load_region_search
@@ -22,7 +23,7 @@ from fedrouter.router.text_records import load_record_writing
 ROUTER_KERNELS = (
     load_token_packing, load_record_packing, load_quantization, load_region_search, load_model_choice,
     load_mask_application, load_decision_counting, *KERNEL_LOADERS, load_id_writing, load_region_selection,
-    load_record_check, load_record_writing, load_checksum_update,
+    load_record_check, load_record_writing, load_checksum_update, load_atom_pursuit,
 )  # fmt: skip
 SERVER_KERNELS = (load_body_parsing, load_reply_writing, *ROUTER_KERNELS)
 

@@ -7,13 +7,12 @@ from numpy.typing import NDArray
 
 from fedrouter.formats.table import TableData
 from fedrouter.formats.tasks import find_task_numbers
-from fedrouter.numerics.arrays import QUERY_ZERO_POINT, Array, Floats
+from fedrouter.numerics.arrays import Floats
 from fedrouter.policy.table.blend.rows import Blend, RowDetails
-from fedrouter.policy.table.reference import Estimates, compute_estimates, multiply_queries
+from fedrouter.policy.table.projections import create_projector
+from fedrouter.policy.table.reference import Estimates, compute_estimates
 
 _CHUNK_ROW_COUNT = 4096
-# From this many products on, 8-bit arithmetic repays the import of ONNX Runtime and its session.
-_MIN_INT8_PRODUCT_COUNT = 1 << 20
 
 
 class Predictions(NamedTuple):
@@ -38,24 +37,15 @@ def predict_rows(table: TableData, blend: Blend) -> Predictions:
     rows = np.flatnonzero(models >= 0)
     chunks = np.array_split(rows, len(rows) // _CHUNK_ROW_COUNT + 1)
     tasks = find_task_numbers(blend.get_details().task_hashes, table.header.tasks)
+    project = create_projector(table.arrays)
     parts = (
-        compute_estimates(
-            table, blend.queries[chunk], models=models[chunk], task_numbers=tasks[chunk], multiply=_multiply
-        )
+        compute_estimates(table, blend.queries[chunk], models=models[chunk], task_numbers=tasks[chunk], project=project)
         for chunk in chunks
     )
     estimates = Estimates(*(np.concatenate(column).ravel() for column in zip(*parts, strict=True)))
     table_rows = np.where(estimates.is_unfamiliar, len(table.arrays.region_vectors), estimates.regions)
     values = estimates.quality, estimates.cost, estimates.output_cost, blend.quality[rows], blend.costs[rows]
     return Predictions(rows, table_rows, models[rows], *np.array(values, np.float64))
-
-
-def _multiply(queries: Array, vectors: Array) -> Array:
-    if len(queries) * len(vectors) < _MIN_INT8_PRODUCT_COUNT:
-        return multiply_queries(queries, vectors)
-    from fedrouter.numerics.matrix_product import create_matrix_product
-
-    return create_matrix_product(vectors)(queries.view(np.uint8) ^ np.uint8(QUERY_ZERO_POINT))
 
 
 def find_current_rows(table: TableData, metric: str, rows: Predictions, details: RowDetails) -> NDArray[np.bool_]:
