@@ -11,8 +11,11 @@ A token limit admits while the reservations leave any room, in the order of arri
 
 The same tester found that the plug-in's text completions reserved a context too. Their field `prompt` had passed for the Responses API's stored template (`test_prompt_is_a_stored_template_only_in_the_responses_api`).
 
-During an outage of the store, one such reservation also fills the worker's lease, and other requests wait until it ends. **That is open** (`test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage`, expected to fail).
-Holding only the call's estimate was tried and undone: an independent tester then had 16 concurrent calls with files billed 8.12 USD against a budget of 5, instead of 0.54.
+During an outage of the store, one such reservation also filled the worker's lease, and other requests waited until it ended.
+Holding only each call's estimate was tried and undone: an independent tester then had 16 concurrent calls with files billed 8.12 USD against a budget of 5, instead of 0.54.
+Now one call at a time is an *overdraft*: the lease covers it only at the scope's dearest call. While it is open, the lease must cover the whole reservation of every other call.
+So small requests pass, a second file waits, and a worker still exceeds its lease by at most one call. The next renewal counts the whole reservation again
+(`test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage`, `test_calls_during_an_outage_exceed_the_lease_by_at_most_one_call`).
 
 A queue for budgets was the other option. One long call would then hold up the large request, and that all others.
 

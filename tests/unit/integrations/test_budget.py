@@ -159,15 +159,44 @@ def test_outage_admits_only_the_lease(open_recorder, firm_store, tmp_path, monke
     asyncio.run(start_call(recorder, 5))
 
 
-@pytest.mark.xfail(strict=True, raises=TimeoutError, reason="known issue: its reservation fills the lease")
-def test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage(open_recorder, firm_store, tmp_path):
+@pytest.mark.parametrize("bound", [1.9, 5])
+def test_loose_bound_of_an_open_call_blocks_no_lease_during_an_outage(
+    open_recorder, firm_store, tmp_path, monkeypatch, bound
+):
+    """The lease is 2 USD."""
     write_records(firm_store, tmp_path, [create_record("first", 0.125)])
     commit_records(recorder := open_recorder(200))
     with stop_store(firm_store):
         wait_until(lambda: recorder.start_syncing().is_offline)
-        reservation = asyncio.run(recorder.reserve_budget(Caller(), 5, min_amount=0.01))
-        recorder.start_call(create_record("file", 0.01), reservation, 5)
-        asyncio.run(asyncio.wait_for(start_call(recorder, 0.125), 10))
+        monkeypatch.setattr(recorder_module, "_ADMISSION_TIMEOUT_SECONDS", 0)
+        reservation = asyncio.run(recorder.reserve_budget(Caller(), bound, min_amount=0.01))
+        recorder.start_call(create_record("file", 0.01), reservation, bound)
+        asyncio.run(start_call(recorder, 0.125))
+        with pytest.raises(RetryLaterError, match="cannot renew"):
+            asyncio.run(recorder.reserve_budget(Caller(), bound, min_amount=0.01))
+        recorder.append_record(create_record("file", 0.125))
+        asyncio.run(recorder.reserve_budget(Caller(), bound, min_amount=0.01))
+
+
+@pytest.mark.parametrize("seed", range(50))
+def test_calls_during_an_outage_exceed_the_lease_by_at_most_one_call(seed):
+    """Each call costs its whole bound."""
+    generator, worker_leases, open_calls, admitted_cost = random.Random(seed), Leases(), [], 0.0
+    worker_leases.set_limits({"firm": 200})
+    states = dict.fromkeys(worker_leases.list_due_keys("2026-02", 0, []), ScopeState(highest_cost=0.01))
+    worker_leases.finish_renewal(renewal := worker_leases.start_renewal(states, 1, 0), is_committed=True)
+    for _ in range(500):
+        reservation = worker_leases.create_reservation("2026-02", ("firm",), generator.choice([0.01] * 8 + [0.3, 3]))
+        if worker_leases.request_reservation(reservation, 1, is_offline=True) is Verdict.GRANTED:
+            open_calls.append(reservation)
+            admitted_cost += reservation.max_cost
+        else:
+            worker_leases.release_reservation(reservation)
+        if open_calls and generator.random() < 0.2:
+            reservation = open_calls.pop(generator.randrange(len(open_calls)))
+            worker_leases.add_cost("2026-02", ("firm",), reservation.max_cost)
+            worker_leases.release_reservation(reservation)
+    assert renewal.rows[0].cap / 2 < admitted_cost <= renewal.rows[0].cap + 3
 
 
 def test_idle_writer_admits_no_call_beyond_its_lease_during_an_outage(open_recorder, firm_store, monkeypatch):

@@ -50,6 +50,8 @@ class _Account(msgspec.Struct, eq=False, gc=False):
     # The silent writers' unspent claims, and what the budget has left if they were returned.
     lost_amount: float = 0.0
     unspent_amount: float = 0.0
+    # The one call, admitted without the store, for which the lease covers only `highest_cost`.
+    overdraft: "Reservation | None" = None
 
 
 class Reservation(msgspec.Struct, eq=False, gc=False):
@@ -117,7 +119,7 @@ class Leases:
     def request_reservation(self, reservation: Reservation, now: float, is_offline: bool) -> Verdict:
         """Hold `reservation` if the leases cover it. Otherwise it waits for a renewal, until it is released.
 
-        Without the store, a lease need only cover the scope's dearest call, if any, because a reservation is larger.
+        Without the store no lease can grow, so one call at a time may be an overdraft.
         """
         if reservation.verdict is not Verdict.WAITING or reservation.is_held:
             return reservation.verdict
@@ -126,7 +128,7 @@ class Leases:
             if (is_offline and account.refusal_end_time > -math.inf) or now < account.refusal_end_time:
                 verdict, reservation.scope = Verdict.SPENT, scope
                 break
-            amount = min(reservation.amount, (is_offline and account.highest_cost) or math.inf)
+            amount = _compute_offline_claim(account, reservation) if is_offline else reservation.amount
             if account.spent + account.reserved + amount >= account.cap and account.limit < math.inf:
                 verdict, reservation.scope = Verdict.WAITING, scope
         reservation.verdict = verdict
@@ -134,6 +136,8 @@ class Leases:
             self._waiting[reservation], self.is_urgent = None, True
         else:
             self._waiting.pop(reservation, None)
+            if is_offline and verdict is Verdict.GRANTED:
+                _record_overdraft(reservation)
             self._set_held(reservation, verdict is Verdict.GRANTED)
         return verdict
 
@@ -149,6 +153,8 @@ class Leases:
         self._set_held(reservation, False)
         for account in reservation.accounts.values():
             self.is_urgent |= account.is_contended
+            if account.overdraft is reservation:
+                account.overdraft = None
 
     def add_cost(self, month: str, scopes: tuple[str, ...], cost: float) -> None:
         for account in self.create_reservation(month, scopes, cost).accounts.values():
@@ -225,7 +231,7 @@ class Leases:
             if not is_committed:
                 account.is_changed = True
             elif account.limit >= renewal.limits.get(row.scope, math.inf):
-                account.cap = row.cap
+                account.cap, account.overdraft = row.cap, None
         for reservation in renewal.granted:
             if reservation.is_held and is_committed:
                 reservation.verdict = Verdict.GRANTED
@@ -261,6 +267,21 @@ def _compute_held_amount(reservation: Reservation, max_cost: float) -> float:
         rest = min(rest, account.unspent_amount - account.lost_amount)
     max_amount = max(rest / 2, reservation.min_amount, highest_cost)
     return max(min(max_cost, max_amount), highest_cost * reservation.is_unknown)
+
+
+def _compute_offline_claim(account: _Account, reservation: Reservation) -> float:
+    """Return what the lease must cover beyond `account.reserved`. An overdraft counts as the scope's dearest call."""
+    if account.overdraft is None:
+        return min(reservation.amount, account.highest_cost or math.inf)
+    return reservation.amount - max(account.overdraft.amount - account.highest_cost, 0.0)
+
+
+def _record_overdraft(reservation: Reservation) -> None:
+    """A reservation that would take half of a lease's rest must not keep other calls out."""
+    for account in reservation.accounts.values():
+        is_large = account.spent + account.reserved + 2 * reservation.amount >= account.cap
+        if is_large and account.highest_cost and account.overdraft is None:
+            account.overdraft = reservation
 
 
 def _compute_room(account: _Account, state: ScopeState) -> float:
