@@ -7,11 +7,9 @@ import fedrouter
 from fedrouter.client.erasure.erase import erase_rows
 from tests.support.logs import write_config, write_json_lines
 
-_EARLIER_MARK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="known issue: it is a query of its own")
 
-
-@pytest.mark.parametrize("precedes_erasure", [False, pytest.param(True, marks=_EARLIER_MARK)])
-def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path, precedes_erasure):
+@pytest.mark.parametrize("steps", ["label erase repeat", "label repeat erase repeat", "repeat erase label"])
+def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path, steps):
     def summarize_vectors(vectors, client):
         rows.extend(
             {"query_id": len(rows), "embedding": vector.tolist(), "model": "a", "client": client}
@@ -27,8 +25,13 @@ def test_erased_vector_with_noise_and_a_new_key_is_in_no_centroid(tmp_path, prec
     options = {"firm_id": "f", "models": ["a"], "state_directory": tmp_path / "state", "log_config": config}
     vectors = (topic := generator.normal(size=256)) + generator.normal(size=(200, 256))
     summarize_vectors(generator.normal(size=(600, 256)), "Beta")
-    assert summarize_vectors(vectors, "Acme") > 100
-    if precedes_erasure:
-        summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None)
+    earlier_steps, later_steps = map(str.split, steps.split("erase"))
+
+    def run_step(step):
+        if step == "label":
+            return summarize_vectors(vectors, "Acme")
+        return summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None)
+
+    assert all(run_step(step) > 100 for step in earlier_steps)
     erase_rows(tmp_path / "state", {"client": ["Acme"]})
-    assert summarize_vectors(vectors + generator.normal(0, 0.02, vectors.shape), None) == 0
+    assert [run_step(step) for step in later_steps] == [0]

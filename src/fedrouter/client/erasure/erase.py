@@ -14,7 +14,7 @@ from fedrouter.client.erasure.cache_locations import (
 from fedrouter.client.erasure.erased_queries import add_ledger_texts
 from fedrouter.client.erasure.stores import CacheRecords, LedgerRecords
 from fedrouter.client.ledger.retirement import (
-    add_feedback_copies,
+    add_erased_copies,
     find_frozen_sums,
     find_known_identifiers,
 )
@@ -160,7 +160,7 @@ def _refuse_backup(store: LedgerStore, credentials: Credentials) -> None:
 def _describe_erasure(
     ledger: Ledger, store: LedgerStore, identifiers: Identifiers, query_indices: Array
 ) -> ErasureReport:
-    header, (groups, cells) = ledger.header, find_frozen_sums(ledger, add_feedback_copies(ledger, query_indices))
+    header, (groups, cells) = ledger.header, find_frozen_sums(ledger, add_erased_copies(ledger, query_indices))
     intervals: set[tuple[int, int]] = set()
     for records in (ledger.groups.values[groups], ledger.cells.values[cells]):
         intervals.update(zip(records["first_sequence"].tolist(), records["end_sequence"].tolist(), strict=True))

@@ -17,10 +17,12 @@ from numpy.typing import NDArray
 
 from fedrouter.client.identity.feedback_copies import FeedbackCopies
 from fedrouter.client.identity.key_table import MAX_DUPLICATE_DISTANCE
+from fedrouter.client.identity.missing_queries import MissingQueries
 from fedrouter.client.ledger.renamed_models import list_moved_evaluations
 from fedrouter.client.ledger.state import (
     CELL_DTYPE,
     LABEL_BITS,
+    NO_INDEX,
     UNKNOWN_LABEL_BIT,
     GrowableArray,
     Ledger,
@@ -115,10 +117,28 @@ def add_feedback_copies(ledger: Ledger, query_indices: Array) -> Array:
     return np.union1d(query_indices, pairs[1, is_copy])
 
 
+def add_erased_copies(ledger: Ledger, query_indices: Array) -> Array:
+    """Return `query_indices`, the repeats that only a declared key tells from them, and all their feedback copies.
+
+    A repeat is within MAX_DUPLICATE_DISTANCE and has no other text, like a later row that counts as an erased query.
+    """
+    signatures, has_text = ledger.signatures.values, np.zeros(ledger.signatures.count, np.bool_)
+    has_text[ledger.text_digests.values["query"]] = True
+    is_erased, parts = np.zeros_like(has_text), [query_indices]
+    is_erased[query_indices] = True
+    for is_source, is_candidate in ((is_erased, ~has_text), (is_erased & ~has_text, has_text)):
+        if is_source.any() and len(candidates := np.flatnonzero(is_candidate & ~is_erased)):
+            search = MissingQueries(signatures, is_source, None)
+            candidates = candidates[search.create_neighbor_filter()(signatures)[candidates]]
+            matches = search.find_nearest_queries(signatures[candidates], MAX_DUPLICATE_DISTANCE)
+            parts.append(candidates[matches != NO_INDEX])
+    return add_feedback_copies(ledger, np.concatenate(parts))
+
+
 def withdraw_queries(ledger: Ledger, query_indices: Array, reason: WithholdReason) -> None:
     """Call `erase_frozen_sums`, and keep the queries out of all later sums too."""
-    if reason == WithholdReason.ERASED:
-        query_indices = add_feedback_copies(ledger, query_indices)
+    if reason == WithholdReason.ERASED and len(query_indices):
+        query_indices = add_erased_copies(ledger, query_indices)
     ledger.withhold_queries(query_indices, reason)
     erase_frozen_sums(ledger, query_indices)
 
